@@ -1,0 +1,17 @@
+package turntable.blob;
+
+import java.util.List;
+
+/** Where table files live. Calls block, retry within a deadline, and then throw BlobException. */
+public interface BlobStore {
+  /** Returns once the object is durable. A name is never used for two contents. */
+  void put(String name, byte[] contents);
+
+  byte[] get(String name, long offset, int length);
+
+  /** Up to {@code limit} names after {@code after}, in order. */
+  List<String> list(String after, int limit);
+
+  /** Only clean-up deletes, and only behind the horizon. */
+  void delete(String name);
+}

@@ -1,0 +1,78 @@
+package turntable.catalog.api;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import turntable.net.Deadline;
+
+/**
+ * The catalog as other nodes use it. Each call finds the leader and retries until its deadline,
+ * then fails with RpcException. Futures complete on network threads.
+ */
+public interface Catalog {
+  /** Callers that wait together share one request. */
+  CompletableFuture<ReadPoint> readPoint(long[] tableIds, Deadline deadline);
+
+  /** Every table's head, at a confirmed position. */
+  CompletableFuture<ReadPoint> allTables(Deadline deadline);
+
+  /** The changes after {@code definitionsAt}, up to at least {@code minPosition}. */
+  CompletableFuture<EntryUpdates> entriesSince(
+      long definitionsAt, long minPosition, Deadline deadline);
+
+  /**
+   * The table's log as of {@code minPosition} or later, without versions up to {@code
+   * afterVersion}. Empty if there is no such table.
+   */
+  CompletableFuture<Optional<TableLog>> tableLog(
+      long tableId, long afterVersion, long minPosition, Deadline deadline);
+
+  /**
+   * Commits from one thread reach the log in order. Never fails: past the deadline the outcome is
+   * Unknown.
+   */
+  CompletableFuture<Outcome> commit(Commit commit, Deadline deadline);
+
+  /** Gives the id's outcome, cancelling it if it has none. Never fails either. */
+  CompletableFuture<Outcome> resolve(CommitId id, Deadline deadline);
+
+  /**
+   * Flips in one entry those tables that are not on {@code to}. With {@code distrust}, earlier work
+   * can never commit.
+   */
+  CompletableFuture<Outcome> flip(
+      CommitId id, long[] tableIds, Engine to, boolean distrust, Deadline deadline);
+
+  /**
+   * Swaps the checkpoint if it is still {@code expected} and the files are not behind the horizon,
+   * and trims the tail.
+   */
+  CompletableFuture<Boolean> swapCheckpoint(
+      long tableId,
+      byte[] expected,
+      long version,
+      byte[] checkpoint,
+      long oldestFilePosition,
+      Deadline deadline);
+
+  /**
+   * Adds to a counter that starts at zero, and returns its value before. A retry may leave a gap.
+   * Counter 0 is IdSource's.
+   */
+  CompletableFuture<Long> reserve(long counter, long count, Deadline deadline);
+
+  /** The tables whose tails most need flushing, largest first. */
+  CompletableFuture<long[]> largestTails(int limit, Deadline deadline);
+
+  /**
+   * Moves the clean-up horizon toward {@code position}, staying behind every node's oldest open
+   * position, and returns it.
+   */
+  CompletableFuture<Long> advanceHorizon(long position, Deadline deadline);
+
+  /** Starts this node's heartbeats, which carry its oldest open position, or Long.MAX_VALUE. */
+  void join(Member self, LongSupplier oldestOpenPosition);
+
+  /** The newest fleet heard of. Never blocks. */
+  Fleet fleet();
+}

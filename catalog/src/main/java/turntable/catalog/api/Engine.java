@@ -1,0 +1,7 @@
+package turntable.catalog.api;
+
+/** The two engines. */
+public enum Engine {
+  A,
+  B
+}

@@ -1,0 +1,35 @@
+package turntable.catalog.api;
+
+/**
+ * A named thing in the catalog. An entry of the kind TABLE also has a route, versions and contents,
+ * all under its id.
+ *
+ * @param definedAt the position of the commit that last put it; ignored in a change
+ */
+public record Entry(Name name, long id, Kind kind, long definedAt, byte[] definition) {
+  public enum Kind {
+    SCHEMA,
+    TABLE,
+    VIEW,
+    SEQUENCE,
+    INDEX,
+    ROLE,
+    SETTING,
+    RECORD
+  }
+
+  /**
+   * Entries in one space and parent have different names. A relation's parent is its schema's id;
+   * otherwise 0 is usual.
+   */
+  public record Name(Space space, long parent, String name) {}
+
+  /** RECORD is for the cluster's own notes, such as migration state and drift verdicts. */
+  public enum Space {
+    SCHEMA,
+    RELATION,
+    ROLE,
+    SETTING,
+    RECORD
+  }
+}

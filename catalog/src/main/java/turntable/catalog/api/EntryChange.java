@@ -1,0 +1,19 @@
+package turntable.catalog.api;
+
+/** A change to the entries. Each is rejected unless the entry is still as the sender saw it. */
+public sealed interface EntryChange {
+  /**
+   * The name must be free and its parent, unless 0, must exist. A table starts on {@code engine} at
+   * epoch 1.
+   */
+  record Create(Entry entry, Engine engine) implements EntryChange {}
+
+  /** Redefines or renames the entry with this id. */
+  record Replace(Entry entry, long expectedDefinedAt) implements EntryChange {}
+
+  /** The entry must be the parent of nothing, once the earlier changes have applied. */
+  record Drop(long id, long expectedDefinedAt) implements EntryChange {}
+
+  /** Changes nothing, but makes the commit depend on an entry. */
+  record Require(long id, long expectedDefinedAt) implements EntryChange {}
+}

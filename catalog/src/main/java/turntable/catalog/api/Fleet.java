@@ -1,0 +1,30 @@
+package turntable.catalog.api;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The nodes that the catalog leader holds to be alive. It guides progress only. */
+public record Fleet(long version, List<Member> members) {
+  public List<Member> withRole(Member.Role role) {
+    return members.stream().filter(member -> member.role() == role).toList();
+  }
+
+  /**
+   * The table's writer on this engine, which its reads also prefer. Few tables move when a node
+   * comes or goes.
+   */
+  public @Nullable Member writer(Engine engine, long tableId) {
+    Member.Role role = engine == Engine.A ? Member.Role.ENGINE_A : Member.Role.ENGINE_B;
+    Member best = null;
+    long bestScore = Long.MIN_VALUE;
+    for (Member member : members) {
+      long score = HashCommon.murmurHash3(tableId * 0x9E3779B97F4A7C15L + member.name().hashCode());
+      if (member.role() == role && score >= bestScore) {
+        best = member;
+        bestScore = score;
+      }
+    }
+    return best;
+  }
+}

@@ -1,0 +1,16 @@
+package turntable.catalog.api;
+
+import turntable.net.Address;
+
+/** A running node. {@code incarnation} differs each time that it starts. */
+public record Member(String name, Role role, Address address, String zone, long incarnation) {
+  public enum Role {
+    CATALOG,
+    RELAY,
+    PROXY,
+    ENGINE_A,
+    ENGINE_B,
+    BLOB,
+    CONTROLLER
+  }
+}

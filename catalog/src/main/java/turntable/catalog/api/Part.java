@@ -1,0 +1,35 @@
+package turntable.catalog.api;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One table's share of a commit, as its writer sealed it.
+ *
+ * @param computedEpoch the oldest epoch that any of the work was computed under
+ * @param definedAt the schema version that it was planned on; 0 for a table that this commit
+ *     creates
+ * @param baseVersion the table's committed version through which the writer has validated it
+ * @param chain the writer's run of parts on this table, or 0 for none
+ * @param link its number in the chain, from 0; it commits only if the one before did
+ * @param keys hashes of the row ids and keys written or locked; null if too many, and then the base
+ *     must be the head
+ * @param oldestFilePosition the least position in the name of any file that it adds, or
+ *     Long.MAX_VALUE
+ * @param operation what turntable.commits shows, such as {@code insert}
+ * @param shape a hash of the statement's shape, for the audit trail
+ */
+public record Part(
+    long tableId,
+    Engine engine,
+    long epoch,
+    long computedEpoch,
+    long definedAt,
+    long baseVersion,
+    long chain,
+    long link,
+    long @Nullable [] keys,
+    long oldestFilePosition,
+    long rowDelta,
+    String operation,
+    long shape,
+    byte[] change) {}

@@ -1,0 +1,17 @@
+package turntable.kernel;
+
+import java.util.List;
+import turntable.kernel.vector.BatchStream;
+
+/** The rows in one slot of a running query. Safe for several threads. */
+public interface DataSource {
+  long estimatedRows();
+
+  /**
+   * Reads the given fields, in the order of the source's key. The streams cover consecutive key
+   * ranges and may run side by side. A source may return rows outside the restrictions, but never
+   * leaves out one inside them. Restrictions on a prefix of the key make it seek, so a look-up by
+   * key is a scan too.
+   */
+  List<BatchStream> scan(int[] fields, List<Restriction> restrictions, int maxStreams);
+}

@@ -1,0 +1,21 @@
+package turntable.kernel;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What the query needs of one field of a source. A NULL satisfies no restriction. */
+public sealed interface Restriction {
+  int field();
+
+  /** The field is one of these values, which are sorted and distinct. */
+  record OneOf(int field, List<Object> values) implements Restriction {}
+
+  /** The field lies in this range; a null end is open. */
+  record Range(
+      int field,
+      @Nullable Object low,
+      boolean lowIncluded,
+      @Nullable Object high,
+      boolean highIncluded)
+      implements Restriction {}
+}

@@ -1,0 +1,48 @@
+package turntable.sql;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/** An error meant for the client. It has no stack trace, because bad input is routine. */
+public final class SqlException extends RuntimeException {
+  private final SqlState state;
+  private final transient Map<Character, String> fields;
+
+  public SqlException(SqlState state, String message) {
+    this(state, message, Map.of());
+  }
+
+  /**
+   * The fields are those of the protocol's ErrorResponse: D detail, H hint, P position, and so on.
+   */
+  public SqlException(SqlState state, String message, Map<Character, String> fields) {
+    super(message, null, false, false);
+    this.state = state;
+    this.fields = Map.copyOf(fields);
+  }
+
+  public static SqlException unsupported(String feature) {
+    return new SqlException(SqlState.FEATURE_NOT_SUPPORTED, feature + " is not supported");
+  }
+
+  public SqlException with(char field, String value) {
+    Map<Character, String> more = new HashMap<>(fields);
+    more.put(field, value);
+    return new SqlException(state, getMessage(), more);
+  }
+
+  @Override
+  public String getMessage() {
+    return requireNonNull(super.getMessage());
+  }
+
+  public SqlState state() {
+    return state;
+  }
+
+  public Map<Character, String> fields() {
+    return fields;
+  }
+}

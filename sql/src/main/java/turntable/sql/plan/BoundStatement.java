@@ -1,0 +1,29 @@
+package turntable.sql.plan;
+
+import java.util.List;
+import turntable.sql.function.ScalarFunction;
+import turntable.sql.schema.Relation;
+import turntable.sql.type.SqlType;
+
+/**
+ * A query or write after binding.
+ *
+ * @param relations for each slot, its relation; the target for CONFLICTS, CHANGED and SUPPLIED
+ * @param dependencies every relation that a name resolved to, views and sequences included
+ * @param results the columns that the client gets; empty for a write without RETURNING
+ * @param volatility that of the least predictable function called
+ */
+public record BoundStatement(
+    Program<Plan> program,
+    List<Source> sources,
+    List<Relation> relations,
+    List<Relation> dependencies,
+    List<SqlType> parameters,
+    List<ResultColumn> results,
+    ScalarFunction.Volatility volatility) {
+  /**
+   * {@code slot} and {@code columnId} name the stored column that this one merely repeats, or are
+   * -1 and 0.
+   */
+  public record ResultColumn(String name, SqlType type, int slot, int columnId) {}
+}

@@ -1,0 +1,87 @@
+package turntable.sql.plan;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.function.ScalarFunction;
+import turntable.sql.type.SqlType;
+
+/**
+ * A typed scalar expression. Values that are compared or merged have the same form in memory and
+ * the same order.
+ */
+public sealed interface Expr {
+  SqlType type();
+
+  /** A node whose type is boolean. */
+  sealed interface Condition extends Expr {
+    @Override
+    default SqlType type() {
+      return SqlType.BOOL;
+    }
+  }
+
+  enum Comparison {
+    EQUAL,
+    NOT_EQUAL,
+    LESS,
+    LESS_OR_EQUAL,
+    GREATER,
+    GREATER_OR_EQUAL,
+    DISTINCT,
+    NOT_DISTINCT
+  }
+
+  /**
+   * A column of the node's input, or else of an enclosing query or the left side of a lateral join.
+   */
+  record Reference(Column column) implements Expr {
+    @Override
+    public SqlType type() {
+      return column.type();
+    }
+  }
+
+  record Constant(@Nullable Object value, SqlType type) implements Expr {}
+
+  /** A statement parameter, counted from zero. */
+  record Parameter(int index, SqlType type) implements Expr {}
+
+  record Call(ScalarFunction function, List<Expr> arguments) implements Expr {
+    @Override
+    public SqlType type() {
+      return function.result();
+    }
+  }
+
+  record Compare(Comparison comparison, Expr left, Expr right) implements Condition {}
+
+  record And(List<Expr> terms) implements Condition {}
+
+  record Or(List<Expr> terms) implements Condition {}
+
+  record Not(Expr operand) implements Condition {}
+
+  record IsNull(Expr operand) implements Condition {}
+
+  record InList(Expr value, List<Expr> candidates) implements Condition {}
+
+  /** {@code value op ANY (array)}, or ALL. */
+  record CompareArray(Comparison comparison, boolean all, Expr value, Expr array)
+      implements Condition {}
+
+  /** A searched CASE. A branch is evaluated only for the rows that reach it. */
+  record Case(List<When> branches, Expr otherwise, SqlType type) implements Expr {}
+
+  record When(Expr condition, Expr result) {}
+
+  record Coalesce(List<Expr> operands, SqlType type) implements Expr {}
+
+  /** The single column of the single row; NULL for no row, an error for several. */
+  record ScalarSubquery(Plan query, SqlType type) implements Expr {}
+
+  record Exists(Plan query) implements Condition {}
+
+  /** {@code (values) op ANY (query)}, or ALL. Several values come only with = ANY, which is IN. */
+  record CompareSubquery(Comparison comparison, boolean all, List<Expr> values, Plan query)
+      implements Condition {}
+}

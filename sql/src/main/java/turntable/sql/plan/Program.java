@@ -1,0 +1,56 @@
+package turntable.sql.plan;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a statement computes. {@code Q} is a query: a Plan once bound, or text in an engine's
+ * dialect.
+ */
+public sealed interface Program<Q> {
+  record Read<Q>(Q query) implements Program<Q> {}
+
+  /** What one row of a write does. Queries carry the ordinal as an int4. */
+  enum Action {
+    INSERT,
+    UPDATE,
+    DELETE,
+    LOCK
+  }
+
+  enum Command {
+    INSERT,
+    UPDATE,
+    DELETE,
+    MERGE,
+    LOCK,
+    LOCK_NOWAIT,
+    LOCK_SKIP_LOCKED
+  }
+
+  /**
+   * A write, or a locking read, reduced to queries. The writer enforces keys and NOT NULL itself.
+   *
+   * @param target the slot with the role TARGET
+   * @param changes yields, for each row: the action, the old row's id, stamp and primary-key
+   *     columns (NULL for an insert), every column of the new row (the old row for a delete or a
+   *     lock), then any extra columns
+   * @param violations over CHANGED: the name of a CHECK constraint for each row that breaks one
+   * @param returning over CHANGED: what the client gets
+   */
+  record Write<Q>(
+      Command command,
+      int target,
+      Q changes,
+      @Nullable OnConflict<Q> onConflict,
+      @Nullable Q violations,
+      @Nullable Q returning)
+      implements Program<Q> {}
+
+  /**
+   * What to do with an inserted row whose key is taken.
+   *
+   * @param arbiter the name of the key constraint, or null for any
+   * @param update over CONFLICTS, with the columns of {@code changes}; null for DO NOTHING
+   */
+  record OnConflict<Q>(@Nullable String arbiter, @Nullable Q update) {}
+}

@@ -1,0 +1,59 @@
+package turntable.sql.schema;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.type.SqlType;
+
+/** The shape of a relation. Expressions are kept as PostgreSQL text. */
+public sealed interface Definition {
+  /**
+   * A stored table.
+   *
+   * @param columns the columns that have not been dropped
+   * @param nextColumnId ids are never reused, because old files still carry them
+   */
+  record Table(
+      List<TableColumn> columns,
+      @Nullable Key primaryKey,
+      List<Key> uniqueKeys,
+      List<Check> checks,
+      int nextColumnId)
+      implements Definition {}
+
+  /** A view, whose query is bound under the search path that it was made with. */
+  record View(
+      String query, List<String> searchPath, List<TableColumn> columns, List<Long> dependencies)
+      implements Definition {}
+
+  record Sequence(long start, long increment, long min, long max, long ownerTableId)
+      implements Definition {}
+
+  /** A view that the proxy computes. */
+  record SystemView(List<TableColumn> columns) implements Definition {}
+
+  enum Identity {
+    NONE,
+    BY_DEFAULT,
+    ALWAYS
+  }
+
+  /**
+   * A column.
+   *
+   * @param id counted from one; both the Parquet field id and PostgreSQL's attnum
+   * @param missingValue in binary form, the value in rows written before the column was added; null
+   *     for NULL
+   */
+  record TableColumn(
+      int id,
+      String name,
+      SqlType type,
+      boolean notNull,
+      @Nullable String defaultExpression,
+      Identity identity,
+      byte @Nullable [] missingValue) {}
+
+  record Key(String name, List<Integer> columnIds) {}
+
+  record Check(String name, String expression) {}
+}

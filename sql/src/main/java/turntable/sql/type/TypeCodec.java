@@ -1,0 +1,22 @@
+package turntable.sql.type;
+
+/** One type's order and wire forms. No method takes a NULL. Bad input throws SqlException. */
+public interface TypeCodec {
+  /** Orders as PostgreSQL does under the C collation. */
+  int compare(Object left, Object right);
+
+  /**
+   * Hashes so that values which compare equal, such as 1.0 and 1.00, agree. The same in every
+   * process.
+   */
+  long hash(Object value);
+
+  String toText(Object value, Environment environment);
+
+  /** Parses, then applies the type modifier as an assignment would. */
+  Object fromText(String text, Environment environment);
+
+  byte[] toBinary(Object value);
+
+  Object fromBinary(byte[] bytes);
+}

@@ -1,0 +1,48 @@
+package turntable.sql.type;
+
+/**
+ * A base type. A value in memory is {@code null} for NULL, and otherwise:
+ *
+ * <ul>
+ *   <li>{@code Boolean} for bool; {@code Double} for both floats;
+ *   <li>{@code Long} for integers and object ids, for a date (days since 1970), a time
+ *       (microseconds since midnight) and both timestamps (microseconds since 1970), whose
+ *       infinities are the two ends of {@code long};
+ *   <li>{@code BigDecimal}, whose scale is the display scale and never negative, or {@link
+ *       NonFinite} for numeric;
+ *   <li>{@code String} for the text types and json; {@code byte[]} for bytea; {@code UUID}; {@link
+ *       Interval};
+ *   <li>an unmodifiable {@code List} for an array or a record.
+ * </ul>
+ */
+public enum TypeKind {
+  BOOL,
+  INT2,
+  INT4,
+  INT8,
+  FLOAT4,
+  FLOAT8,
+  NUMERIC,
+  TEXT,
+  VARCHAR,
+  BPCHAR,
+  NAME,
+  CHAR,
+  BYTEA,
+  DATE,
+  TIME,
+  TIMESTAMP,
+  TIMESTAMPTZ,
+  INTERVAL,
+  UUID,
+  JSON,
+  JSONB,
+  OID,
+  REGCLASS,
+  REGTYPE,
+  REGPROC,
+  REGNAMESPACE,
+  VOID,
+  RECORD,
+  UNKNOWN
+}

@@ -1,0 +1,60 @@
+package turntable.system;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ModuleDependenciesTest {
+  private static final List<String> TOP_DOWN =
+      List.of(
+          "cli",
+          "control",
+          "proxy",
+          "engine",
+          "engineapi",
+          "rewrite",
+          "dialectb",
+          "table",
+          "kernel",
+          "blob",
+          "catalog",
+          "sql",
+          "net");
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("turntable");
+
+  @Test
+  void dependenciesPointDownOnly() {
+    for (int i = 1; i < TOP_DOWN.size(); i++) {
+      forbid(TOP_DOWN.get(i), TOP_DOWN.subList(0, i));
+    }
+  }
+
+  @Test
+  void proxyKnowsNoEngineAndNoDataFile() {
+    forbid("proxy", List.of("engine", "dialectb", "table", "blob"));
+  }
+
+  @Test
+  void blackBoxToolsShareNoCodeWithTheProduct() {
+    forbid("bench", TOP_DOWN);
+  }
+
+  private static void forbid(String module, List<String> others) {
+    noClasses()
+        .that()
+        .resideInAPackage("turntable." + module + "..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(
+            others.stream().map(other -> "turntable." + other + "..").toArray(String[]::new))
+        .allowEmptyShould(true)
+        .check(CLASSES);
+  }
+}

@@ -1,0 +1,31 @@
+package turntable.table;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import turntable.kernel.DataSource;
+import turntable.sql.schema.Definition;
+
+/**
+ * A table's rows at one version. As a data source it has the table's columns, then the row id and
+ * the stamp.
+ */
+public interface Snapshot extends DataSource {
+  long tableId();
+
+  /** The committed version underneath any changes laid on top. */
+  long version();
+
+  Definition.Table definition();
+
+  /** The live row with this key. */
+  @Nullable Row find(List<Object> key);
+
+  /** The live row with these values in one of the definition's unique keys. */
+  @Nullable Row findUnique(Definition.Key constraint, List<Object> values);
+
+  /** This snapshot with a change laid on top, in time proportional to the change. */
+  Snapshot with(Change change);
+
+  /** The same rows under a definition that adds, drops or renames columns. */
+  Snapshot as(Definition.Table definition);
+}

@@ -1,0 +1,57 @@
+package turntable.table;
+
+import java.util.List;
+import turntable.catalog.api.TableLog;
+import turntable.kernel.vector.BatchStream;
+import turntable.sql.schema.Definition;
+
+/** A node's access to stored tables, with its caches. Calls block. */
+public interface Tables {
+  /**
+   * Exactly this version, which a read point at {@code position} showed. No request is made if it
+   * is cached.
+   */
+  Snapshot at(long tableId, long version, long position, Definition.Table definition);
+
+  /** The version that was the head at an earlier position. */
+  Snapshot atPosition(long tableId, long position, Definition.Table definition);
+
+  /** A table that is not committed yet. */
+  Snapshot empty(long tableId, Definition.Table definition);
+
+  /** Tells the cache of a commit that this node has seen succeed, which saves fetching it. */
+  void committed(long tableId, long version, long position, Change change);
+
+  /** The changes after one version through another, oldest first. */
+  List<Change> changesBetween(
+      long tableId,
+      long afterVersion,
+      long throughVersion,
+      long position,
+      Definition.Table definition);
+
+  /** The retained versions, oldest first, without their changes. */
+  List<TableLog.Version> history(long tableId, long position);
+
+  /**
+   * Starts a change of any size. Files are named by {@code position}, the statement's read point.
+   */
+  ChangeWriter writer(long tableId, long position, Definition.Table definition);
+
+  /** A change as it is stored in a part, with columns named by id. */
+  byte[] encode(Change change, Definition.Table definition);
+
+  Change decode(byte[] change, Definition.Table definition);
+
+  /** A change's rows in key order as a snapshot's fields, then a boolean that marks deletes. */
+  BatchStream read(Change change, Definition.Table definition);
+
+  /** Loads what the first statements on the table will need. */
+  void warm(long tableId, long position, Definition.Table definition);
+
+  /**
+   * Moves the tail into files if it has grown enough, or in any case if {@code now}, and compacts
+   * if needed. Takes no version.
+   */
+  void upkeep(long tableId, boolean now);
+}
