@@ -7,7 +7,8 @@ import java.lang.reflect.Type;
 import java.util.Map;
 
 /**
- * The bytes of a message. Derived from the type's declaration; docs/formats.md gives the layout.
+ * The bytes of a message. Derived from the type's declaration; docs/formats/records.md gives the
+ * layout.
  */
 public interface Codec<T> {
   void write(T value, ByteBuf out);

@@ -1,0 +1,94 @@
+package turntable.net;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the requests that arrive on one connection, and sends their replies. */
+final class InboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
+  private static final Logger LOG = LoggerFactory.getLogger(InboundConnection.class);
+  private static final Codec<String> TEXT = Codec.of(String.class);
+
+  record Service<Q, R>(Method<Q, R> method, Function<Q, CompletableFuture<R>> handler) {}
+
+  private final Map<Integer, Service<?, ?>> services;
+  private final Outbox<ByteBuf> replies;
+
+  InboundConnection(Channel channel, Map<Integer, Service<?, ?>> services) {
+    this.services = services;
+    this.replies =
+        new Outbox<>(
+            channel.eventLoop(),
+            frame -> {
+              var _ = channel.write(frame, channel.voidPromise());
+            },
+            channel::flush);
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+    long call = frame.readLong();
+    Service<?, ?> service = services.get(frame.readInt());
+    if (service == null) {
+      reply(call, Frames.NOT_SERVED, TEXT, "the node does not serve this request");
+    } else {
+      run(service, call, frame);
+    }
+  }
+
+  private <Q, R> void run(Service<Q, R> service, long call, ByteBuf request) {
+    CompletableFuture<R> result;
+    try {
+      result = service.handler().apply(service.method().request().read(request));
+    } catch (RuntimeException e) {
+      result = CompletableFuture.failedFuture(e);
+    }
+    var _ =
+        result
+            .thenAccept(value -> reply(call, Frames.REPLIED, service.method().reply(), value))
+            .exceptionally(failure -> {
+              Throwable cause = failure.getCause() == null ? failure : failure.getCause();
+              if (!(cause instanceof RpcException)) {
+                LOG.warn("{} failed", service.method().name(), cause);
+              }
+              reply(call, Frames.FAILED, TEXT, cause.toString());
+              return null;
+            });
+  }
+
+  private <T> void reply(long call, int status, Codec<T> codec, T message) {
+    if (call == 0) {
+      return;
+    }
+    try {
+      replies.add(Frames.encode(call, status, codec, message));
+    } catch (RejectedExecutionException _) {
+      // This node is closing, and the caller sees the connection end.
+    }
+  }
+
+  /** A caller that does not read its replies is not read from either. */
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    context.channel().config().setAutoRead(context.channel().isWritable());
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (!(cause instanceof IOException)) {
+      LOG.warn(
+          "closing the connection from {}: {}",
+          context.channel().remoteAddress(),
+          cause.getMessage());
+    }
+    var _ = context.close();
+  }
+}

@@ -1,0 +1,172 @@
+package turntable.net;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.*;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollSocketChannel;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import turntable.net.InboundConnection.Service;
+
+/** The transport over TCP, with one connection to each peer. */
+public final class Network implements Transport, AutoCloseable {
+  private static final int THREADS =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
+  private static final int CONNECT_MILLIS = 1_000;
+
+  /** TCP's own back-off would keep a connection silent for minutes after a partition heals. */
+  private static final int SILENCE_MILLIS = 3_000;
+
+  /** Bytes that may queue for a peer that has stopped reading. */
+  private static final WriteBufferWaterMark BACKLOG = new WriteBufferWaterMark(64 << 20, 128 << 20);
+
+  private static final Duration ONE_WAY_WAIT = Duration.ofSeconds(1);
+
+  private final EventLoopGroup loops = EventLoops.group("net", THREADS);
+  private final Map<Integer, Service<?, ?>> services = new ConcurrentHashMap<>();
+  private final Map<Address, Peer> peers = new ConcurrentHashMap<>();
+  private final AtomicLong calls = new AtomicLong();
+  private final Credentials credentials;
+  private final @Nullable InetSocketAddress bound;
+
+  /** Listens on {@code listen}, if given, where port 0 takes any free one. */
+  public Network(@Nullable Address listen, Credentials credentials) {
+    this.credentials = credentials;
+    this.bound = listen == null ? null : bind(listen);
+  }
+
+  public static Network listen(Address address, byte[] secret) {
+    return new Network(address, new Credentials(secret, null));
+  }
+
+  public static Network client(byte[] secret) {
+    return new Network(null, new Credentials(secret, null));
+  }
+
+  public Address address() {
+    InetSocketAddress listening = requireNonNull(bound, "not listening");
+    return new Address(listening.getHostString(), listening.getPort());
+  }
+
+  private InetSocketAddress bind(Address address) {
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(loops)
+            .channel(EventLoops.serverChannel())
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(
+                pipeline(false, channel -> new InboundConnection(channel, services), () -> {}))
+            .bind(address.host(), address.port())
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      close();
+      throw new IllegalStateException(
+          "cannot listen on " + address + ": " + binding.cause().getMessage(), binding.cause());
+    }
+    return (InetSocketAddress) binding.channel().localAddress();
+  }
+
+  private ChannelFuture dial(
+      Address to, EventLoop loop, SimpleChannelInboundHandler<ByteBuf> replies, Runnable onProven) {
+    // Calls leave from the address that this node listens on, so that a firewall can tell nodes
+    // apart.
+    InetSocketAddress from =
+        bound == null || bound.getAddress().isAnyLocalAddress()
+            ? null
+            : new InetSocketAddress(bound.getAddress(), 0);
+    return new Bootstrap()
+        .group(loop)
+        .channel(EventLoops.clientChannel())
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
+        .handler(pipeline(true, _ -> replies, onProven))
+        .connect(InetSocketAddress.createUnresolved(to.host(), to.port()), from);
+  }
+
+  private ChannelInitializer<Channel> pipeline(
+      boolean client, Function<Channel, ChannelHandler> frames, Runnable onProven) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        channel
+            .config()
+            .setWriteBufferWaterMark(BACKLOG)
+            .setOption(ChannelOption.SO_KEEPALIVE, true);
+        if (channel instanceof EpollSocketChannel) {
+          channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, SILENCE_MILLIS);
+          channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, 10);
+        }
+        Credentials.Tls tls = credentials.tls();
+        if (tls != null) {
+          channel
+              .pipeline()
+              .addLast((client ? tls.client() : tls.server()).newHandler(channel.alloc()));
+        }
+        channel
+            .pipeline()
+            .addLast(
+                new Handshake(credentials.secret(), client, onProven),
+                Frames.decoder(),
+                frames.apply(channel));
+      }
+    };
+  }
+
+  @Override
+  public <Q, R> CompletableFuture<R> call(
+      Address to, Method<Q, R> method, Q request, Deadline deadline) {
+    return submit(to, calls.incrementAndGet(), method, request, deadline);
+  }
+
+  @Override
+  public <Q> void send(Address to, Method<Q, ?> method, Q request) {
+    var _ = submit(to, 0, method, request, Deadline.after(ONE_WAY_WAIT));
+  }
+
+  private <Q, R> CompletableFuture<R> submit(
+      Address to, long number, Method<Q, R> method, Q request, Deadline deadline) {
+    CompletableFuture<R> reply = new CompletableFuture<>();
+    try {
+      if (loops.isShuttingDown()) {
+        throw new RejectedExecutionException();
+      }
+      Peer peer = peers.computeIfAbsent(to, _ -> new Peer(to, loops.next(), this::dial));
+      peer.submit(
+          new Peer.Call<>(
+              number,
+              Frames.encode(number, method.name().hashCode(), method.request(), request),
+              method,
+              deadline,
+              reply));
+    } catch (RejectedExecutionException _) {
+      reply.completeExceptionally(
+          new RpcException(RpcException.Reason.NOT_SENT, "this node is closing"));
+    }
+    return reply;
+  }
+
+  @Override
+  public <Q, R> void serve(Method<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+    Service<?, ?> taken =
+        services.putIfAbsent(method.name().hashCode(), new Service<>(method, handler));
+    if (taken != null) {
+      throw new IllegalStateException(method.name() + " clashes with " + taken.method().name());
+    }
+  }
+
+  @Override
+  public void close() {
+    loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+}

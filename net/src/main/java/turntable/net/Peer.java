@@ -1,0 +1,218 @@
+package turntable.net;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import turntable.net.RpcException.Reason;
+
+/**
+ * The calls to one address, over a connection that opens on demand. Its event loop guards every
+ * mutable field.
+ */
+final class Peer {
+  private static final long SWEEP_MILLIS = 10;
+  private static final long IDLE_MINUTES = 5;
+
+  /** Requests that may wait for a connection to open; more than a node ever has under way. */
+  private static final int MAX_UNSENT = 100_000;
+
+  private static final Codec<String> TEXT = Codec.of(String.class);
+
+  /** Opens a connection whose replies go to {@code replies}. */
+  interface Dialer {
+    ChannelFuture dial(
+        Address to,
+        EventLoop loop,
+        SimpleChannelInboundHandler<ByteBuf> replies,
+        Runnable onProven);
+  }
+
+  /** A one-way request has the number 0. */
+  record Call<R>(
+      long number,
+      ByteBuf frame,
+      Method<?, R> method,
+      Deadline deadline,
+      CompletableFuture<R> reply) {}
+
+  private final Address address;
+  private final EventLoop loop;
+  private final Dialer dialer;
+  private final Outbox<Call<?>> outbox;
+  private final Queue<Call<?>> unsent = new ArrayDeque<>();
+  private final Map<Long, Call<?>> unanswered = new HashMap<>();
+  private @Nullable Channel channel;
+  private boolean proven;
+  private boolean sweeping;
+  private boolean used;
+  private String trouble = "the connection closed";
+
+  Peer(Address address, EventLoop loop, Dialer dialer) {
+    this.address = address;
+    this.loop = loop;
+    this.dialer = dialer;
+    this.outbox = new Outbox<>(loop, this::write, this::flush);
+  }
+
+  void submit(Call<?> call) {
+    outbox.add(call);
+  }
+
+  private void write(Call<?> call) {
+    used = true;
+    if (proven && channel != null && channel.isWritable()) {
+      if (call.number() != 0) {
+        unanswered.put(call.number(), call);
+      }
+      var _ = channel.write(call.frame(), channel.voidPromise());
+    } else if (proven || unsent.size() >= MAX_UNSENT) {
+      refuse(call, "it is not taking requests");
+    } else {
+      unsent.add(call);
+    }
+  }
+
+  private void flush() {
+    if (channel == null && !unsent.isEmpty()) {
+      connect();
+    } else if (proven && channel != null) {
+      channel.flush();
+    }
+    sweepSoon();
+  }
+
+  private void connect() {
+    ChannelFuture connecting =
+        dialer.dial(
+            address,
+            loop,
+            new Replies(),
+            () -> {
+              proven = true;
+              while (!unsent.isEmpty()) {
+                write(unsent.remove());
+              }
+              flush();
+            });
+    Channel opened = connecting.channel();
+    channel = opened;
+    var idleCheck =
+        loop.scheduleWithFixedDelay(
+            () -> {
+              if (!used && unanswered.isEmpty()) {
+                var _ = opened.close();
+              }
+              used = false;
+            },
+            IDLE_MINUTES,
+            IDLE_MINUTES,
+            TimeUnit.MINUTES);
+    connecting.addListener(result -> {
+      trouble =
+          result.isSuccess()
+              ? "the connection closed"
+              : String.valueOf(result.cause().getMessage());
+      opened
+          .closeFuture()
+          .addListener(_ -> {
+            idleCheck.cancel(false);
+            disconnected();
+          });
+      if (!result.isSuccess()) {
+        var _ = opened.close();
+      }
+    });
+  }
+
+  private void disconnected() {
+    channel = null;
+    proven = false;
+    while (!unsent.isEmpty()) {
+      refuse(unsent.remove(), trouble);
+    }
+    unanswered.values().forEach(call -> fail(call, Reason.DISCONNECTED, trouble));
+    unanswered.clear();
+  }
+
+  /** One timer for all calls costs less than one each. */
+  private void sweepSoon() {
+    if (!sweeping && !loop.isShuttingDown() && !(unanswered.isEmpty() && unsent.isEmpty())) {
+      sweeping = true;
+      var _ = loop.schedule(this::sweep, SWEEP_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void sweep() {
+    sweeping = false;
+    long now = System.nanoTime();
+    unsent.removeIf(call -> {
+      boolean late = call.deadline().nanoTime() - now <= 0;
+      if (late) {
+        refuse(call, "no connection in time");
+      }
+      return late;
+    });
+    unanswered
+        .values()
+        .removeIf(call -> {
+          boolean late = call.deadline().nanoTime() - now <= 0;
+          if (late) {
+            fail(call, Reason.TIMED_OUT, "no reply in time");
+          }
+          return late;
+        });
+    sweepSoon();
+  }
+
+  private void refuse(Call<?> call, String why) {
+    call.frame().release();
+    fail(call, Reason.NOT_SENT, why);
+  }
+
+  private void fail(Call<?> call, Reason reason, String why) {
+    call.reply()
+        .completeExceptionally(
+            new RpcException(reason, call.method().name() + " to " + address + ": " + why));
+  }
+
+  private final class Replies extends SimpleChannelInboundHandler<ByteBuf> {
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+      Call<?> call = unanswered.remove(frame.readLong());
+      if (call != null) {
+        complete(call, frame.readInt(), frame);
+      }
+    }
+
+    private <R> void complete(Call<R> call, int status, ByteBuf message) {
+      try {
+        if (status == Frames.REPLIED) {
+          call.reply().complete(call.method().reply().read(message));
+        } else {
+          fail(
+              call,
+              status == Frames.NOT_SERVED ? Reason.NOT_SENT : Reason.HANDLER_FAILED,
+              TEXT.read(message));
+        }
+      } catch (RuntimeException e) {
+        fail(call, Reason.HANDLER_FAILED, "an unreadable reply: " + e);
+      }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      trouble = String.valueOf(cause.getMessage());
+      var _ = context.close();
+    }
+  }
+}

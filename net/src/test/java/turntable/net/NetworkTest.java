@@ -1,0 +1,105 @@
+package turntable.net;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import turntable.net.RpcException.Reason;
+
+class NetworkTest {
+  private static final byte[] SECRET = "the cluster's secret".getBytes(UTF_8);
+  private static final Method<String, String> ECHO = Method.of("echo", String.class, String.class);
+
+  private final Network server = Network.listen(new Address("127.0.0.1", 0), SECRET);
+  private final Network client = Network.client(SECRET);
+
+  @AfterEach
+  void close() {
+    client.close();
+    server.close();
+  }
+
+  private CompletableFuture<String> echo(Network from, String text) {
+    return from.call(server.address(), ECHO, text, Deadline.after(Duration.ofSeconds(30)));
+  }
+
+  private static void assertFails(CompletableFuture<String> call, Reason reason) {
+    assertThatThrownBy(() -> Transport.await(call))
+        .isInstanceOfSatisfying(RpcException.class, e -> assertThat(e.reason()).isEqualTo(reason));
+  }
+
+  @Test
+  void requestsArriveInOrderAndGetTheirOwnReplies() {
+    List<String> seen = Collections.synchronizedList(new ArrayList<>());
+    server.serve(
+        ECHO,
+        text -> {
+          seen.add(text);
+          return CompletableFuture.completedFuture(text);
+        });
+    List<String> texts =
+        IntStream.range(0, 5_000)
+            .mapToObj(i -> "é" + i + "x".repeat(i == 7 ? 5_000_000 : 0))
+            .toList();
+    assertThat(
+            texts.stream().map(text -> echo(client, text)).toList().stream()
+                .map(Transport::await)
+                .toList())
+        .isEqualTo(texts);
+    assertThat(seen).isEqualTo(texts);
+  }
+
+  @Test
+  void strangerIsNotServed() {
+    AtomicInteger served = new AtomicInteger();
+    server.serveBlocking(ECHO, text -> text + served.incrementAndGet());
+    try (Network stranger = Network.client("another secret".getBytes(UTF_8))) {
+      assertFails(echo(stranger, "hello"), Reason.NOT_SENT);
+    }
+    assertThat(served).hasValue(0);
+  }
+
+  @Test
+  void eachFailureHasItsReason() {
+    assertFails(echo(client, "not served yet"), Reason.NOT_SENT);
+    CompletableFuture<String> arrived = new CompletableFuture<>();
+    server.serve(
+        ECHO,
+        text -> {
+          if (text.equals("last")) {
+            arrived.complete(text);
+          }
+          return text.isEmpty()
+              ? CompletableFuture.failedFuture(new RpcException(Reason.TIMED_OUT, "inner"))
+              : new CompletableFuture<>();
+        });
+    assertFails(echo(client, ""), Reason.HANDLER_FAILED);
+    assertFails(
+        client.call(server.address(), ECHO, "slow", Deadline.after(Duration.ofMillis(50))),
+        Reason.TIMED_OUT);
+    CompletableFuture<String> last = echo(client, "last");
+    arrived.join();
+    server.close();
+    assertFails(last, Reason.DISCONNECTED);
+    assertFails(echo(client, "nobody there"), Reason.NOT_SENT);
+  }
+
+  @Test
+  void reconnectsAfterRestart() {
+    server.close();
+    assertFails(echo(client, "down"), Reason.NOT_SENT);
+    try (Network again = Network.listen(server.address(), SECRET)) {
+      again.serveBlocking(ECHO, text -> text);
+      assertThat(Transport.await(echo(client, "up"))).isEqualTo("up");
+    }
+  }
+}
