@@ -13,5 +13,10 @@
       <groupId>com.github.ben-manes.caffeine</groupId>
       <artifactId>caffeine</artifactId>
     </dependency>
+    <dependency>
+      <groupId>turntable</groupId>
+      <artifactId>net</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,78 @@
+package turntable.proxy.auth;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.ongres.scram.common.ScramFunctions;
+import com.ongres.scram.common.ScramMechanism;
+import com.ongres.scram.common.StringPreparation;
+import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** What checks a password by SCRAM-SHA-256 (RFC 7677). */
+public record Verifier(int iterations, byte[] salt, byte[] storedKey, byte[] serverKey) {
+  static final ScramMechanism MECHANISM = ScramMechanism.SCRAM_SHA_256;
+
+  /** PostgreSQL's. Each client pays for these at every login. */
+  private static final int ITERATIONS = 4096;
+
+  private static final int SALT_BYTES = 16;
+  private static final String BASE64 =
+      "((?:[A-Za-z0-9+/]{4}){0,64}(?:[A-Za-z0-9+/]{2}==|[A-Za-z0-9+/]{3}=)?)";
+  private static final Pattern TEXT =
+      Pattern.compile(
+          "SCRAM-SHA-256\\$([1-9][0-9]{0,8}):" + BASE64 + "\\$" + BASE64 + ":" + BASE64);
+
+  public static Verifier of(String password) {
+    byte[] salt = ScramFunctions.salt(SALT_BYTES, new SecureRandom());
+    byte[] salted =
+        ScramFunctions.saltedPassword(
+            MECHANISM,
+            StringPreparation.POSTGRESQL_PREPARATION,
+            password.toCharArray(),
+            salt,
+            ITERATIONS);
+    return new Verifier(
+        ITERATIONS,
+        salt,
+        ScramFunctions.storedKey(MECHANISM, ScramFunctions.clientKey(MECHANISM, salted)),
+        ScramFunctions.serverKey(MECHANISM, salted));
+  }
+
+  /**
+   * Matches no password, and looks the same at each try, so strangers cannot tell which roles
+   * exist.
+   */
+  static Verifier decoy(String user, byte[] secret) {
+    byte[] noise = ScramFunctions.hmac(MECHANISM, secret, user.getBytes(UTF_8));
+    byte[] key = ScramFunctions.hash(MECHANISM, noise);
+    return new Verifier(ITERATIONS, Arrays.copyOf(noise, SALT_BYTES), new byte[key.length], key);
+  }
+
+  /** Reads PostgreSQL's text form; null if the text is anything else. */
+  public static @Nullable Verifier parse(String text) {
+    Matcher parts = TEXT.matcher(text);
+    Base64.Decoder base64 = Base64.getDecoder();
+    return parts.matches()
+        ? new Verifier(
+            Integer.parseInt(parts.group(1)),
+            base64.decode(parts.group(2)),
+            base64.decode(parts.group(3)),
+            base64.decode(parts.group(4)))
+        : null;
+  }
+
+  public String toText() {
+    Base64.Encoder base64 = Base64.getEncoder();
+    return "%s$%d:%s$%s:%s"
+        .formatted(
+            MECHANISM.getName(),
+            iterations,
+            base64.encodeToString(salt),
+            base64.encodeToString(storedKey),
+            base64.encodeToString(serverKey));
+  }
+}

@@ -1,0 +1,93 @@
+package turntable.proxy.mirror;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Entry;
+import turntable.sql.schema.Access;
+import turntable.sql.schema.Definition;
+import turntable.sql.schema.StoredObject;
+import turntable.sql.schema.StoredObject.Rel;
+
+/**
+ * An entry with its bytes decoded. Each definition of an entry is one instance, so identity tells
+ * whether it has changed.
+ */
+public final class Item {
+  private final Entry entry;
+  private final @Nullable StoredObject object;
+
+  Item(Entry entry) {
+    this.entry = entry;
+    this.object =
+        entry.kind() == Entry.Kind.RECORD ? null : StoredObject.fromBytes(entry.definition());
+  }
+
+  public Entry entry() {
+    return entry;
+  }
+
+  public long id() {
+    return entry.id();
+  }
+
+  public String name() {
+    return entry.name().name();
+  }
+
+  public Entry.Kind kind() {
+    return entry.kind();
+  }
+
+  /** The kind as messages name it. */
+  public String noun() {
+    return kind().name().toLowerCase(Locale.ROOT);
+  }
+
+  /** A relation's schema. */
+  public long parent() {
+    return entry.name().parent();
+  }
+
+  /** Not for the kind RECORD, whose bytes are its writer's own. */
+  public StoredObject object() {
+    return requireNonNull(object);
+  }
+
+  /** For a table, view or sequence. */
+  public Rel rel() {
+    return (Rel) object();
+  }
+
+  public Definition.Table table() {
+    return (Definition.Table) rel().definition();
+  }
+
+  public StoredObject.Role role() {
+    return (StoredObject.Role) object();
+  }
+
+  /** For a schema, table, view or sequence. */
+  public Access access() {
+    return object instanceof StoredObject.Schema schema ? schema.access() : rel().access();
+  }
+
+  /** The ids of the entries that this one cannot outlive. */
+  List<Long> supports() {
+    List<Long> ids = new ArrayList<>();
+    ids.add(parent());
+    if (object instanceof StoredObject.Index index) {
+      ids.add(index.tableId());
+    } else if (object instanceof Rel rel && rel.definition() instanceof Definition.View view) {
+      ids.addAll(view.dependencies());
+    } else if (object instanceof Rel rel
+        && rel.definition() instanceof Definition.Sequence sequence) {
+      ids.add(sequence.ownerTableId());
+    }
+    ids.removeIf(id -> id == 0);
+    return ids;
+  }
+}

@@ -1,0 +1,50 @@
+package turntable.proxy.mirror;
+
+import java.util.concurrent.locks.ReentrantLock;
+import turntable.catalog.api.Catalog;
+import turntable.catalog.api.ReadPoint;
+import turntable.net.Deadline;
+import turntable.net.Transport;
+
+/** Keeps the entries up to date by pulling changes when a read point shows that there are some. */
+public final class Mirror {
+  private final Catalog catalog;
+  private final ReentrantLock pulling = new ReentrantLock();
+  private volatile Entries current = Entries.EMPTY;
+
+  public Mirror(Catalog catalog) {
+    this.catalog = catalog;
+  }
+
+  /** The newest entries heard of. Never blocks. */
+  public Entries current() {
+    return current;
+  }
+
+  /** Entries at least as new as the read point. Callers that wait together share one request. */
+  public Entries atLeast(ReadPoint point, Deadline deadline) {
+    while (current.definitionsAt() < point.definitionsAt()) {
+      pull(point.definitionsAt(), deadline);
+    }
+    return current;
+  }
+
+  /** Entries that include every change acknowledged before this call. */
+  public Entries confirmed(Deadline deadline) {
+    return atLeast(Transport.await(catalog.readPoint(new long[0], deadline)), deadline);
+  }
+
+  private void pull(long position, Deadline deadline) {
+    pulling.lock();
+    try {
+      Entries known = current;
+      if (known.definitionsAt() < position) {
+        current =
+            known.updated(
+                Transport.await(catalog.entriesSince(known.definitionsAt(), position, deadline)));
+      }
+    } finally {
+      pulling.unlock();
+    }
+  }
+}

@@ -1,0 +1,16 @@
+package turntable.proxy.spi;
+
+/** One row of pg_stat_activity. Times are microseconds since 1970, or 0 for none. */
+public record Activity(
+    int processId,
+    String proxy,
+    long userId,
+    String user,
+    String application,
+    String clientAddress,
+    int clientPort,
+    long sessionStart,
+    long transactionStart,
+    long statementStart,
+    String state,
+    String query) {}

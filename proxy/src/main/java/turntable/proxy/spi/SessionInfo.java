@@ -1,0 +1,51 @@
+package turntable.proxy.spi;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import turntable.proxy.mirror.Entries;
+import turntable.proxy.mirror.Item;
+import turntable.sql.schema.Access;
+import turntable.sql.schema.Namespace;
+
+/**
+ * A session during one statement. Also {@code Environment.service(SessionInfo.class)} in a proxy.
+ */
+public interface SessionInfo {
+  /** {@code source} is {@code default} or {@code session}. */
+  record Setting(String name, String value, String description, String source) {}
+
+  int processId();
+
+  String database();
+
+  /** The role that logged in. */
+  Item sessionUser();
+
+  /** The role whose rights count, which SET ROLE changes. */
+  Item currentUser();
+
+  /** Confirmed after the statement arrived, with the transaction's own changes on top. */
+  Entries entries();
+
+  /** Stored and system relations under this session's search path. */
+  Namespace namespace();
+
+  /** The schemas of the search path that exist, without the implicit ones. */
+  List<String> schemas();
+
+  /** Whether a role has a right on a schema, table, view or sequence. */
+  boolean allowed(Item role, Item object, Access.Privilege privilege);
+
+  /** As SHOW prints it, or null if there is no such setting. */
+  @Nullable String setting(String name);
+
+  void set(String name, String value, boolean local);
+
+  List<Setting> settings();
+
+  /** The sessions of every proxy that answers, with what this user may not see left out. */
+  List<Activity> activity();
+
+  /** Cancels the statement of a session on any proxy, or ends it. False if there is none. */
+  boolean signal(int processId, boolean terminate);
+}

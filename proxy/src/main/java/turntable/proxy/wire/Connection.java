@@ -1,0 +1,250 @@
+package turntable.proxy.wire;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.SslContext;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import turntable.net.Deadline;
+import turntable.sql.SqlException;
+
+/** One client's socket, as the thread that serves it sees it. That thread's calls block. */
+public final class Connection {
+  private static final int SSL_REQUEST = 80877103;
+  private static final int GSS_REQUEST = 80877104;
+
+  /**
+   * Reading pauses while this much waits, so that a fast sender fills its own buffers, not ours.
+   */
+  private static final int MAX_QUEUED_BYTES = 1 << 19;
+
+  /** What a queued message costs besides its body. */
+  private static final int MESSAGE_OVERHEAD_BYTES = 96;
+
+  private final Channel channel;
+  private final @Nullable SslContext tls;
+  private final Thread server;
+  private final Queue<Message> inbox = new ConcurrentLinkedQueue<>();
+  private final AtomicLong queuedBytes = new AtomicLong();
+  private final Replies replies = new Replies(this::send);
+
+  private volatile boolean authenticated;
+  private volatile boolean encrypted;
+  private volatile boolean paused;
+  private volatile Runnable onClose = () -> {};
+
+  /** Why no message will follow those that are queued. */
+  private volatile @Nullable ConnectionEnded end;
+
+  Connection(Channel channel, @Nullable SslContext tls, Consumer<Connection> serve) {
+    this.channel = channel;
+    this.tls = tls;
+    this.server = Thread.ofVirtual().name("session").unstarted(() -> serve.accept(this));
+  }
+
+  void start() {
+    channel.pipeline().addLast(new Receiver());
+    server.start();
+  }
+
+  public Replies replies() {
+    return replies;
+  }
+
+  public boolean encrypted() {
+    return encrypted;
+  }
+
+  public InetSocketAddress peer() {
+    return (InetSocketAddress) channel.remoteAddress();
+  }
+
+  /**
+   * Lifts the limit on a stranger's messages. The action runs on a network thread if the client
+   * vanishes.
+   */
+  public void admit(Runnable whenClosed) {
+    onClose = whenClosed;
+    authenticated = true;
+  }
+
+  /** Waits for the next message and leaves it queued. */
+  public Message peek() {
+    Message next;
+    while ((next = poll()) == null) {
+      LockSupport.park();
+    }
+    return next;
+  }
+
+  /** Whether a message arrived in time. */
+  public boolean await(Deadline deadline) {
+    while (poll() == null) {
+      if (deadline.passed()) {
+        return false;
+      }
+      LockSupport.parkNanos(deadline.remainingNanos());
+    }
+    return true;
+  }
+
+  public Message take() {
+    Message next = peek();
+    inbox.remove();
+    if (queuedBytes.addAndGet(-cost(next)) < MAX_QUEUED_BYTES / 2 && paused) {
+      channel.eventLoop().execute(this::throttle);
+    }
+    return next;
+  }
+
+  /** From any thread: drops what is queued and makes the serving thread's next wait fail. */
+  public void abort(SqlException reason) {
+    finish(new ConnectionEnded(reason));
+  }
+
+  /** Sends what is buffered, as far as the socket takes it, and closes. */
+  public void close() {
+    var _ = channel.writeAndFlush(replies.drain()).addListener(ChannelFutureListener.CLOSE);
+    if (!channel.isWritable()) {
+      var _ = channel.close();
+    }
+  }
+
+  private @Nullable Message poll() {
+    ConnectionEnded ended = end;
+    Message next = inbox.peek();
+    // Like PostgreSQL, finish what a client sent before it hung up.
+    if (ended != null && (next == null || ended.reason() != null)) {
+      throw ended;
+    }
+    return next;
+  }
+
+  private void send(ByteBuf bytes) {
+    while (!channel.isWritable()) {
+      ConnectionEnded ended = end;
+      if (ended != null) {
+        throw ended;
+      }
+      LockSupport.park();
+    }
+    var _ = channel.writeAndFlush(bytes, channel.voidPromise());
+  }
+
+  private void finish(ConnectionEnded why) {
+    if (end == null) {
+      end = why;
+    }
+    LockSupport.unpark(server);
+  }
+
+  /**
+   * On the network thread. The flag is raised before the count is read, so that take() cannot miss
+   * it.
+   */
+  private void throttle() {
+    paused = true;
+    paused = queuedBytes.get() >= MAX_QUEUED_BYTES;
+    channel.config().setAutoRead(!paused);
+  }
+
+  private static int cost(Message message) {
+    return message.body().length + MESSAGE_OVERHEAD_BYTES;
+  }
+
+  private final class Receiver extends ChannelInboundHandlerAdapter {
+    private final Framer framer = new Framer();
+    private final Set<Integer> negotiated = new HashSet<>();
+    private boolean started;
+    private boolean saidGoodbye;
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object input) {
+      ByteBuf bytes = (ByteBuf) input;
+      try {
+        Message message;
+        while (end == null
+            && (message =
+                    framer.next(
+                        bytes,
+                        authenticated
+                            ? Framer.MAX_MESSAGE_BYTES
+                            : Framer.MAX_UNAUTHENTICATED_BYTES))
+                != null) {
+          if (started || !negotiate(message, bytes)) {
+            enqueue(message);
+          }
+        }
+      } catch (SqlException malformed) {
+        abort(malformed);
+      } finally {
+        bytes.release();
+      }
+    }
+
+    private void enqueue(Message message) {
+      saidGoodbye = message.type() == 'X';
+      inbox.add(message);
+      if (queuedBytes.addAndGet(cost(message)) >= MAX_QUEUED_BYTES && !paused) {
+        throttle();
+      }
+    }
+
+    /** Answers a request for encryption, and says whether the message was one. */
+    private boolean negotiate(Message message, ByteBuf following) {
+      int code =
+          message.body().length == Integer.BYTES ? ByteBuffer.wrap(message.body()).getInt() : 0;
+      if ((code != SSL_REQUEST && code != GSS_REQUEST) || !negotiated.add(code)) {
+        started = true;
+        framer.expectTypes();
+        return false;
+      }
+      SslContext offered = code == SSL_REQUEST ? tls : null;
+      // Bytes sent ahead of the handshake would pass for encrypted ones.
+      if (offered != null && following.isReadable()) {
+        throw Message.violation("received unencrypted data after SSL request");
+      }
+      var _ = channel.writeAndFlush(Unpooled.buffer(1).writeByte(offered == null ? 'N' : 'S'));
+      if (offered != null) {
+        channel.pipeline().addFirst(offered.newHandler(channel.alloc()));
+        encrypted = true;
+      }
+      return true;
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+      LockSupport.unpark(server);
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+      LockSupport.unpark(server);
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      finish(new ConnectionEnded(null));
+      if (!saidGoodbye) {
+        onClose.run();
+      }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      var _ = context.close();
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package turntable.proxy.wire;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.*;
+import io.netty.channel.epoll.*;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioChannelOption;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Accepts clients, and gives each a virtual thread. */
+public final class Listener implements AutoCloseable {
+  /** A whole fleet of clients may connect at once. The kernel caps this at net.core.somaxconn. */
+  private static final int BACKLOG = 65_535;
+
+  /** Few threads make for fewer wake-ups: each finds several sockets ready. */
+  private static final int THREADS =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 1, 4);
+
+  private static final WriteBufferWaterMark WRITE_BUFFER_BYTES =
+      new WriteBufferWaterMark(1 << 17, 1 << 19);
+
+  private final EventLoopGroup loops =
+      new MultiThreadIoEventLoopGroup(
+          THREADS,
+          new DefaultThreadFactory("clients", true),
+          Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+  private final ChannelGroup ports = new DefaultChannelGroup(loops.next());
+  private final ServerBootstrap bootstrap;
+
+  public Listener(@Nullable SslContext tls, Consumer<Connection> serve) {
+    bootstrap =
+        new ServerBootstrap()
+            .group(loops)
+            .channel(
+                Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .option(ChannelOption.SO_BACKLOG, BACKLOG)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.TCP_NODELAY, true)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, WRITE_BUFFER_BYTES)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    new Connection(channel, tls, serve).start();
+                  }
+                });
+  }
+
+  /** Listens, and returns the port. Other processes may listen on a {@code shared} port too. */
+  public int listen(String host, int port, boolean shared) {
+    ServerBootstrap server = bootstrap.clone();
+    if (shared) {
+      server.option(
+          Epoll.isAvailable()
+              ? EpollChannelOption.SO_REUSEPORT
+              : NioChannelOption.of(StandardSocketOptions.SO_REUSEPORT),
+          true);
+    }
+    ChannelFuture bound = server.bind(host, port).awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new IllegalStateException("cannot listen on " + host + ":" + port, bound.cause());
+    }
+    ports.add(bound.channel());
+    return ((InetSocketAddress) bound.channel().localAddress()).getPort();
+  }
+
+  /** Takes no more clients; those that are connected stay. */
+  public void stopAccepting() {
+    ports.close().awaitUninterruptibly();
+  }
+
+  @Override
+  public void close() {
+    loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+}

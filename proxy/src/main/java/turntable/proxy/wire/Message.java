@@ -1,0 +1,84 @@
+package turntable.proxy.wire;
+
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+
+/** One message from a client, read field by field. A malformed one throws PROTOCOL_VIOLATION. */
+public final class Message {
+  /** The type of the first message, which has no type byte. */
+  public static final char STARTUP = 0;
+
+  private final char type;
+  private final ByteBuffer body;
+
+  Message(char type, byte[] body) {
+    this.type = type;
+    this.body = ByteBuffer.wrap(body);
+  }
+
+  public char type() {
+    return type;
+  }
+
+  /** The whole body, however much has been read. */
+  public byte[] body() {
+    return body.array();
+  }
+
+  public char readChar() {
+    return (char) (require(1).get() & 0xff);
+  }
+
+  public int readUnsignedShort() {
+    return Short.toUnsignedInt(require(Short.BYTES).getShort());
+  }
+
+  public int readInt() {
+    return require(Integer.BYTES).getInt();
+  }
+
+  /** A length and that many bytes; null for the length -1. */
+  public byte @Nullable [] readValue() {
+    int length = readInt();
+    if (length == -1) {
+      return null;
+    }
+    require(length);
+    byte[] value = new byte[length];
+    body.get(value);
+    return value;
+  }
+
+  public String readString() {
+    byte[] bytes = body.array();
+    int start = body.position();
+    int end = start;
+    while (end < bytes.length && bytes[end] != 0) {
+      end++;
+    }
+    if (end == bytes.length) {
+      throw violation("invalid string in message");
+    }
+    body.position(end + 1);
+    return Utf8.decode(bytes, start, end - start);
+  }
+
+  public void requireEnd() {
+    if (body.hasRemaining()) {
+      throw violation("invalid message format");
+    }
+  }
+
+  public static SqlException violation(String message) {
+    return new SqlException(SqlState.PROTOCOL_VIOLATION, message);
+  }
+
+  private ByteBuffer require(int count) {
+    if (count < 0 || body.remaining() < count) {
+      throw violation("insufficient data left in message");
+    }
+    return body;
+  }
+}

@@ -1,0 +1,231 @@
+package turntable.proxy.wire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.SqlException;
+
+/** Writes the server's messages. They are held until a flush, or until enough have gathered. */
+public final class Replies {
+  /** One column of a RowDescription. */
+  public record Field(
+      String name,
+      int tableOid,
+      int columnNumber,
+      int typeOid,
+      int typeLength,
+      int typmod,
+      boolean binary) {}
+
+  private static final int FLUSH_BYTES = 1 << 16;
+  private static final int FIRST_BUFFER_BYTES = 256;
+
+  private final Consumer<ByteBuf> socket;
+
+  /** Null between bursts, so an idle connection holds no buffer. */
+  private @Nullable ByteBuf buffer;
+
+  private int lengthAt;
+
+  Replies(Consumer<ByteBuf> socket) {
+    this.socket = socket;
+  }
+
+  public void authentication(int code, byte[] data) {
+    begin('R').writeInt(code).writeBytes(data);
+    end();
+  }
+
+  public void negotiateProtocolVersion(int version, List<String> unknownOptions) {
+    begin('v').writeInt(version).writeInt(unknownOptions.size());
+    unknownOptions.forEach(this::string);
+    end();
+  }
+
+  public void backendKey(int processId, int secret) {
+    begin('K').writeInt(processId).writeInt(secret);
+    end();
+  }
+
+  public void parameterStatus(String name, String value) {
+    begin('S');
+    string(name);
+    string(value);
+    end();
+  }
+
+  public void readyForQuery(char status) {
+    begin('Z').writeByte(status);
+    end();
+    flush();
+  }
+
+  public void parseComplete() {
+    empty('1');
+  }
+
+  public void bindComplete() {
+    empty('2');
+  }
+
+  public void closeComplete() {
+    empty('3');
+  }
+
+  public void noData() {
+    empty('n');
+  }
+
+  public void emptyQuery() {
+    empty('I');
+  }
+
+  public void portalSuspended() {
+    empty('s');
+  }
+
+  public void commandComplete(String tag) {
+    begin('C');
+    string(tag);
+    end();
+  }
+
+  public void parameterDescription(int[] typeOids) {
+    ByteBuf out = begin('t').writeShort(typeOids.length);
+    for (int oid : typeOids) {
+      out.writeInt(oid);
+    }
+    end();
+  }
+
+  public void rowDescription(List<Field> fields) {
+    ByteBuf out = begin('T').writeShort(fields.size());
+    for (Field field : fields) {
+      string(field.name());
+      out.writeInt(field.tableOid())
+          .writeShort(field.columnNumber())
+          .writeInt(field.typeOid())
+          .writeShort(field.typeLength())
+          .writeInt(field.typmod())
+          .writeShort(field.binary() ? 1 : 0);
+    }
+    end();
+  }
+
+  /** Passes on whole messages that were encoded elsewhere. */
+  public void encoded(byte[] messages, int start, int length) {
+    if (length >= FLUSH_BYTES) {
+      flush();
+      socket.accept(Unpooled.wrappedBuffer(messages, start, length));
+    } else {
+      out().writeBytes(messages, start, length);
+      flushIfFull();
+    }
+  }
+
+  public void copyIn(boolean binary, int columns) {
+    copyResponse('G', binary, columns);
+    flush();
+  }
+
+  public void copyOut(boolean binary, int columns) {
+    copyResponse('H', binary, columns);
+  }
+
+  public void copyData(Consumer<ByteBuf> content) {
+    content.accept(begin('d'));
+    end();
+  }
+
+  public void copyDone() {
+    empty('c');
+  }
+
+  public void error(SqlException error) {
+    report('E', "ERROR", error);
+  }
+
+  public void fatal(SqlException error) {
+    report('E', "FATAL", error);
+  }
+
+  public void notice(String severity, SqlException notice) {
+    report('N', severity, notice);
+  }
+
+  /** Hands everything to the socket, first waiting while the client is behind. */
+  public void flush() {
+    if (buffer != null) {
+      socket.accept(drain());
+    }
+  }
+
+  ByteBuf drain() {
+    ByteBuf pending = out();
+    buffer = null;
+    return pending;
+  }
+
+  private void copyResponse(char type, boolean binary, int columns) {
+    int format = binary ? 1 : 0;
+    ByteBuf out = begin(type).writeByte(format).writeShort(columns);
+    for (int i = 0; i < columns; i++) {
+      out.writeShort(format);
+    }
+    end();
+  }
+
+  private void report(char type, String severity, SqlException error) {
+    begin(type);
+    field('S', severity);
+    field('V', severity);
+    field('C', error.state().code());
+    field('M', error.getMessage());
+    error.fields().forEach(this::field);
+    out().writeByte(0);
+    end();
+  }
+
+  private void field(char code, String value) {
+    out().writeByte(code);
+    string(value.replace('\0', ' '));
+  }
+
+  private void string(String value) {
+    out().writeCharSequence(value, UTF_8);
+    out().writeByte(0);
+  }
+
+  private void empty(char type) {
+    begin(type);
+    end();
+  }
+
+  private ByteBuf begin(char type) {
+    ByteBuf out = out().writeByte(type);
+    lengthAt = out.writerIndex();
+    return out.writeInt(0);
+  }
+
+  private void end() {
+    out().setInt(lengthAt, out().writerIndex() - lengthAt);
+    flushIfFull();
+  }
+
+  private void flushIfFull() {
+    if (out().readableBytes() >= FLUSH_BYTES) {
+      flush();
+    }
+  }
+
+  private ByteBuf out() {
+    if (buffer == null) {
+      buffer = Unpooled.buffer(FIRST_BUFFER_BYTES);
+    }
+    return buffer;
+  }
+}

@@ -1,0 +1,27 @@
+package turntable.sql.schema;
+
+import java.util.List;
+
+/** Who may use an object. Its owner and administrators may do anything. Roles are named by id. */
+public record Access(long owner, List<Grant> grants) {
+  /** The grantee that stands for every role. */
+  public static final long PUBLIC = 0;
+
+  public enum Privilege {
+    SELECT,
+    INSERT,
+    UPDATE,
+    DELETE,
+    TRUNCATE,
+    REFERENCES,
+    TRIGGER,
+    USAGE,
+    CREATE
+  }
+
+  public record Grant(long grantee, Privilege privilege) {}
+
+  public static Access ownedBy(long owner) {
+    return new Access(owner, List.of());
+  }
+}

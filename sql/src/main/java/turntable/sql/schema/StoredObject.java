@@ -1,0 +1,83 @@
+package turntable.sql.schema;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What a catalog entry's bytes say. docs/formats/definitions.md gives the layout. */
+public sealed interface StoredObject {
+  record Schema(Access access, @Nullable String comment) implements StoredObject {}
+
+  /**
+   * A table, view or sequence.
+   *
+   * @param comments by column id; 0 is the relation's own
+   * @param options storage parameters such as {@code fillfactor=100}, which change no answer
+   */
+  record Rel(
+      Definition definition, Access access, Map<Integer, String> comments, List<String> options)
+      implements StoredObject {
+    public Rel with(Definition changed) {
+      return new Rel(changed, access, comments, options);
+    }
+
+    public Rel with(Access changed) {
+      return new Rel(definition, changed, comments, options);
+    }
+  }
+
+  /**
+   * The name of an index. A unique one is enforced as the table's key of the same name; any other
+   * is only recorded.
+   *
+   * @param columnIds the keys, with 0 for an expression
+   * @param text what follows the table's name in its CREATE INDEX, such as {@code USING btree (a)}
+   */
+  record Index(long tableId, IndexKind kind, List<Integer> columnIds, String text)
+      implements StoredObject {}
+
+  enum IndexKind {
+    PRIMARY_KEY,
+    UNIQUE_CONSTRAINT,
+    UNIQUE,
+    PLAIN
+  }
+
+  /**
+   * A user or a group.
+   *
+   * @param verifier a SCRAM-SHA-256 verifier in PostgreSQL's text form
+   * @param connectionLimit on each proxy, or -1 for none
+   * @param memberOf the ids of the roles whose rights this one has
+   * @param settings what its sessions start with
+   */
+  record Role(
+      boolean administrator,
+      boolean login,
+      @Nullable String verifier,
+      int connectionLimit,
+      List<Long> memberOf,
+      Map<String, String> settings)
+      implements StoredObject {}
+
+  /** A setting of the whole cluster. */
+  record Setting(String value) implements StoredObject {}
+
+  default byte[] toBytes() {
+    return StoredObjectFormat.encode(this);
+  }
+
+  static StoredObject fromBytes(byte[] bytes) {
+    return StoredObjectFormat.decode(bytes);
+  }
+
+  /** The definition in the bytes of an entry of the kind TABLE. */
+  static Definition.Table tableDefinition(byte[] bytes) {
+    return (Definition.Table) ((Rel) fromBytes(bytes)).definition();
+  }
+
+  /** The bytes of a table that only administrators may use. */
+  static byte[] tableBytes(Definition.Table table) {
+    return new Rel(table, Access.ownedBy(0), Map.of(), List.of()).toBytes();
+  }
+}

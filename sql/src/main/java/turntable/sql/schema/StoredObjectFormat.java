@@ -1,0 +1,46 @@
+package turntable.sql.schema;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+import turntable.net.Codec;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+
+/** A version byte, the object, and a checksum of both. */
+final class StoredObjectFormat {
+  private static final int VERSION = 1;
+  private static final Codec<StoredObject> CODEC = Codec.of(StoredObject.class);
+
+  private StoredObjectFormat() {}
+
+  static byte[] encode(StoredObject object) {
+    ByteBuf out = Unpooled.buffer().writeByte(VERSION);
+    CODEC.write(object, out);
+    return ByteBufUtil.getBytes(out.writeInt(checksum(out.nioBuffer())));
+  }
+
+  static StoredObject decode(byte[] bytes) {
+    int end = bytes.length - Integer.BYTES;
+    if (end < 1 || checksum(ByteBuffer.wrap(bytes, 0, end)) != ByteBuffer.wrap(bytes).getInt(end)) {
+      throw new SqlException(SqlState.DATA_CORRUPTED, "a stored definition fails its checksum");
+    }
+    if (bytes[0] != VERSION) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "a stored definition has format version "
+              + bytes[0]
+              + ", and this release reads version "
+              + VERSION);
+    }
+    return CODEC.read(Unpooled.wrappedBuffer(bytes, 1, end - 1));
+  }
+
+  private static int checksum(ByteBuffer bytes) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes);
+    return (int) crc.getValue();
+  }
+}
