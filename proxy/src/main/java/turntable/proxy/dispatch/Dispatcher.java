@@ -1,0 +1,44 @@
+package turntable.proxy.dispatch;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Engine;
+import turntable.catalog.api.ReadPoint;
+import turntable.catalog.api.TableLog;
+import turntable.sql.plan.Rewritten;
+import turntable.sql.schema.Relation;
+
+/** A node's way to the engines. As a Runner it commits each write before it answers. */
+public interface Dispatcher extends Runner {
+  /** Where a statement would run. {@code blocker} says why engine B cannot run it. */
+  record Routing(Engine engine, @Nullable Rewritten rewritten, @Nullable String blocker) {}
+
+  Transaction begin(Transaction.Isolation isolation);
+
+  /**
+   * Returns once the tables are on {@code to}. With {@code force}, work under way can never commit.
+   */
+  void flip(long[] tableIds, Engine to, boolean force);
+
+  /** Has each table's writer on {@code engine} load it. Failures are ignored. */
+  void warm(List<Relation> tables, Engine engine);
+
+  /** For EXPLAIN: runs nothing. */
+  Routing explain(Statement statement, Invocation invocation, ReadPoint point);
+
+  /**
+   * The rows of a write's {@code changes} query, as text, from the forced engine. Nothing is locked
+   * or committed.
+   */
+  Result dryRun(Statement write, Invocation invocation, ReadPoint point);
+
+  /** How many statements the running nodes of each engine have run. */
+  Map<Engine, Long> statementCounts();
+
+  /** The table's retained versions, oldest first, without their changes. */
+  List<TableLog.Version> history(long tableId);
+
+  /** For Catalog.join: the oldest position in use, or Long.MAX_VALUE. */
+  long oldestOpenPosition();
+}

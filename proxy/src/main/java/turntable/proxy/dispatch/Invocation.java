@@ -1,0 +1,27 @@
+package turntable.proxy.dispatch;
+
+import java.time.ZoneId;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Engine;
+
+/**
+ * What differs between two runs of one statement.
+ *
+ * @param binary the result formats as in a Bind message: none for all text, one for all columns, or
+ *     one for each
+ * @param transactionTime microseconds since 1970, like {@code statementTime}
+ * @param forced the engine that must run a read, or null to choose
+ * @param supplied the rows of the slot with the role SUPPLIED. It is read once, maybe by another
+ *     thread, and may block or throw SqlException.
+ */
+public record Invocation(
+    List<@Nullable Object> parameters,
+    List<Boolean> binary,
+    ZoneId zone,
+    long transactionTime,
+    long statementTime,
+    @Nullable Engine forced,
+    Cancellation cancellation,
+    @Nullable Iterator<@Nullable Object[]> supplied) {}

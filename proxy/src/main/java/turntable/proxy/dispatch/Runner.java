@@ -1,0 +1,12 @@
+package turntable.proxy.dispatch;
+
+import turntable.catalog.api.ReadPoint;
+
+/** Runs statements: each on its own, or within one transaction. */
+public interface Runner {
+  /** A newly confirmed read point for these tables. Those that are not committed are left out. */
+  ReadPoint readPoint(long[] tableIds);
+
+  /** Runs a statement whose names agree with {@code point}, which is from {@link #readPoint}. */
+  Result run(Statement statement, Invocation invocation, ReadPoint point);
+}

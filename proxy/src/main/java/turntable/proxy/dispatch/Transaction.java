@@ -1,0 +1,51 @@
+package turntable.proxy.dispatch;
+
+import turntable.catalog.api.EntryChange;
+import turntable.catalog.api.ReadPoint;
+import turntable.sql.schema.Relation;
+
+/**
+ * One session's staged work, committed as one log entry. It costs nothing until it writes. A failed
+ * call stages nothing. It must end with {@link #commit} or {@link #rollback}.
+ */
+public interface Transaction extends Runner {
+  enum Isolation {
+    READ_COMMITTED,
+    REPEATABLE_READ
+  }
+
+  /** A state that the transaction can go back to, any number of times. */
+  record Savepoint(int step) {}
+
+  /** Stages a change to the entries. Later statements may use a table that it creates. */
+  void stage(EntryChange change);
+
+  /**
+   * Keeps other writers off a table until the end; if any gets past, the commit fails. Call it,
+   * with the table as it was, before staging a Replace or Drop of a table or checking its rows.
+   */
+  void lockTable(Relation table, Cancellation cancellation);
+
+  /** Locks the table and empties it. */
+  void truncate(Relation table, Cancellation cancellation);
+
+  /**
+   * Runs an INSERT whose rows replace all that its locked target held. The target has the new
+   * definition; a source may be the same table id under another name, with the old one.
+   */
+  long rewrite(Statement insert, Invocation invocation, ReadPoint point);
+
+  Savepoint savepoint();
+
+  /** Drops what was staged since the savepoint, and frees the locks taken since. */
+  void rollbackTo(Savepoint savepoint);
+
+  /**
+   * Returns the commit's log position, or 0 if nothing was staged. The transaction is over even if
+   * this throws. StalePlanException says that the catalog refused a staged EntryChange.
+   */
+  long commit();
+
+  /** Never fails, and does nothing once the transaction is over. */
+  void rollback();
+}

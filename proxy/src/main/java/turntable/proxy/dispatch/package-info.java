@@ -1,0 +1,10 @@
+/**
+ * Gets statements run by engines. It chooses the node, tries again when that is safe, holds what
+ * transactions have staged, and commits. Every call blocks, and fails with SqlException or
+ * StalePlanException. Work is sent again only once its first attempt is known to have had no
+ * effect.
+ */
+@NullMarked
+package turntable.proxy.dispatch;
+
+import org.jspecify.annotations.NullMarked;
