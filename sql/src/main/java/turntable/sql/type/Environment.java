@@ -1,6 +1,8 @@
 package turntable.sql.type;
 
+import java.time.Duration;
 import java.time.ZoneId;
+import java.util.concurrent.locks.LockSupport;
 import turntable.sql.SqlException;
 
 /** What a value's meaning may depend on besides its arguments. One for each run of a statement. */
@@ -18,6 +20,18 @@ public interface Environment {
    * Throws if the statement was cancelled. Called between batches, where long work also gives way.
    */
   default void checkCancelled() {}
+
+  /** Waits for pg_sleep, in slices so that a cancel is noticed. */
+  default void sleep(Duration duration) {
+    long slice = Duration.ofMillis(10).toNanos();
+    long start = System.nanoTime();
+    for (long left = duration.toNanos();
+        left > 0;
+        left = duration.toNanos() - (System.nanoTime() - start)) {
+      checkCancelled();
+      LockSupport.parkNanos(Math.min(left, slice));
+    }
+  }
 
   /**
    * Takes {@code count} consecutive steps of a sequence, and returns how many had been taken

@@ -4,6 +4,11 @@ package turntable.sql.type;
 public record SqlType(TypeKind kind, int typmod, boolean array) {
   private static final int HEADER = 4;
 
+  /**
+   * Stands in for the modifier of the catalogs' vectors, which are arrays in all but their text.
+   */
+  private static final int VECTOR = -2;
+
   public static final SqlType BOOL = of(TypeKind.BOOL);
   public static final SqlType INT2 = of(TypeKind.INT2);
   public static final SqlType INT4 = of(TypeKind.INT4);
@@ -16,6 +21,10 @@ public record SqlType(TypeKind kind, int typmod, boolean array) {
   public static final SqlType TIMESTAMPTZ = of(TypeKind.TIMESTAMPTZ);
   public static final SqlType INTERVAL = of(TypeKind.INTERVAL);
   public static final SqlType UNKNOWN = of(TypeKind.UNKNOWN);
+
+  public static final SqlType OID = of(TypeKind.OID);
+  public static final SqlType INT2VECTOR = new SqlType(TypeKind.INT2, VECTOR, true);
+  public static final SqlType OIDVECTOR = new SqlType(TypeKind.OID, VECTOR, true);
 
   public static SqlType of(TypeKind kind) {
     return new SqlType(kind, -1, false);
@@ -51,7 +60,11 @@ public record SqlType(TypeKind kind, int typmod, boolean array) {
   }
 
   public SqlType element() {
-    return new SqlType(kind, typmod, false);
+    return new SqlType(kind, isVector() ? -1 : typmod, false);
+  }
+
+  public boolean isVector() {
+    return typmod == VECTOR;
   }
 
   public SqlType asArray() {

@@ -10,9 +10,9 @@ package turntable.sql.type;
  *       infinities are the two ends of {@code long};
  *   <li>{@code BigDecimal}, whose scale is the display scale and never negative, or {@link
  *       NonFinite} for numeric;
- *   <li>{@code String} for the text types and json; {@code byte[]} for bytea; {@code UUID}; {@link
- *       Interval};
- *   <li>an unmodifiable {@code List} for an array or a record.
+ *   <li>{@code String} for the text types, json and jsonb (in its canonical text); {@code byte[]}
+ *       for bytea; {@code UUID}; {@link Interval};
+ *   <li>an unmodifiable {@code List} for an array, and a {@link RowValue} for a record.
  * </ul>
  */
 public enum TypeKind {

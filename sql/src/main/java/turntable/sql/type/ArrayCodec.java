@@ -1,0 +1,147 @@
+package turntable.sql.type;
+
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.StringJoiner;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+
+/** Arrays of any type. */
+record ArrayCodec(SqlType type, TypeCodec element) implements TypeCodec {
+  @Override
+  public int compare(Object left, Object right) {
+    List<?> a = SqlArrays.flatten((List<?>) left);
+    List<?> b = SqlArrays.flatten((List<?>) right);
+    for (int i = 0; i < Math.min(a.size(), b.size()); i++) {
+      int order = SqlArrays.compareElements(a.get(i), b.get(i), element);
+      if (order != 0) {
+        return order;
+      }
+    }
+    return Arrays.compare(shape(a.size(), left), shape(b.size(), right));
+  }
+
+  private static int[] shape(int count, Object array) {
+    List<Integer> lengths = SqlArrays.dimensions((List<?>) array);
+    return IntStream.concat(
+            IntStream.of(count, lengths.size()), lengths.stream().mapToInt(Integer::intValue))
+        .toArray();
+  }
+
+  @Override
+  public long hash(Object value) {
+    long hash = 0;
+    for (Object item : SqlArrays.flatten((List<?>) value)) {
+      hash = Wire.mix(hash + (item == null ? 1 : element.hash(item)));
+    }
+    return hash;
+  }
+
+  @Override
+  public String toText(Object value, Environment environment) {
+    StringJoiner out = type.isVector() ? new StringJoiner(" ") : new StringJoiner(",", "{", "}");
+    for (Object item : (List<?>) value) {
+      out.add(
+          item == null
+              ? "NULL"
+              : SqlArrays.isSubArray(item)
+                  ? toText(item, environment)
+                  : quote(element.toText(item, environment)));
+    }
+    return out.toString();
+  }
+
+  private static String quote(String text) {
+    boolean plain =
+        !text.isEmpty()
+            && !text.equalsIgnoreCase("null")
+            && text.chars().noneMatch(c -> Texts.isSpace(c) || "\"\\{},".indexOf(c) >= 0);
+    return plain ? text : '"' + text.replace("\\", "\\\\").replace("\"", "\\\"") + '"';
+  }
+
+  @Override
+  public Object fromText(String text, Environment environment) {
+    if (type.isVector()) {
+      return SqlArrays.vector(
+          Stream.of(text.split(" ", -1))
+              .filter(word -> !word.isEmpty())
+              .map(word -> (Long) element.fromText(word, environment))
+              .toList());
+    }
+    return SqlArrays.map(
+        ArrayLiteral.parse(text),
+        item -> item == null ? null : element.fromText((String) item, environment));
+  }
+
+  @Override
+  public byte[] toBinary(Object value) {
+    List<?> array = (List<?>) value;
+    List<Integer> lengths = SqlArrays.dimensions(array);
+    List<?> items = SqlArrays.flatten(array);
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    Wire.writeInt(out, lengths.size());
+    Wire.writeInt(out, items.stream().anyMatch(Objects::isNull) ? 1 : 0);
+    Wire.writeInt(out, Types.oid(type.element()));
+    for (int length : lengths) {
+      Wire.writeInt(out, length);
+      Wire.writeInt(out, type.isVector() ? 0 : 1);
+    }
+    for (Object item : items) {
+      Wire.writeElement(out, item, element);
+    }
+    return out.toByteArray();
+  }
+
+  @Override
+  public Object fromBinary(byte[] bytes) {
+    return Wire.decode(bytes, this::read);
+  }
+
+  private Object read(ByteBuffer in) {
+    int count = in.getInt();
+    int flags = in.getInt();
+    if (count < 0 || (flags & ~1) != 0) {
+      throw Wire.badBinary();
+    }
+    SqlArrays.checkDimensions(count);
+    if (in.getInt() != Types.oid(type.element())) {
+      throw new SqlException(
+          SqlState.DATATYPE_MISMATCH, "binary data has the wrong array element type");
+    }
+    int[] lengths = new int[count];
+    for (int i = 0; i < count; i++) {
+      lengths[i] = in.getInt();
+      if (lengths[i] < 0) {
+        throw Wire.badBinary();
+      }
+      if (in.getInt() != (type.isVector() ? 0 : 1) && lengths[i] > 0) {
+        throw ArrayLiteral.unusualLowerBound();
+      }
+    }
+    List<?> array =
+        count == 0 || IntStream.of(lengths).anyMatch(length -> length == 0)
+            ? List.of()
+            : readLevel(in, lengths, 0);
+    return type.isVector()
+        ? SqlArrays.vector(array.stream().map(Long.class::cast).toList())
+        : array;
+  }
+
+  private List<?> readLevel(ByteBuffer in, int[] lengths, int level) {
+    List<@Nullable Object> items = new ArrayList<>();
+    for (int i = 0; i < lengths[level]; i++) {
+      items.add(
+          level + 1 < lengths.length
+              ? readLevel(in, lengths, level + 1)
+              : Wire.readElement(in, element));
+    }
+    return SqlArrays.of(items);
+  }
+}

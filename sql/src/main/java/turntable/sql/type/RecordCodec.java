@@ -1,0 +1,112 @@
+package turntable.sql.type;
+
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+
+/** Anonymous records, compared field by field with NULL last. */
+record RecordCodec() implements TypeCodec {
+  @Override
+  public int compare(Object left, Object right) {
+    RowValue a = (RowValue) left;
+    RowValue b = (RowValue) right;
+    for (int i = 0; i < Math.min(a.size(), b.size()); i++) {
+      SqlType type = a.types().get(i).unmodified();
+      if (!type.equals(b.types().get(i).unmodified())) {
+        throw new SqlException(
+            SqlState.DATATYPE_MISMATCH,
+            "cannot compare dissimilar column types "
+                + Types.displayName(type)
+                + " and "
+                + Types.displayName(b.types().get(i))
+                + " at record column "
+                + (i + 1));
+      }
+      int order = SqlArrays.compareElements(a.get(i), b.get(i), Types.codec(type));
+      if (order != 0) {
+        return order;
+      }
+    }
+    if (a.size() != b.size()) {
+      throw new SqlException(
+          SqlState.DATATYPE_MISMATCH,
+          "cannot compare record types with different numbers of columns");
+    }
+    return 0;
+  }
+
+  @Override
+  public long hash(Object value) {
+    RowValue row = (RowValue) value;
+    long hash = 0;
+    for (int i = 0; i < row.size(); i++) {
+      Object field = row.get(i);
+      hash = Wire.mix(hash + (field == null ? 1 : Types.codec(row.types().get(i)).hash(field)));
+    }
+    return hash;
+  }
+
+  @Override
+  public String toText(Object value, Environment environment) {
+    RowValue row = (RowValue) value;
+    StringJoiner out = new StringJoiner(",", "(", ")");
+    for (int i = 0; i < row.size(); i++) {
+      Object field = row.get(i);
+      out.add(
+          field == null ? "" : quote(Types.codec(row.types().get(i)).toText(field, environment)));
+    }
+    return out.toString();
+  }
+
+  private static String quote(String text) {
+    boolean plain =
+        !text.isEmpty()
+            && text.chars().noneMatch(c -> Texts.isSpace(c) || "\"\\(),".indexOf(c) >= 0);
+    return plain ? text : '"' + text.replace("\\", "\\\\").replace("\"", "\"\"") + '"';
+  }
+
+  @Override
+  public Object fromText(String text, Environment environment) {
+    throw SqlException.unsupported("input of anonymous composite types");
+  }
+
+  @Override
+  public byte[] toBinary(Object value) {
+    RowValue row = (RowValue) value;
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    Wire.writeInt(out, row.size());
+    for (int i = 0; i < row.size(); i++) {
+      Wire.writeInt(out, Types.oid(row.types().get(i)));
+      Wire.writeElement(out, row.get(i), Types.codec(row.types().get(i)));
+    }
+    return out.toByteArray();
+  }
+
+  @Override
+  public Object fromBinary(byte[] bytes) {
+    return Wire.decode(bytes, RecordCodec::read);
+  }
+
+  private static Object read(ByteBuffer in) {
+    int count = in.getInt();
+    if (count < 0 || count > in.remaining()) {
+      throw Wire.badBinary();
+    }
+    List<SqlType> types = new ArrayList<>();
+    @Nullable Object[] values = new Object[count];
+    for (int i = 0; i < count; i++) {
+      SqlType type = Types.ofOid(in.getInt());
+      if (type == null) {
+        throw Wire.badBinary();
+      }
+      types.add(type);
+      values[i] = Wire.readElement(in, Types.codec(type));
+    }
+    return new RowValue(RowValue.defaultNames(count), types, values);
+  }
+}

@@ -1,0 +1,120 @@
+package turntable.sql.type;
+
+import java.util.AbstractList;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+
+/** Array values. Further dimensions are nested lists, and only a catalog's vectors start at 0. */
+public final class SqlArrays {
+  static final int MAX_DIMENSIONS = 6;
+
+  private static final class ZeroBased extends AbstractList<Long> {
+    private final List<Long> elements;
+
+    ZeroBased(List<Long> elements) {
+      this.elements = elements;
+    }
+
+    @Override
+    public Long get(int index) {
+      return elements.get(index);
+    }
+
+    @Override
+    public int size() {
+      return elements.size();
+    }
+  }
+
+  private SqlArrays() {}
+
+  /** The value of an int2vector or an oidvector. */
+  public static List<Long> vector(List<Long> elements) {
+    return new ZeroBased(elements);
+  }
+
+  public static int lowerBound(List<?> array) {
+    return array instanceof ZeroBased ? 0 : 1;
+  }
+
+  /** Wraps elements, which may be NULL and which the caller no longer changes. */
+  public static List<?> of(List<?> elements) {
+    return Collections.unmodifiableList(elements);
+  }
+
+  public static boolean isSubArray(@Nullable Object element) {
+    return element instanceof List && !(element instanceof RowValue);
+  }
+
+  /** The length of each dimension; none for an empty array. */
+  public static List<Integer> dimensions(List<?> array) {
+    List<Integer> lengths = new ArrayList<>();
+    Object level = array;
+    while (isSubArray(level) && level instanceof List<?> list && !list.isEmpty()) {
+      lengths.add(list.size());
+      level = list.getFirst();
+    }
+    return lengths;
+  }
+
+  /** Every element, in storage order. */
+  public static List<?> flatten(List<?> array) {
+    if (array.isEmpty() || !isSubArray(array.getFirst())) {
+      return array;
+    }
+    List<@Nullable Object> elements = new ArrayList<>();
+    for (Object inner : array) {
+      elements.addAll(flatten((List<?>) inner));
+    }
+    return elements;
+  }
+
+  /** Converts each element, NULLs included, and keeps the shape. */
+  public static List<?> map(List<?> array, Function<@Nullable Object, @Nullable Object> convert) {
+    List<@Nullable Object> converted = new ArrayList<>(array.size());
+    for (Object element : array) {
+      converted.add(isSubArray(element) ? map((List<?>) element, convert) : convert.apply(element));
+    }
+    return of(converted);
+  }
+
+  /** Makes the arrays, which must have one shape, the rows of a new outer dimension. */
+  public static List<?> stack(List<?> rows) {
+    Set<List<Integer>> shapes = new HashSet<>();
+    for (Object row : rows) {
+      shapes.add(row == null ? List.of() : dimensions((List<?>) row));
+    }
+    if (shapes.size() > 1) {
+      throw new SqlException(
+          SqlState.ARRAY_SUBSCRIPT_ERROR,
+          "multidimensional arrays must have array expressions with matching dimensions");
+    }
+    for (List<Integer> shape : shapes) {
+      checkDimensions(shape.size() + 1);
+    }
+    return shapes.contains(List.<Integer>of()) ? List.of() : of(rows);
+  }
+
+  static void checkDimensions(int count) {
+    if (count > MAX_DIMENSIONS) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "number of array dimensions (" + count + ") exceeds the maximum allowed (6)");
+    }
+  }
+
+  /** Orders two elements, with NULL equal to itself and above all else. */
+  public static int compareElements(
+      @Nullable Object left, @Nullable Object right, TypeCodec codec) {
+    return left == null || right == null
+        ? Boolean.compare(left == null, right == null)
+        : codec.compare(left, right);
+  }
+}

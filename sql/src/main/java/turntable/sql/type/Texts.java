@@ -1,0 +1,155 @@
+package turntable.sql.type;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+
+/** Text under the C collation: ordered by code point, with letter case known only for ASCII. */
+public final class Texts {
+  /** The most characters in one computed value; enough for any document, and safe for the heap. */
+  public static final int MAX_LENGTH = 256 << 20;
+
+  private Texts() {}
+
+  public static int compare(String left, String right) {
+    int shared = Math.min(left.length(), right.length());
+    for (int i = 0; i < shared; i++) {
+      char a = left.charAt(i);
+      char b = right.charAt(i);
+      if (a != b) {
+        // A surrogate stands for a code point above every other char.
+        return Character.isSurrogate(a) == Character.isSurrogate(b)
+            ? a - b
+            : Character.isSurrogate(a) ? 1 : -1;
+      }
+    }
+    return left.length() - right.length();
+  }
+
+  public static int length(String text) {
+    return text.codePointCount(0, text.length());
+  }
+
+  /** The index of the char after {@code count} characters, kept within the text. */
+  public static int offset(String text, long count) {
+    if (count <= 0) {
+      return 0;
+    }
+    return count >= length(text) ? text.length() : text.offsetByCodePoints(0, (int) count);
+  }
+
+  public static boolean isSpace(int c) {
+    return c == ' ' || (c >= '\t' && c <= '\r');
+  }
+
+  public static boolean isDigit(int c) {
+    return c >= '0' && c <= '9';
+  }
+
+  public static boolean isLetter(int c) {
+    return (c >= 'a' && c <= 'z') || (c >= 'A' && c <= 'Z');
+  }
+
+  public static String trim(String text) {
+    int start = 0;
+    int end = text.length();
+    while (start < end && isSpace(text.charAt(start))) {
+      start++;
+    }
+    while (start < end && isSpace(text.charAt(end - 1))) {
+      end--;
+    }
+    return text.substring(start, end);
+  }
+
+  public static String withoutPadding(String text) {
+    int end = text.length();
+    while (end > 0 && text.charAt(end - 1) == ' ') {
+      end--;
+    }
+    return text.substring(0, end);
+  }
+
+  public static String lower(String text) {
+    return shiftCase(text, 'A', 'a');
+  }
+
+  public static String upper(String text) {
+    return shiftCase(text, 'a', 'A');
+  }
+
+  private static String shiftCase(String text, char from, char to) {
+    char[] chars = text.toCharArray();
+    for (int i = 0; i < chars.length; i++) {
+      if (chars[i] >= from && chars[i] < from + 26) {
+        chars[i] = (char) (chars[i] - from + to);
+      }
+    }
+    return new String(chars);
+  }
+
+  /** Decodes UTF-8, refusing malformed bytes and NUL. */
+  public static String decode(byte[] bytes) {
+    String text = new String(bytes, UTF_8);
+    if (text.indexOf(0) >= 0 || (text.indexOf(0xfffd) >= 0 && !isWellFormed(bytes))) {
+      throw new SqlException(
+          SqlState.CHARACTER_NOT_IN_REPERTOIRE, "invalid byte sequence for encoding \"UTF8\"");
+    }
+    return text;
+  }
+
+  private static boolean isWellFormed(byte[] bytes) {
+    try {
+      UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes));
+      return true;
+    } catch (CharacterCodingException e) {
+      return false;
+    }
+  }
+
+  public static int checkLength(long length) {
+    if (length > MAX_LENGTH) {
+      throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "requested length too large");
+    }
+    return (int) length;
+  }
+
+  /** Fits text to a string type. Losing anything but spaces is an error unless {@code truncate}. */
+  public static String fit(String text, SqlType type, boolean truncate) {
+    if (type.kind() == TypeKind.NAME) {
+      return clipToBytes(text, 63);
+    }
+    if (type.kind() == TypeKind.CHAR) {
+      return text.substring(0, offset(text, 1));
+    }
+    if (!type.hasModifier()) {
+      return text;
+    }
+    int excess = length(text) - type.length();
+    if (excess <= 0) {
+      return type.kind() == TypeKind.BPCHAR ? text + " ".repeat(-excess) : text;
+    }
+    int end = offset(text, type.length());
+    if (!truncate && withoutPadding(text).length() > end) {
+      throw new SqlException(
+          SqlState.STRING_DATA_RIGHT_TRUNCATION,
+          "value too long for type " + Types.displayName(type));
+    }
+    return text.substring(0, end);
+  }
+
+  private static String clipToBytes(String text, int limit) {
+    byte[] bytes = text.getBytes(UTF_8);
+    if (bytes.length <= limit) {
+      return text;
+    }
+    int end = limit;
+    while ((bytes[end] & 0xc0) == 0x80) {
+      end--;
+    }
+    return new String(bytes, 0, end, UTF_8);
+  }
+}
