@@ -1,0 +1,162 @@
+package turntable.sql.syntax;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A scalar expression. The standard's special call forms, such as EXTRACT and TRIM, arrive as plain
+ * calls.
+ */
+public sealed interface Expression {
+  int position();
+
+  enum LiteralKind {
+    NULL,
+    BOOLEAN,
+    NUMBER,
+    STRING
+  }
+
+  /**
+   * A constant. A number's text may start with a minus sign; a string's text has its escapes
+   * resolved.
+   */
+  record Literal(LiteralKind kind, String text, int position) implements Expression {}
+
+  /** {@code $number}, counted from one. */
+  record Placeholder(int number, int position) implements Expression {}
+
+  /** A column, or a whole row, after up to two qualifiers. */
+  record ColumnName(List<String> parts, int position) implements Expression {}
+
+  /** {@code *} or {@code qualifier.*}. */
+  record Star(List<String> qualifier, int position) implements Expression {}
+
+  /** The keyword DEFAULT in place of a value. */
+  record Default(int position) implements Expression {}
+
+  /** An infix operator. LIKE and its relatives arrive as their operators, such as {@code ~~}. */
+  record Infix(String operator, Expression left, Expression right, int position)
+      implements Expression {}
+
+  record Prefix(String operator, Expression operand, int position) implements Expression {}
+
+  /** A whole run of ANDs or of ORs. */
+  record Junction(boolean and, List<Expression> terms, int position) implements Expression {}
+
+  record Negation(Expression operand, int position) implements Expression {}
+
+  enum Tested {
+    NULL,
+    TRUE,
+    FALSE,
+    UNKNOWN
+  }
+
+  record Is(Expression operand, Tested tested, boolean negated, int position)
+      implements Expression {}
+
+  record IsDistinct(Expression left, Expression right, boolean negated, int position)
+      implements Expression {}
+
+  record Between(
+      Expression value,
+      Expression low,
+      Expression high,
+      boolean symmetric,
+      boolean negated,
+      int position)
+      implements Expression {}
+
+  record In(Expression value, List<Expression> candidates, boolean negated, int position)
+      implements Expression {}
+
+  /** {@code value operator ANY (array)}, or ALL. */
+  record QuantifiedArray(
+      String operator, boolean all, Expression value, Expression array, int position)
+      implements Expression {}
+
+  /** {@code value operator ANY (query)}, or ALL. IN is {@code = ANY}. */
+  record QuantifiedQuery(String operator, boolean all, Expression value, Query query, int position)
+      implements Expression {}
+
+  record Subquery(Query query, int position) implements Expression {}
+
+  record ExistsQuery(Query query, int position) implements Expression {}
+
+  record ArrayQuery(Query query, int position) implements Expression {}
+
+  record ArrayOf(List<Expression> elements, int position) implements Expression {}
+
+  record RowOf(List<Expression> fields, int position) implements Expression {}
+
+  record Subscript(Expression array, Expression index, int position) implements Expression {}
+
+  record Slice(
+      Expression array, @Nullable Expression lower, @Nullable Expression upper, int position)
+      implements Expression {}
+
+  /** {@code (row).field}, or {@code (row).*} when the field is null. */
+  record FieldOf(Expression row, @Nullable String field, int position) implements Expression {}
+
+  record Cast(Expression operand, TypeName type, int position) implements Expression {}
+
+  record Collate(Expression operand, String collation, int position) implements Expression {}
+
+  record CaseWhen(
+      @Nullable Expression operand,
+      List<Branch> branches,
+      @Nullable Expression otherwise,
+      int position)
+      implements Expression {}
+
+  record Branch(Expression when, Expression then) {}
+
+  enum Form {
+    COALESCE,
+    NULLIF,
+    GREATEST,
+    LEAST,
+    GROUPING
+  }
+
+  /** Something that looks like a call but has typing rules of its own. */
+  record SpecialForm(Form form, List<Expression> arguments, int position) implements Expression {}
+
+  /** An argument written as {@code name => value}. */
+  record NamedArgument(String name, Expression value, int position) implements Expression {}
+
+  /**
+   * A call of a plain, aggregate, window or set-returning function.
+   *
+   * @param withinGroup whether {@code order} was written as WITHIN GROUP
+   */
+  record FunctionCall(
+      QualifiedName name,
+      List<Expression> arguments,
+      boolean star,
+      boolean distinct,
+      List<Query.Ordering> order,
+      boolean withinGroup,
+      @Nullable Expression filter,
+      @Nullable WindowSpec over)
+      implements Expression {
+    /** A call of a built-in function with no clauses. */
+    public static FunctionCall of(String name, List<Expression> arguments, int position) {
+      return new FunctionCall(
+          new QualifiedName("pg_catalog", name, position),
+          arguments,
+          false,
+          false,
+          List.of(),
+          false,
+          null,
+          null);
+    }
+
+    @Override
+    public int position() {
+      return name.position();
+    }
+  }
+}

@@ -1,0 +1,163 @@
+package turntable.sql.syntax;
+
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A statement that defines, changes or removes a schema or a relation. */
+public sealed interface SchemaChange extends Statement {
+  enum ObjectKind {
+    SCHEMA,
+    TABLE,
+    VIEW,
+    INDEX,
+    SEQUENCE,
+    COLUMN
+  }
+
+  enum OnCommit {
+    PRESERVE_ROWS,
+    DELETE_ROWS,
+    DROP
+  }
+
+  /** What CREATE TABLE and CREATE TABLE AS have in common. */
+  record TableHeader(
+      QualifiedName name,
+      boolean temporary,
+      boolean ifNotExists,
+      List<Statement.Option> storage,
+      OnCommit onCommit) {}
+
+  /** A null means that the option was not stated, or was NO MINVALUE or NO MAXVALUE. */
+  record SequenceOptions(
+      @Nullable TypeName type,
+      @Nullable Long start,
+      @Nullable Long increment,
+      @Nullable Long min,
+      @Nullable Long max) {}
+
+  record IdentitySpec(boolean always, SequenceOptions options) {}
+
+  /**
+   * A column.
+   *
+   * @param serial whether it was declared serial; {@code type} is then the integer type behind it
+   * @param constraints its own keys and checks, in the form that they would have on the table
+   */
+  record ColumnDefinition(
+      String name,
+      TypeName type,
+      boolean serial,
+      boolean notNull,
+      @Nullable Sourced<Expression> defaultValue,
+      @Nullable IdentitySpec identity,
+      List<Constraint> constraints) {}
+
+  sealed interface Constraint {
+    @Nullable String name();
+  }
+
+  record KeyConstraint(@Nullable String name, boolean primary, List<String> columns)
+      implements Constraint {}
+
+  record CheckConstraint(@Nullable String name, Sourced<Expression> condition)
+      implements Constraint {}
+
+  /**
+   * {@code LIKE table}, to stand before the column at {@code index}. {@code including} holds words
+   * such as {@code defaults} and {@code indexes}; ALL is spelled out.
+   */
+  record LikeTable(QualifiedName table, int index, Set<String> including) {}
+
+  record CreateSchema(String name, boolean ifNotExists, @Nullable String owner)
+      implements SchemaChange {}
+
+  /** {@code constraints} holds every constraint in written order, those of the columns included. */
+  record CreateTable(
+      TableHeader header,
+      List<ColumnDefinition> columns,
+      List<Constraint> constraints,
+      List<LikeTable> likes)
+      implements SchemaChange {}
+
+  /** CREATE TABLE AS, or SELECT INTO. */
+  record CreateTableAs(
+      TableHeader header, List<String> columns, Sourced<Query> query, boolean withData)
+      implements SchemaChange {}
+
+  record CreateView(
+      QualifiedName name,
+      boolean orReplace,
+      boolean temporary,
+      List<String> columns,
+      Sourced<Query> query)
+      implements SchemaChange {}
+
+  /**
+   * Each key is a column name or an expression; its direction changes no answer and is not kept.
+   */
+  record CreateIndex(
+      @Nullable String name,
+      QualifiedName table,
+      boolean unique,
+      boolean ifNotExists,
+      String method,
+      List<Sourced<Expression>> keys,
+      @Nullable Sourced<Expression> where)
+      implements SchemaChange {}
+
+  record CreateSequence(
+      QualifiedName name, boolean temporary, boolean ifNotExists, SequenceOptions options)
+      implements SchemaChange {}
+
+  record Drop(ObjectKind kind, List<QualifiedName> names, boolean ifExists, boolean cascade)
+      implements SchemaChange {}
+
+  record Truncate(List<QualifiedName> tables, boolean restartIdentity, boolean cascade)
+      implements SchemaChange {}
+
+  /** For a column, {@code name} is its table. A null text removes the comment. */
+  record Comment(
+      ObjectKind kind, QualifiedName name, @Nullable String column, @Nullable String text)
+      implements SchemaChange {}
+
+  /** ALTER TABLE, and the renames and owner changes of the other kinds. */
+  record Alter(ObjectKind kind, QualifiedName name, boolean ifExists, List<Alteration> alterations)
+      implements SchemaChange {}
+
+  sealed interface Alteration {}
+
+  record AddColumn(ColumnDefinition column, boolean ifNotExists) implements Alteration {}
+
+  record DropColumn(String column, boolean ifExists, boolean cascade) implements Alteration {}
+
+  record RenameColumn(String column, String newName) implements Alteration {}
+
+  record RenameTo(String newName) implements Alteration {}
+
+  record SetSchema(String schema) implements Alteration {}
+
+  record AddConstraint(Constraint constraint) implements Alteration {}
+
+  record DropConstraint(String name, boolean ifExists, boolean cascade) implements Alteration {}
+
+  record RenameConstraint(String name, String newName) implements Alteration {}
+
+  /** A null value drops the default. */
+  record SetDefault(String column, @Nullable Sourced<Expression> value) implements Alteration {}
+
+  record SetNotNull(String column, boolean notNull) implements Alteration {}
+
+  record SetType(String column, TypeName type, @Nullable Sourced<Expression> using)
+      implements Alteration {}
+
+  record AddIdentity(String column, IdentitySpec identity) implements Alteration {}
+
+  record DropIdentity(String column, boolean ifExists) implements Alteration {}
+
+  record SetOwner(String role) implements Alteration {}
+
+  /** {@code engine} is {@code a} or {@code b}. */
+  record SetEngine(String engine, boolean force) implements Alteration {}
+}

@@ -1,0 +1,133 @@
+package turntable.sql.syntax;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One statement. Writes are in {@link Modification}, and schema changes in {@link SchemaChange}.
+ */
+public sealed interface Statement
+    permits Statement.Plannable,
+        Statement.TransactionControl,
+        Statement.SessionCommand,
+        Statement.CursorCommand,
+        Statement.CopyFrom,
+        Statement.CopyTo,
+        Statement.Explain,
+        Statement.Vacuum,
+        Statement.CallProcedure,
+        SchemaChange,
+        AccessChange {
+  /** What the binder turns into a plan. */
+  sealed interface Plannable extends Statement permits Query, Modification {}
+
+  /**
+   * An option of COPY, EXPLAIN, VACUUM, a table or a role. Older keyword forms arrive in the newer
+   * form, so {@code CSV} is {@code format csv}.
+   *
+   * @param values empty for a bare name, several for a list of columns; a star is {@code *}
+   */
+  record Option(String name, List<String> values) {}
+
+  sealed interface TransactionControl extends Statement {}
+
+  enum Isolation {
+    READ_UNCOMMITTED,
+    READ_COMMITTED,
+    REPEATABLE_READ,
+    SERIALIZABLE
+  }
+
+  /** A null means that the mode was not stated. */
+  record TransactionModes(
+      @Nullable Isolation isolation, @Nullable Boolean readOnly, @Nullable Boolean deferrable) {}
+
+  /** {@code start} is set for START TRANSACTION, whose command tag differs. */
+  record Begin(TransactionModes modes, boolean start) implements TransactionControl {}
+
+  record Commit(boolean chain) implements TransactionControl {}
+
+  record Rollback(boolean chain) implements TransactionControl {}
+
+  record Savepoint(String name) implements TransactionControl {}
+
+  record ReleaseSavepoint(String name) implements TransactionControl {}
+
+  record RollbackToSavepoint(String name) implements TransactionControl {}
+
+  /** {@code session} is set for SET SESSION CHARACTERISTICS. */
+  record SetTransaction(TransactionModes modes, boolean session) implements TransactionControl {}
+
+  sealed interface SessionCommand extends Statement {}
+
+  /**
+   * The name is in lower case, and no values means DEFAULT. TIME ZONE, NAMES, SCHEMA and ROLE
+   * arrive as their settings.
+   */
+  record SetSetting(String name, List<String> values, boolean local) implements SessionCommand {}
+
+  /** A null name means ALL. */
+  record Reset(@Nullable String name) implements SessionCommand {}
+
+  /** A null name means ALL. */
+  record Show(@Nullable String name) implements SessionCommand {}
+
+  enum Discarded {
+    ALL,
+    PLANS,
+    SEQUENCES,
+    TEMP
+  }
+
+  record Discard(Discarded what) implements SessionCommand {}
+
+  /** UNLISTEN, which pools send to reset a connection. No session can listen. */
+  record Unlisten() implements SessionCommand {}
+
+  record Prepare(String name, List<TypeName> parameters, Sourced<Plannable> statement)
+      implements SessionCommand {}
+
+  record Execute(String name, List<Sourced<Expression>> arguments) implements SessionCommand {}
+
+  /** A null name means ALL. */
+  record Deallocate(@Nullable String name) implements SessionCommand {}
+
+  sealed interface CursorCommand extends Statement {}
+
+  /** {@code scroll} is set only for an explicit SCROLL. */
+  record Declare(String name, boolean binary, boolean scroll, boolean hold, Sourced<Query> query)
+      implements CursorCommand {}
+
+  enum Direction {
+    FORWARD,
+    BACKWARD,
+    ABSOLUTE,
+    RELATIVE
+  }
+
+  /**
+   * FETCH or MOVE. ALL is a count of {@link Long#MAX_VALUE}; FIRST and LAST are ABSOLUTE 1 and -1.
+   */
+  record Fetch(String name, Direction direction, long count, boolean move)
+      implements CursorCommand {}
+
+  /** A null name means ALL. */
+  record Close(@Nullable String name) implements CursorCommand {}
+
+  /** COPY FROM STDIN. No columns means all of them. */
+  record CopyFrom(QualifiedName table, List<String> columns, List<Option> options)
+      implements Statement {}
+
+  /** COPY TO STDOUT. Where a table was named, the query selects its columns. */
+  record CopyTo(@Nullable QualifiedName table, Sourced<Query> query, List<Option> options)
+      implements Statement {}
+
+  record Explain(List<Option> options, Sourced<Statement> statement) implements Statement {}
+
+  /** VACUUM, or ANALYZE alone. */
+  record Vacuum(boolean analyzeOnly, List<Option> options, List<QualifiedName> tables)
+      implements Statement {}
+
+  record CallProcedure(QualifiedName name, List<Sourced<Expression>> arguments)
+      implements Statement {}
+}

@@ -1,0 +1,9 @@
+/**
+ * PostgreSQL statements as they were written, before any name or type is resolved. Identifiers are
+ * already folded to lower case unless quoted. A {@code position} counts characters from one, as the
+ * protocol's error field does.
+ */
+@NullMarked
+package turntable.sql.syntax;
+
+import org.jspecify.annotations.NullMarked;
