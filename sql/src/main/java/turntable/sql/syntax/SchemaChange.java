@@ -81,7 +81,7 @@ public sealed interface SchemaChange extends Statement {
       List<LikeTable> likes)
       implements SchemaChange {}
 
-  /** CREATE TABLE AS, or SELECT INTO. */
+  /** CREATE TABLE AS. */
   record CreateTableAs(
       TableHeader header, List<String> columns, Sourced<Query> query, boolean withData)
       implements SchemaChange {}

@@ -1,0 +1,83 @@
+package turntable.sql.parse;
+
+import turntable.sql.syntax.AccessChange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+
+import turntable.sql.syntax.AccessChange.*;
+import turntable.sql.syntax.Statement.Option;
+/** Roles and privileges. Each entry point starts after its statement's first word. */
+final class AccessParser {
+  private static final Set<String> FLAGS = Keywords.words("superuser createdb createrole inherit login replication bypassrls");
+
+  private AccessParser() {}
+
+  static CreateRole createRole(Tokens in) {
+    boolean user = in.next().is("user");
+    String name = in.name();
+    List<Option> options = options(in);
+    if (user) { options.addFirst(new Option("login", List.of())); }
+    return new CreateRole(name, options);
+  }
+
+  static AlterRole alterRole(Tokens in) {
+    in.next();
+    String name = in.label();
+    in.refuse("renaming a role, or giving it settings,", "rename", "set", "reset", "in");
+    return new AlterRole(name, options(in));
+  }
+
+  static DropRole dropRole(Tokens in) {
+    in.next();
+    boolean ifExists = SchemaParser.ifExists(in);
+    return new DropRole(in.list(Tokens::name), ifExists);
+  }
+
+  private static List<Option> options(Tokens in) {
+    in.accept("with");
+    List<Option> options = new ArrayList<>();
+    while (!in.atStatementEnd()) { options.add(option(in)); }
+    return options;
+  }
+
+  private static Option option(Tokens in) {
+    if (in.accept("password") || in.accept("encrypted", "password")) { return new Option("password", in.accept("null") ? List.of() : List.of(in.string())); }
+    if (in.accept("connection", "limit")) { return new Option("connection limit", List.of(Long.toString(in.signedInteger()))); }
+    if (in.accept("valid", "until")) { return new Option("valid until", List.of(in.string())); }
+    if (in.accept("in", "role") || in.accept("in", "group")) { return new Option("in role", in.list(Tokens::label)); }
+    in.refuse("this role option", "role", "admin", "user", "sysid", "unencrypted");
+    String word = in.peek().symbol();
+    if (!FLAGS.contains(word.startsWith("no") ? word.substring(2) : word)) { throw in.unexpected(); }
+    return new Option(in.next().text(), List.of());
+  }
+
+  static AccessChange grant(Tokens in, boolean revoke) {
+    if (in.peek(1).is("option")) { throw in.unsupported("GRANT OPTION"); }
+    List<String> granted = in.list(Tokens::label);
+    in.accept("privileges");
+    in.refuse("a privilege on a column", "(");
+    if (!in.accept("on")) { return new GrantRole(revoke, granted, grantees(in, revoke)); }
+    return new Grant(revoke, granted, scope(in), in.list(Tokens::qualifiedName), grantees(in, revoke));
+  }
+
+  private static Scope scope(Tokens in) {
+    if (in.accept("all", "tables", "in", "schema")) { return Scope.ALL_TABLES_IN_SCHEMA; }
+    if (in.accept("all", "sequences", "in", "schema")) { return Scope.ALL_SEQUENCES_IN_SCHEMA; }
+    if (!in.at("all") && !in.peek(1).isName()) { return Scope.TABLE; }
+    String word = in.acceptAny("table", "sequence", "schema", "database");
+    if (word.isEmpty()) { throw in.unsupported("a privilege on this kind of object"); }
+    return Scope.valueOf(word.toUpperCase(Locale.ROOT));
+  }
+
+  private static List<String> grantees(Tokens in, boolean revoke) {
+    in.expect(revoke ? "from" : "to");
+    in.accept("group");
+    List<String> grantees = in.list(Tokens::label);
+    in.refuse("GRANT OPTION", "with");
+    in.refuse("GRANTED BY", "granted");
+    SchemaParser.cascade(in);
+    return grantees;
+  }
+}

@@ -1,0 +1,162 @@
+package turntable.sql.parse;
+
+import java.util.ArrayList;
+import turntable.sql.syntax.Expression;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.syntax.QualifiedName;
+import turntable.sql.syntax.Query;
+import turntable.sql.syntax.SchemaChange;
+import java.util.Set;
+import turntable.sql.syntax.Sourced;
+import turntable.sql.SqlException;
+import turntable.sql.syntax.TypeName;
+
+import turntable.sql.syntax.SchemaChange.*;
+/** CREATE, DROP, TRUNCATE and COMMENT. Each entry point starts after its statement's first word. */
+final class SchemaParser {
+  /** The first words of the kinds of object that PostgreSQL has and we lack. */
+  private static final Set<String> OTHER_OBJECTS = Keywords.words("""
+      access aggregate cast collation constraint conversion database default domain event extension foreign
+      function language large materialized operator owned policy procedural procedure publication
+      recursive role routine rule server statistics subscription system tablespace text transform trigger
+      trusted type user""");
+
+  private SchemaParser() {}
+
+  static SchemaChange create(Tokens in) {
+    boolean orReplace = in.accept("or", "replace");
+    boolean scoped = !in.acceptAny("global", "local").isEmpty();
+    boolean temporary = !(scoped ? in.expectAny("temp", "temporary") : in.acceptAny("temp", "temporary")).isEmpty();
+    // An unlogged table only gives up durability, so it is made as an ordinary one.
+    in.accept("unlogged");
+    boolean unique = in.at("unique", "index") && in.accept("unique");
+    if (orReplace && !in.at("view")) { throw otherObject(in, "CREATE"); }
+    return switch (kind(in, "CREATE")) {
+      case TABLE -> TableParser.createTable(in, temporary);
+      case VIEW -> view(in, orReplace, temporary);
+      case INDEX -> index(in, unique);
+      case SEQUENCE -> {
+        boolean ifNotExists = ifNotExists(in);
+        yield new CreateSequence(in.qualifiedName(), temporary, ifNotExists, sequenceOptions(in));
+      }
+      case SCHEMA -> schema(in);
+      case COLUMN -> throw in.unexpected();
+    };
+  }
+
+  static ObjectKind kind(Tokens in, String verb) {
+    String word = in.acceptAny("table", "view", "index", "sequence", "schema");
+    if (word.isEmpty()) { throw otherObject(in, verb); }
+    return ObjectKind.valueOf(word.toUpperCase(Locale.ROOT));
+  }
+
+  private static SqlException otherObject(Tokens in, String verb) {
+    String word = in.peek().symbol();
+    if (!OTHER_OBJECTS.contains(word)) { return in.unexpected(); }
+    String kind = in.peek(1).is("view") || in.peek(1).is("table") || in.peek(1).is("privileges") ? word + " " + in.peek(1).text() : word;
+    return in.unsupported(verb + " " + kind.toUpperCase(Locale.ROOT));
+  }
+
+  static boolean ifNotExists(Tokens in) { return in.accept("if", "not", "exists"); }
+
+  static boolean ifExists(Tokens in) { return in.accept("if", "exists"); }
+
+  static boolean cascade(Tokens in) { return in.acceptAny("cascade", "restrict").equals("cascade"); }
+
+  private static CreateSchema schema(Tokens in) {
+    boolean ifNotExists = ifNotExists(in);
+    String name = in.at("authorization") ? in.peek(1).text() : in.name();
+    String owner = in.accept("authorization") ? in.label() : null;
+    in.refuse("CREATE SCHEMA with elements", "create", "grant");
+    return new CreateSchema(name, ifNotExists, owner);
+  }
+
+  private static CreateView view(Tokens in, boolean orReplace, boolean temporary) {
+    QualifiedName name = in.qualifiedName();
+    List<String> columns = in.columnNames();
+    in.refuse("a view option", "with");
+    in.expect("as");
+    Sourced<Query> query = in.sourced(QueryParser::query);
+    in.refuse("WITH CHECK OPTION", "with");
+    return new CreateView(name, orReplace, temporary, columns, query);
+  }
+
+  private static CreateIndex index(Tokens in, boolean unique) {
+    in.accept("concurrently");
+    boolean ifNotExists = ifNotExists(in);
+    String name = in.at("on") && !ifNotExists ? null : in.name();
+    in.expect("on");
+    QualifiedName table = FromParser.relation(in);
+    String method = in.accept("using") ? in.name() : "btree";
+    List<Sourced<Expression>> keys = in.parenthesizedList(SchemaParser::indexKey);
+    TableParser.indexOptions(in);
+    return new CreateIndex(name, table, unique, ifNotExists, method, keys, in.accept("where") ? in.sourced(ExpressionParser::expression) : null);
+  }
+
+  private static Sourced<Expression> indexKey(Tokens in) {
+    Sourced<Expression> key = in.sourced(OperandParser::operand);
+    TableParser.collation(in);
+    if (in.peek().isName() && !in.at("nulls")) {
+      // An operator class changes no answer.
+      in.qualifiedName();
+    }
+    in.acceptAny("asc", "desc");
+    if (in.accept("nulls")) { in.expectAny("first", "last"); }
+    return key;
+  }
+
+  static SequenceOptions sequenceOptions(Tokens in) {
+    TypeName type = null;
+    Map<String, Long> numbers = new HashMap<>();
+    while (!in.atStatementEnd() && !in.at(")")) {
+      in.refuse("a sequence that cycles", "cycle");
+      in.refuse("OWNED BY", "owned");
+      String word = in.expectAny("as", "no", "sequence", "start", "increment", "minvalue", "maxvalue", "cache");
+      switch (word) {
+        case "as" -> type = TypeParser.type(in);
+        case "no" -> in.expectAny("minvalue", "maxvalue", "cycle");
+        case "sequence" -> throw in.unsupported("SEQUENCE NAME");
+        default -> {
+          in.acceptAny("with", "by");
+          int position = in.position();
+          if (numbers.put(word, in.signedInteger()) != null) { throw Tokens.syntaxError("conflicting or redundant options", position); }
+        }
+      }
+    }
+    return new SequenceOptions(type, numbers.get("start"), numbers.get("increment"), numbers.get("minvalue"), numbers.get("maxvalue"));
+  }
+
+  static Drop drop(Tokens in) {
+    ObjectKind kind = kind(in, "DROP");
+    if (kind == ObjectKind.INDEX) { in.accept("concurrently"); }
+    boolean ifExists = ifExists(in);
+    return new Drop(kind, in.list(Tokens::qualifiedName), ifExists, cascade(in));
+  }
+
+  static Truncate truncate(Tokens in) {
+    in.accept("table");
+    List<QualifiedName> tables = in.list(FromParser::relation);
+    boolean restart = !in.accept("continue", "identity") && in.accept("restart", "identity");
+    return new Truncate(tables, restart, cascade(in));
+  }
+
+  static Comment comment(Tokens in) {
+    in.expect("on");
+    if (!in.accept("column")) { return new Comment(kind(in, "COMMENT ON"), in.qualifiedName(), null, commentText(in)); }
+    int position = in.position();
+    List<String> parts = new ArrayList<>(List.of(in.name()));
+    while (in.accept(".")) { parts.add(in.label()); }
+    if (parts.size() == 1) { throw Tokens.syntaxError("column name must be qualified", position); }
+    String column = parts.removeLast();
+    return new Comment(ObjectKind.COLUMN, Tokens.qualified(parts, position), column, commentText(in));
+  }
+
+  private static @Nullable String commentText(Tokens in) {
+    in.expect("is");
+    return in.accept("null") ? null : in.string();
+  }
+}

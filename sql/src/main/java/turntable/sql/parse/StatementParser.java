@@ -1,0 +1,99 @@
+package turntable.sql.parse;
+
+import java.util.ArrayList;
+import turntable.sql.syntax.Expression;
+import java.util.List;
+import java.util.Locale;
+import turntable.sql.syntax.QualifiedName;
+import java.util.Set;
+import turntable.sql.syntax.Sourced;
+import turntable.sql.syntax.Statement;
+
+import turntable.sql.syntax.Statement.*;
+/** Picks a statement's family by its first word, and reads the utility statements that belong to none. */
+final class StatementParser {
+  private static final Set<String> PLANNABLE = Keywords.words("select with values table ( insert update delete merge");
+  private static final Set<String> UNSUPPORTED = Keywords.words("checkpoint cluster do import listen load lock notify reassign refresh reindex security");
+  private static final Set<String> ROLE_WORDS = Keywords.words("role user group");
+
+  private StatementParser() {}
+
+  static Statement statement(Tokens in) {
+    String word = in.peek().symbol();
+    if (PLANNABLE.contains(word)) { return ModificationParser.plannable(in); }
+    if (UNSUPPORTED.contains(word)) { throw in.unsupported(word.toUpperCase(Locale.ROOT)); }
+    int mark = in.mark();
+    in.next();
+    boolean role = ROLE_WORDS.contains(in.peek().symbol()) && !in.peek(1).is("mapping");
+    return switch (word) {
+      case "begin", "start", "commit", "end", "rollback", "abort", "savepoint", "release" -> SessionParser.transactionControl(in, word);
+      case "set" -> SessionParser.set(in);
+      case "reset" -> new Reset(SessionParser.settingOrAll(in));
+      case "show" -> new Show(SessionParser.settingOrAll(in));
+      case "discard" -> SessionParser.discard(in);
+      case "unlisten" -> SessionParser.unlisten(in);
+      case "prepare" -> SessionParser.prepare(in);
+      case "execute" -> new Execute(in.name(), in.at("(") ? arguments(in) : List.of());
+      case "deallocate" -> SessionParser.deallocate(in);
+      case "declare" -> SessionParser.declare(in);
+      case "fetch", "move" -> SessionParser.fetch(in, word.equals("move"));
+      case "close" -> new Close(in.accept("all") ? null : in.name());
+      case "copy" -> CopyParser.copy(in);
+      case "explain" -> explain(in);
+      case "vacuum", "analyze", "analyse" -> vacuum(in, !word.equals("vacuum"));
+      case "call" -> new CallProcedure(in.qualifiedName(), in.accept("(", ")") ? List.of() : arguments(in));
+      case "create" -> role ? AccessParser.createRole(in) : SchemaParser.create(in);
+      case "alter" -> role ? AccessParser.alterRole(in) : AlterParser.alter(in);
+      case "drop" -> role ? AccessParser.dropRole(in) : SchemaParser.drop(in);
+      case "truncate" -> SchemaParser.truncate(in);
+      case "comment" -> SchemaParser.comment(in);
+      case "grant", "revoke" -> AccessParser.grant(in, word.equals("revoke"));
+      default -> {
+        in.reset(mark);
+        throw in.unexpected();
+      }
+    };
+  }
+
+  private static List<Sourced<Expression>> arguments(Tokens in) { return in.parenthesizedList(t -> t.sourced(ExpressionParser::expression)); }
+
+  private static Explain explain(Tokens in) {
+    List<Option> options = options(in, "analyze", "analyse", "verbose");
+    if (!PLANNABLE.contains(in.peek().symbol()) && !in.at("execute") && !in.at("declare") && !in.at("create")) { throw in.unexpected(); }
+    return new Explain(options, in.sourced(StatementParser::statement));
+  }
+
+  private static Vacuum vacuum(Tokens in, boolean analyzeOnly) {
+    List<Option> options = options(in, "full", "freeze", "verbose", "analyze", "analyse");
+    return new Vacuum(analyzeOnly, options, in.atStatementEnd() ? List.of() : in.list(StatementParser::tableWithColumns));
+  }
+
+  private static QualifiedName tableWithColumns(Tokens in) {
+    QualifiedName table = in.qualifiedName();
+    in.columnNames();
+    return table;
+  }
+
+  /** Options in parentheses, or else any of the given bare keywords. */
+  private static List<Option> options(Tokens in, String... keywords) {
+    if (in.at("(") && !in.atParenthesizedQuery()) { return in.parenthesizedList(StatementParser::option); }
+    List<Option> options = new ArrayList<>();
+    for (String word = in.acceptAny(keywords); !word.isEmpty(); word = in.acceptAny(keywords)) {
+      options.add(new Option(word.equals("analyse") ? "analyze" : word, List.of()));
+    }
+    return options;
+  }
+
+  static Option option(Tokens in) {
+    String name = in.label();
+    if (in.at(",") || in.at(")")) { return new Option(name, List.of()); }
+    return new Option(name, in.at("(") ? in.parenthesizedList(StatementParser::optionValue) : List.of(in.accept("*") ? "*" : optionValue(in)));
+  }
+
+  /** A word, a string or a signed number, as text. */
+  static String optionValue(Tokens in) {
+    if (in.at(Token.Kind.STRING) || in.peek().isLabel()) { return in.next().text(); }
+    String sign = in.acceptAny("-", "+").equals("-") ? "-" : "";
+    return sign + in.expect(Token.Kind.NUMBER).text();
+  }
+}

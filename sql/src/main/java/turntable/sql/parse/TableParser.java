@@ -1,0 +1,192 @@
+package turntable.sql.parse;
+
+import java.util.ArrayList;
+import turntable.sql.syntax.Expression;
+import java.util.function.Function;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.syntax.QualifiedName;
+import turntable.sql.syntax.Query;
+import turntable.sql.syntax.SchemaChange;
+import java.util.Set;
+import turntable.sql.syntax.Sourced;
+import turntable.sql.syntax.TypeName;
+
+import turntable.sql.syntax.SchemaChange.*;
+import turntable.sql.syntax.Statement.Option;
+/** CREATE TABLE, with the column and constraint definitions that ALTER TABLE shares. */
+final class TableParser {
+  private static final Map<String, String> SERIAL_TYPES = Map.of("smallserial", "int2", "serial2", "int2", "serial", "int4", "serial4", "int4", "bigserial", "int8", "serial8", "int8");
+  private static final Set<String> STARTS_CONSTRAINT = Keywords.words("constraint primary unique check foreign");
+  private static final Set<String> LIKE_OPTIONS = Keywords.words("comments compression constraints defaults generated identity indexes statistics storage");
+
+  private TableParser() {}
+
+  static SchemaChange createTable(Tokens in, boolean temporary) {
+    boolean ifNotExists = SchemaParser.ifNotExists(in);
+    QualifiedName name = in.qualifiedName();
+    in.refuse("a typed or partitioned table", "of", "partition");
+    if (!in.at("(") || (in.peek(1).isName() && (in.peek(2).is(",") || in.peek(2).is(")")))) {
+      List<String> names = in.columnNames();
+      TableHeader header = header(in, name, temporary, ifNotExists);
+      in.expect("as");
+      in.refuse("CREATE TABLE AS EXECUTE", "execute");
+      Sourced<Query> query = in.sourced(QueryParser::query);
+      return new CreateTableAs(header, names, query, in.accept("with", "data") || !in.accept("with", "no", "data"));
+    }
+    List<ColumnDefinition> columns = new ArrayList<>();
+    List<Constraint> constraints = new ArrayList<>();
+    List<LikeTable> likes = new ArrayList<>();
+    in.expect("(");
+    for (boolean more = !in.at(")"); more; more = in.accept(",")) {
+      if (atConstraint(in)) {
+        constraints.add(tableConstraint(in));
+      } else if (in.accept("like")) {
+        likes.add(like(in, columns.size()));
+      } else {
+        columns.add(column(in));
+        constraints.addAll(columns.getLast().constraints());
+      }
+    }
+    in.expect(")");
+    return new CreateTable(header(in, name, temporary, ifNotExists), columns, constraints, likes);
+  }
+
+  private static TableHeader header(Tokens in, QualifiedName name, boolean temporary, boolean ifNotExists) {
+    in.refuse("table inheritance", "inherits");
+    in.refuse("a partitioned table", "partition");
+    if (!in.accept("using", "heap")) { in.refuse("a table access method", "using"); }
+    List<Option> storage = in.accept("without", "oids") ? List.of() : storageOptions(in);
+    OnCommit onCommit = OnCommit.PRESERVE_ROWS;
+    if (in.accept("on", "commit") && !in.accept("preserve", "rows")) {
+      onCommit = in.accept("delete", "rows") ? OnCommit.DELETE_ROWS : OnCommit.DROP;
+      if (onCommit == OnCommit.DROP) { in.expect("drop"); }
+    }
+    tablespace(in);
+    return new TableHeader(name, temporary, ifNotExists, storage, onCommit);
+  }
+
+  private static List<Option> storageOptions(Tokens in) { return in.accept("with") ? in.parenthesizedList(TableParser::storageOption) : List.of(); }
+
+  private static Option storageOption(Tokens in) {
+    String name = in.label();
+    return new Option(in.accept(".") ? name + "." + in.label() : name, in.accept("=") ? List.of(StatementParser.optionValue(in)) : List.of());
+  }
+
+  private static void tablespace(Tokens in) {
+    if (!in.accept("tablespace", "pg_default")) { in.refuse("a tablespace", "tablespace"); }
+  }
+
+  private static LikeTable like(Tokens in, int index) {
+    QualifiedName table = in.qualifiedName();
+    Set<String> including = new HashSet<>();
+    while (in.at("including") || in.at("excluding")) {
+      boolean include = in.next().is("including");
+      if (!in.at("all") && !LIKE_OPTIONS.contains(in.peek().symbol())) { throw in.unexpected(); }
+      Set<String> words = in.accept("all") ? LIKE_OPTIONS : Set.of(in.next().text());
+      if (include) { including.addAll(words); } else { including.removeAll(words); }
+    }
+    return new LikeTable(table, index, Set.copyOf(including));
+  }
+
+  static ColumnDefinition column(Tokens in) {
+    String name = in.name();
+    TypeName type = TypeParser.type(in);
+    String behindSerial = type.array() ? null : SERIAL_TYPES.get(type.name().name());
+    Boolean notNull = behindSerial != null ? Boolean.TRUE : null;
+    Sourced<Expression> defaultValue = null;
+    IdentitySpec identity = null;
+    List<Constraint> constraints = new ArrayList<>();
+    while (!in.at(",") && !in.at(")") && !in.atStatementEnd()) {
+      String constraintName = in.accept("constraint") ? in.name() : null;
+      int position = in.position();
+      boolean hasDefault = defaultValue != null || identity != null || behindSerial != null;
+      if (hasDefault && (in.at("default") || in.at("generated"))) {
+        throw Tokens.syntaxError("multiple default values specified for column \"" + name + '"', position);
+      }
+      if (in.at("not", "null") || in.at("null")) {
+        boolean stated = in.accept("not");
+        in.next();
+        if (notNull != null && notNull != stated) {
+          throw Tokens.syntaxError("conflicting NULL/NOT NULL declarations for column \"" + name + '"', position);
+        }
+        notNull = stated;
+      } else if (in.accept("default")) {
+        defaultValue = in.sourced(ExpressionParser::restricted);
+      } else if (in.at("generated")) {
+        identity = identity(in);
+        notNull = true;
+      } else if (!collation(in)) {
+        constraints.add(constraint(in, constraintName, _ -> List.of(name)));
+      }
+    }
+    TypeName stored = behindSerial == null ? type : TypeParser.builtIn(behindSerial, type.modifiers(), type.name().position());
+    return new ColumnDefinition(name, stored, behindSerial != null, Boolean.TRUE.equals(notNull), defaultValue, identity, constraints);
+  }
+
+  /** Reads an optional COLLATE that names the only order we have. */
+  static boolean collation(Tokens in) {
+    if (!in.accept("collate")) { return false; }
+    QualifiedName name = in.qualifiedName();
+    Expression.Collate.requireByteOrder(name.name(), name.position());
+    return true;
+  }
+
+  static IdentitySpec identity(Tokens in) {
+    in.expect("generated");
+    boolean always = in.accept("always");
+    if (!always) { in.expect("by", "default"); }
+    in.expect("as");
+    in.refuse("a generated column", "(");
+    in.expect("identity");
+    return new IdentitySpec(always, in.at("(") ? in.parenthesized(SchemaParser::sequenceOptions) : new SequenceOptions(null, null, null, null, null));
+  }
+
+  static boolean atConstraint(Tokens in) { return STARTS_CONSTRAINT.contains(in.peek().symbol()) || in.at("exclude", "using") || in.at("exclude", "("); }
+
+  static Constraint tableConstraint(Tokens in) {
+    String name = in.accept("constraint") ? in.name() : null;
+    return constraint(in, name, TableParser::keyColumns);
+  }
+
+  private static List<String> keyColumns(Tokens in) {
+    in.refuse("a constraint made from an existing index", "using");
+    return in.parenthesizedList(Tokens::name);
+  }
+
+  private static Constraint constraint(Tokens in, @Nullable String name, Function<Tokens, List<String>> columns) {
+    in.refuse("a foreign key", "foreign", "references");
+    in.refuse("an exclusion constraint", "exclude");
+    Constraint constraint;
+    if (in.accept("check")) {
+      constraint = new CheckConstraint(name, in.parenthesized(t -> t.sourced(ExpressionParser::expression)));
+      in.accept("no", "inherit");
+    } else {
+      boolean primary = in.accept("primary");
+      in.expect(primary ? "key" : "unique");
+      nullsDistinct(in);
+      constraint = new KeyConstraint(name, primary, columns.apply(in));
+      indexOptions(in);
+    }
+    in.accept("not", "deferrable");
+    in.accept("initially", "immediate");
+    in.refuse("a deferrable constraint", "deferrable", "initially");
+    if (in.at("not", "valid")) { throw in.unsupported("NOT VALID"); }
+    return constraint;
+  }
+
+  private static void nullsDistinct(Tokens in) {
+    if (!in.accept("nulls", "distinct")) { in.refuse("NULLS NOT DISTINCT", "nulls"); }
+  }
+
+  /** Reads the clauses that only say how PostgreSQL should lay out an index. */
+  static void indexOptions(Tokens in) {
+    if (in.accept("include")) { in.parenthesizedList(Tokens::name); }
+    nullsDistinct(in);
+    storageOptions(in);
+    in.accept("using", "index");
+    tablespace(in);
+  }
+}
