@@ -33,6 +33,14 @@ public final class SqlException extends RuntimeException {
     return new SqlException(state, getMessage(), more);
   }
 
+  /**
+   * Points at a character of the statement, counted from one, unless a place is already known or
+   * {@code position} is zero.
+   */
+  public SqlException at(int position) {
+    return position == 0 || fields.containsKey('P') ? this : with('P', Integer.toString(position));
+  }
+
   @Override
   public String getMessage() {
     return requireNonNull(super.getMessage());

@@ -1,16 +1,22 @@
 package turntable.sql.parse;
 
-import turntable.sql.syntax.AccessChange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-
-import turntable.sql.syntax.AccessChange.*;
+import turntable.sql.syntax.AccessChange;
+import turntable.sql.syntax.AccessChange.AlterRole;
+import turntable.sql.syntax.AccessChange.CreateRole;
+import turntable.sql.syntax.AccessChange.DropRole;
+import turntable.sql.syntax.AccessChange.Grant;
+import turntable.sql.syntax.AccessChange.GrantRole;
+import turntable.sql.syntax.AccessChange.Scope;
 import turntable.sql.syntax.Statement.Option;
+
 /** Roles and privileges. Each entry point starts after its statement's first word. */
 final class AccessParser {
-  private static final Set<String> FLAGS = Keywords.words("superuser createdb createrole inherit login replication bypassrls");
+  private static final Set<String> FLAGS =
+      Keywords.words("superuser createdb createrole inherit login replication bypassrls");
 
   private AccessParser() {}
 
@@ -18,7 +24,9 @@ final class AccessParser {
     boolean user = in.next().is("user");
     String name = in.name();
     List<Option> options = options(in);
-    if (user) { options.addFirst(new Option("login", List.of())); }
+    if (user) {
+      options.addFirst(new Option("login", List.of()));
+    }
     return new CreateRole(name, options);
   }
 
@@ -38,36 +46,61 @@ final class AccessParser {
   private static List<Option> options(Tokens in) {
     in.accept("with");
     List<Option> options = new ArrayList<>();
-    while (!in.atStatementEnd()) { options.add(option(in)); }
+    while (!in.atStatementEnd()) {
+      options.add(option(in));
+    }
     return options;
   }
 
   private static Option option(Tokens in) {
-    if (in.accept("password") || in.accept("encrypted", "password")) { return new Option("password", in.accept("null") ? List.of() : List.of(in.string())); }
-    if (in.accept("connection", "limit")) { return new Option("connection limit", List.of(Long.toString(in.signedInteger()))); }
-    if (in.accept("valid", "until")) { return new Option("valid until", List.of(in.string())); }
-    if (in.accept("in", "role") || in.accept("in", "group")) { return new Option("in role", in.list(Tokens::label)); }
+    if (in.accept("password") || in.accept("encrypted", "password")) {
+      return new Option("password", in.accept("null") ? List.of() : List.of(in.string()));
+    }
+    if (in.accept("connection", "limit")) {
+      return new Option("connection limit", List.of(Long.toString(in.signedInteger())));
+    }
+    if (in.accept("valid", "until")) {
+      return new Option("valid until", List.of(in.string()));
+    }
+    if (in.accept("in", "role") || in.accept("in", "group")) {
+      return new Option("in role", in.list(Tokens::label));
+    }
     in.refuse("this role option", "role", "admin", "user", "sysid", "unencrypted");
     String word = in.peek().symbol();
-    if (!FLAGS.contains(word.startsWith("no") ? word.substring(2) : word)) { throw in.unexpected(); }
+    if (!FLAGS.contains(word.startsWith("no") ? word.substring(2) : word)) {
+      throw in.unexpected();
+    }
     return new Option(in.next().text(), List.of());
   }
 
   static AccessChange grant(Tokens in, boolean revoke) {
-    if (in.peek(1).is("option")) { throw in.unsupported("GRANT OPTION"); }
+    if (in.peek(1).is("option")) {
+      throw in.unsupported("GRANT OPTION");
+    }
     List<String> granted = in.list(Tokens::label);
     in.accept("privileges");
     in.refuse("a privilege on a column", "(");
-    if (!in.accept("on")) { return new GrantRole(revoke, granted, grantees(in, revoke)); }
-    return new Grant(revoke, granted, scope(in), in.list(Tokens::qualifiedName), grantees(in, revoke));
+    if (!in.accept("on")) {
+      return new GrantRole(revoke, granted, grantees(in, revoke));
+    }
+    return new Grant(
+        revoke, granted, scope(in), in.list(Tokens::qualifiedName), grantees(in, revoke));
   }
 
   private static Scope scope(Tokens in) {
-    if (in.accept("all", "tables", "in", "schema")) { return Scope.ALL_TABLES_IN_SCHEMA; }
-    if (in.accept("all", "sequences", "in", "schema")) { return Scope.ALL_SEQUENCES_IN_SCHEMA; }
-    if (!in.at("all") && !in.peek(1).isName()) { return Scope.TABLE; }
+    if (in.accept("all", "tables", "in", "schema")) {
+      return Scope.ALL_TABLES_IN_SCHEMA;
+    }
+    if (in.accept("all", "sequences", "in", "schema")) {
+      return Scope.ALL_SEQUENCES_IN_SCHEMA;
+    }
+    if (!in.at("all") && !in.peek(1).isName()) {
+      return Scope.TABLE;
+    }
     String word = in.acceptAny("table", "sequence", "schema", "database");
-    if (word.isEmpty()) { throw in.unsupported("a privilege on this kind of object"); }
+    if (word.isEmpty()) {
+      throw in.unsupported("a privilege on this kind of object");
+    }
     return Scope.valueOf(word.toUpperCase(Locale.ROOT));
   }
 

@@ -2,12 +2,29 @@ package turntable.sql.parse;
 
 import java.util.List;
 import java.util.Locale;
-import turntable.sql.syntax.QualifiedName;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.syntax.QualifiedName;
+import turntable.sql.syntax.SchemaChange.AddColumn;
+import turntable.sql.syntax.SchemaChange.AddConstraint;
+import turntable.sql.syntax.SchemaChange.AddIdentity;
+import turntable.sql.syntax.SchemaChange.Alter;
+import turntable.sql.syntax.SchemaChange.Alteration;
+import turntable.sql.syntax.SchemaChange.DropColumn;
+import turntable.sql.syntax.SchemaChange.DropConstraint;
+import turntable.sql.syntax.SchemaChange.DropIdentity;
+import turntable.sql.syntax.SchemaChange.ObjectKind;
+import turntable.sql.syntax.SchemaChange.RenameColumn;
+import turntable.sql.syntax.SchemaChange.RenameConstraint;
+import turntable.sql.syntax.SchemaChange.RenameTo;
+import turntable.sql.syntax.SchemaChange.SetDefault;
+import turntable.sql.syntax.SchemaChange.SetEngine;
+import turntable.sql.syntax.SchemaChange.SetNotNull;
+import turntable.sql.syntax.SchemaChange.SetOwner;
+import turntable.sql.syntax.SchemaChange.SetSchema;
+import turntable.sql.syntax.SchemaChange.SetType;
 import turntable.sql.syntax.TypeName;
 
-import turntable.sql.syntax.SchemaChange.*;
 /** ALTER TABLE and its relatives. */
 final class AlterParser {
   private AlterParser() {}
@@ -16,14 +33,22 @@ final class AlterParser {
     ObjectKind kind = SchemaParser.kind(in, "ALTER");
     boolean ifExists = SchemaParser.ifExists(in);
     QualifiedName name = FromParser.relation(in);
-    if (in.accept("rename")) { return new Alter(kind, name, ifExists, List.of(rename(in))); }
-    if (in.accept("set", "schema")) { return new Alter(kind, name, ifExists, List.of(new SetSchema(in.name()))); }
-    if (kind != ObjectKind.TABLE && !in.at("owner")) { throw other(in, "ALTER " + kind); }
+    if (in.accept("rename")) {
+      return new Alter(kind, name, ifExists, List.of(rename(in)));
+    }
+    if (in.accept("set", "schema")) {
+      return new Alter(kind, name, ifExists, List.of(new SetSchema(in.name())));
+    }
+    if (kind != ObjectKind.TABLE && !in.at("owner")) {
+      throw other(in, "ALTER " + kind);
+    }
     return new Alter(kind, name, ifExists, in.list(AlterParser::alteration));
   }
 
   private static Alteration rename(Tokens in) {
-    if (in.accept("to")) { return new RenameTo(in.name()); }
+    if (in.accept("to")) {
+      return new RenameTo(in.name());
+    }
     boolean constraint = in.acceptAny("constraint", "column").equals("constraint");
     String name = in.name();
     in.expect("to");
@@ -31,11 +56,21 @@ final class AlterParser {
   }
 
   private static Alteration alteration(Tokens in) {
-    if (in.accept("add")) { return add(in); }
-    if (in.accept("drop")) { return drop(in); }
-    if (in.accept("owner", "to")) { return new SetOwner(in.label()); }
-    if (in.accept("set", "engine")) { return engine(in); }
-    if (in.at("alter", "constraint") || !in.accept("alter")) { throw other(in, "ALTER TABLE"); }
+    if (in.accept("add")) {
+      return add(in);
+    }
+    if (in.accept("drop")) {
+      return drop(in);
+    }
+    if (in.accept("owner", "to")) {
+      return new SetOwner(in.label());
+    }
+    if (in.accept("set", "engine")) {
+      return engine(in);
+    }
+    if (in.at("alter", "constraint") || !in.accept("alter")) {
+      throw other(in, "ALTER TABLE");
+    }
     in.accept("column");
     return alterColumn(in, in.name());
   }
@@ -44,13 +79,17 @@ final class AlterParser {
     int position = in.position();
     String engine = StatementParser.optionValue(in).toLowerCase(Locale.ROOT);
     if (!engine.equals("a") && !engine.equals("b")) {
-      throw new SqlException(SqlState.UNDEFINED_OBJECT, "engine \"" + engine + "\" does not exist").with('H', "The engines are a and b.").at(position);
+      throw new SqlException(SqlState.UNDEFINED_OBJECT, "engine \"" + engine + "\" does not exist")
+          .with('H', "The engines are a and b.")
+          .at(position);
     }
     return new SetEngine(engine, in.accept("force"));
   }
 
   private static Alteration add(Tokens in) {
-    if (TableParser.atConstraint(in)) { return new AddConstraint(TableParser.tableConstraint(in)); }
+    if (TableParser.atConstraint(in)) {
+      return new AddConstraint(TableParser.tableConstraint(in));
+    }
     in.accept("column");
     boolean ifNotExists = SchemaParser.ifNotExists(in);
     return new AddColumn(TableParser.column(in), ifNotExists);
@@ -61,25 +100,45 @@ final class AlterParser {
     boolean ifExists = SchemaParser.ifExists(in);
     String name = in.name();
     boolean cascade = SchemaParser.cascade(in);
-    return constraint ? new DropConstraint(name, ifExists, cascade) : new DropColumn(name, ifExists, cascade);
+    return constraint
+        ? new DropConstraint(name, ifExists, cascade)
+        : new DropColumn(name, ifExists, cascade);
   }
 
   private static Alteration alterColumn(Tokens in, String column) {
-    if (in.accept("set", "default")) { return new SetDefault(column, in.sourced(ExpressionParser::expression)); }
-    if (in.accept("drop", "default")) { return new SetDefault(column, null); }
-    if (in.accept("set", "not", "null")) { return new SetNotNull(column, true); }
-    if (in.accept("drop", "not", "null")) { return new SetNotNull(column, false); }
-    if (in.accept("add")) { return new AddIdentity(column, TableParser.identity(in)); }
-    if (in.accept("drop", "identity")) { return new DropIdentity(column, SchemaParser.ifExists(in)); }
-    if (!in.accept("type") && !in.accept("set", "data", "type")) { throw other(in, "ALTER COLUMN"); }
+    if (in.accept("set", "default")) {
+      return new SetDefault(column, in.sourced(ExpressionParser::expression));
+    }
+    if (in.accept("drop", "default")) {
+      return new SetDefault(column, null);
+    }
+    if (in.accept("set", "not", "null")) {
+      return new SetNotNull(column, true);
+    }
+    if (in.accept("drop", "not", "null")) {
+      return new SetNotNull(column, false);
+    }
+    if (in.accept("add")) {
+      return new AddIdentity(column, TableParser.identity(in));
+    }
+    if (in.accept("drop", "identity")) {
+      return new DropIdentity(column, SchemaParser.ifExists(in));
+    }
+    if (!in.accept("type") && !in.accept("set", "data", "type")) {
+      throw other(in, "ALTER COLUMN");
+    }
     TypeName type = TypeParser.type(in);
     TableParser.collation(in);
-    return new SetType(column, type, in.accept("using") ? in.sourced(ExpressionParser::expression) : null);
+    return new SetType(
+        column, type, in.accept("using") ? in.sourced(ExpressionParser::expression) : null);
   }
 
   private static SqlException other(Tokens in, String statement) {
-    if (!in.at(Token.Kind.WORD)) { return in.unexpected(); }
-    String action = in.peek().text() + (in.peek(1).kind() == Token.Kind.WORD ? " " + in.peek(1).text() : "");
+    if (!in.at(Token.Kind.WORD)) {
+      return in.unexpected();
+    }
+    String action =
+        in.peek().text() + (in.peek(1).kind() == Token.Kind.WORD ? " " + in.peek(1).text() : "");
     return in.unsupported(statement + " ... " + action.toUpperCase(Locale.ROOT));
   }
 }

@@ -1,16 +1,23 @@
 package turntable.sql.parse;
 
+import static turntable.sql.parse.ExpressionParser.expression;
+
 import java.util.ArrayList;
-import turntable.sql.syntax.Expression;
-import java.util.function.Function;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import turntable.sql.syntax.Expression;
+import turntable.sql.syntax.Expression.Cast;
+import turntable.sql.syntax.Expression.Form;
+import turntable.sql.syntax.Expression.FunctionCall;
+import turntable.sql.syntax.Expression.Literal;
+import turntable.sql.syntax.Expression.LiteralKind;
+import turntable.sql.syntax.Expression.NamedArgument;
+import turntable.sql.syntax.Expression.SpecialForm;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.Query;
 
-import static turntable.sql.parse.ExpressionParser.expression;
-import turntable.sql.syntax.Expression.*;
 /** Function calls, and the standard's forms that put keywords between their arguments. */
 final class CallParser {
   private CallParser() {}
@@ -19,14 +26,19 @@ final class CallParser {
     in.expect("(");
     boolean star = in.accept("*");
     String quantifier = star ? "" : in.acceptAny("distinct", "all");
-    List<Expression> arguments = star || (quantifier.isEmpty() && in.at(")")) ? List.of() : in.list(CallParser::argument);
+    List<Expression> arguments =
+        star || (quantifier.isEmpty() && in.at(")")) ? List.of() : in.list(CallParser::argument);
     List<Query.Ordering> order = star ? List.of() : QueryParser.orderBy(in);
     in.expect(")");
     boolean distinct = quantifier.equals("distinct");
     boolean withinGroup = in.accept("within", "group");
     if (withinGroup) {
       if (distinct || !order.isEmpty()) {
-        throw Tokens.syntaxError("cannot use " + (distinct ? "DISTINCT" : "multiple ORDER BY clauses") + " with WITHIN GROUP", in.position());
+        throw Tokens.syntaxError(
+            "cannot use "
+                + (distinct ? "DISTINCT" : "multiple ORDER BY clauses")
+                + " with WITHIN GROUP",
+            in.position());
       }
       in.expect("(", "order", "by");
       order = in.list(QueryParser::ordering);
@@ -38,12 +50,22 @@ final class CallParser {
       filter = expression(in);
       in.expect(")");
     }
-    return new FunctionCall(name, arguments, star, distinct, order, withinGroup, filter, in.accept("over") ? WindowParser.over(in) : null);
+    return new FunctionCall(
+        name,
+        arguments,
+        star,
+        distinct,
+        order,
+        withinGroup,
+        filter,
+        in.accept("over") ? WindowParser.over(in) : null);
   }
 
   private static Expression argument(Tokens in) {
     in.refuse("VARIADIC", "variadic");
-    if (!in.peek().isLabel() || !(in.peek(1).is("=>") || in.peek(1).is(":="))) { return expression(in); }
+    if (!in.peek().isLabel() || !(in.peek(1).is("=>") || in.peek(1).is(":="))) {
+      return expression(in);
+    }
     Token name = in.next();
     in.next();
     return new NamedArgument(name.text(), expression(in), name.position());
@@ -53,7 +75,13 @@ final class CallParser {
   static @Nullable Expression valueFunction(Tokens in) {
     Token word = in.peek();
     return switch (word.text()) {
-      case "current_date", "current_user", "current_role", "session_user", "user", "current_catalog" -> noArguments(in);
+      case "current_date",
+          "current_user",
+          "current_role",
+          "session_user",
+          "user",
+          "current_catalog" ->
+          noArguments(in);
       case "current_schema" -> in.peek(1).is("(") ? null : noArguments(in);
       case "current_timestamp" -> withPrecision(in, "timestamptz");
       case "localtimestamp" -> withPrecision(in, "timestamp");
@@ -70,26 +98,51 @@ final class CallParser {
 
   private static Expression withPrecision(Tokens in, String type) {
     Expression call = noArguments(in);
-    return in.at("(") ? new Cast(call, TypeParser.builtIn(type, TypeParser.modifiers(in), call.position()), call.position()) : call;
+    return in.at("(")
+        ? new Cast(
+            call,
+            TypeParser.builtIn(type, TypeParser.modifiers(in), call.position()),
+            call.position())
+        : call;
   }
 
   /** Reads a keyword with its arguments in parentheses, or returns null and reads nothing. */
   static @Nullable Expression standardForm(Tokens in) {
     String word = in.peek().text();
     int position = in.position();
-    Function<Tokens, Expression> content = switch (word) {
-      case "coalesce", "greatest", "least", "grouping" -> t -> new SpecialForm(Form.valueOf(word.toUpperCase(Locale.ROOT)), ExpressionParser.expressions(t), position);
-      case "nullif" -> t -> new SpecialForm(Form.NULLIF, List.of(expression(t), after(t, ",")), position);
-      case "extract" -> t -> FunctionCall.of(word, List.of(field(t), after(t, "from")), position);
-      case "position" -> t -> FunctionCall.of(word, position(t), position);
-      case "substring" -> t -> FunctionCall.of(word, substring(t), position);
-      case "overlay" -> t -> FunctionCall.of(word, overlay(t), position);
-      case "trim" -> t -> trim(t, position);
-      case "normalize", "treat", "xmlconcat", "xmlelement", "xmlexists", "xmlforest", "xmlparse", "xmlpi", "xmlroot", "xmlserialize", "xmltable" ->
-          throw in.unsupported(word.toUpperCase(Locale.ROOT));
-      default -> null;
-    };
-    if (content == null) { return null; }
+    Function<Tokens, Expression> content =
+        switch (word) {
+          case "coalesce", "greatest", "least", "grouping" ->
+              t ->
+                  new SpecialForm(
+                      Form.valueOf(word.toUpperCase(Locale.ROOT)),
+                      ExpressionParser.expressions(t),
+                      position);
+          case "nullif" ->
+              t -> new SpecialForm(Form.NULLIF, List.of(expression(t), after(t, ",")), position);
+          case "extract" ->
+              t -> FunctionCall.of(word, List.of(field(t), after(t, "from")), position);
+          case "position" -> t -> FunctionCall.of(word, position(t), position);
+          case "substring" -> t -> FunctionCall.of(word, substring(t), position);
+          case "overlay" -> t -> FunctionCall.of(word, overlay(t), position);
+          case "trim" -> t -> trim(t, position);
+          case "normalize",
+              "treat",
+              "xmlconcat",
+              "xmlelement",
+              "xmlexists",
+              "xmlforest",
+              "xmlparse",
+              "xmlpi",
+              "xmlroot",
+              "xmlserialize",
+              "xmltable" ->
+              throw in.unsupported(word.toUpperCase(Locale.ROOT));
+          default -> null;
+        };
+    if (content == null) {
+      return null;
+    }
     in.next();
     return in.parenthesized(content);
   }
@@ -101,7 +154,8 @@ final class CallParser {
 
   private static Expression field(Tokens in) {
     int position = in.position();
-    return new Literal(LiteralKind.STRING, in.at(Token.Kind.STRING) ? in.string() : in.name(), position);
+    return new Literal(
+        LiteralKind.STRING, in.at(Token.Kind.STRING) ? in.string() : in.name(), position);
   }
 
   private static List<Expression> position(Tokens in) {
@@ -112,35 +166,52 @@ final class CallParser {
 
   private static List<Expression> substring(Tokens in) {
     Expression text = expression(in);
-    if (in.accept("similar")) { return List.of(text, expression(in), after(in, "escape")); }
+    if (in.accept("similar")) {
+      return List.of(text, expression(in), after(in, "escape"));
+    }
     if (in.accept("from")) {
       Expression start = expression(in);
       return in.accept("for") ? List.of(text, start, expression(in)) : List.of(text, start);
     }
     int position = in.position();
-    if (!in.accept("for")) { return plainArguments(in, text); }
+    if (!in.accept("for")) {
+      return plainArguments(in, text);
+    }
     Expression length = expression(in);
-    return in.accept("from") ? List.of(text, expression(in), length)
-        : List.of(text, new Literal(LiteralKind.NUMBER, "1", position), new Cast(length, TypeParser.builtIn("int4", List.of(), position), position));
+    return in.accept("from")
+        ? List.of(text, expression(in), length)
+        : List.of(
+            text,
+            new Literal(LiteralKind.NUMBER, "1", position),
+            new Cast(length, TypeParser.builtIn("int4", List.of(), position), position));
   }
 
   private static List<Expression> overlay(Tokens in) {
     Expression text = expression(in);
-    if (!in.accept("placing")) { return plainArguments(in, text); }
+    if (!in.accept("placing")) {
+      return plainArguments(in, text);
+    }
     Expression replacement = expression(in);
     Expression start = after(in, "from");
-    return in.accept("for") ? List.of(text, replacement, start, expression(in)) : List.of(text, replacement, start);
+    return in.accept("for")
+        ? List.of(text, replacement, start, expression(in))
+        : List.of(text, replacement, start);
   }
 
   private static Expression trim(Tokens in, int position) {
-    String name = switch (in.acceptAny("both", "leading", "trailing")) {
-      case "leading" -> "ltrim";
-      case "trailing" -> "rtrim";
-      default -> "btrim";
-    };
-    if (in.accept("from")) { return FunctionCall.of(name, ExpressionParser.expressions(in), position); }
+    String name =
+        switch (in.acceptAny("both", "leading", "trailing")) {
+          case "leading" -> "ltrim";
+          case "trailing" -> "rtrim";
+          default -> "btrim";
+        };
+    if (in.accept("from")) {
+      return FunctionCall.of(name, ExpressionParser.expressions(in), position);
+    }
     Expression first = expression(in);
-    if (!in.accept("from")) { return FunctionCall.of(name, plainArguments(in, first), position); }
+    if (!in.accept("from")) {
+      return FunctionCall.of(name, plainArguments(in, first), position);
+    }
     List<Expression> arguments = new ArrayList<>(ExpressionParser.expressions(in));
     arguments.add(first);
     return FunctionCall.of(name, arguments, position);
@@ -148,7 +219,9 @@ final class CallParser {
 
   private static List<Expression> plainArguments(Tokens in, Expression first) {
     List<Expression> arguments = new ArrayList<>(List.of(first));
-    while (in.accept(",")) { arguments.add(expression(in)); }
+    while (in.accept(",")) {
+      arguments.add(expression(in));
+    }
     return arguments;
   }
 }

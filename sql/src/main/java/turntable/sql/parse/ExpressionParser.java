@@ -1,19 +1,54 @@
 package turntable.sql.parse;
 
 import java.util.ArrayList;
-import turntable.sql.syntax.Expression;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import turntable.sql.syntax.Expression;
+import turntable.sql.syntax.Expression.Between;
+import turntable.sql.syntax.Expression.Cast;
+import turntable.sql.syntax.Expression.Collate;
+import turntable.sql.syntax.Expression.FunctionCall;
+import turntable.sql.syntax.Expression.In;
+import turntable.sql.syntax.Expression.Infix;
+import turntable.sql.syntax.Expression.Is;
+import turntable.sql.syntax.Expression.IsDistinct;
+import turntable.sql.syntax.Expression.Junction;
+import turntable.sql.syntax.Expression.Literal;
+import turntable.sql.syntax.Expression.LiteralKind;
+import turntable.sql.syntax.Expression.Negation;
+import turntable.sql.syntax.Expression.Prefix;
+import turntable.sql.syntax.Expression.QuantifiedArray;
+import turntable.sql.syntax.Expression.QuantifiedQuery;
+import turntable.sql.syntax.Expression.RowOf;
+import turntable.sql.syntax.Expression.Tested;
 
-import turntable.sql.syntax.Expression.*;
-/** Operators, by precedence climbing. A run of operators of one level is read in a loop, so its length costs no stack. */
+/**
+ * Operators, by precedence climbing. A run of operators of one level is read in a loop, so its
+ * length costs no stack.
+ */
 final class ExpressionParser {
   /** PostgreSQL's levels, loosest first. */
   private enum Level {
-    NONE, OR, AND, NOT, IS, COMPARISON, PATTERN, OTHER, SUM, PRODUCT, POWER, AT_TIME_ZONE, COLLATE, SIGN, CAST;
+    NONE,
+    OR,
+    AND,
+    NOT,
+    IS,
+    COMPARISON,
+    PATTERN,
+    OTHER,
+    SUM,
+    PRODUCT,
+    POWER,
+    AT_TIME_ZONE,
+    COLLATE,
+    SIGN,
+    CAST;
 
-    boolean tighterThan(Level other) { return compareTo(other) > 0; }
+    boolean tighterThan(Level other) {
+      return compareTo(other) > 0;
+    }
   }
 
   private static final Set<String> PATTERN_WORDS = Keywords.words("between in like ilike similar");
@@ -21,14 +56,23 @@ final class ExpressionParser {
 
   private ExpressionParser() {}
 
-  static Expression expression(Tokens in) { return above(in, Level.NONE); }
+  static Expression expression(Tokens in) {
+    return above(in, Level.NONE);
+  }
 
-  static List<Expression> expressions(Tokens in) { return in.list(ExpressionParser::expression); }
+  static List<Expression> expressions(Tokens in) {
+    return in.list(ExpressionParser::expression);
+  }
 
-  /** An expression that stops at a keyword operator, for places where IN, NOT or AND has another meaning. */
+  /**
+   * An expression that stops at a keyword operator, for places where IN, NOT or AND has another
+   * meaning.
+   */
   static Expression restricted(Tokens in) {
     Expression left = above(in, Level.PATTERN);
-    if (levelAt(in) != Level.COMPARISON) { return left; }
+    if (levelAt(in) != Level.COMPARISON) {
+      return left;
+    }
     Token operator = in.next();
     return new Infix(operator.text(), left, above(in, Level.PATTERN), operator.position());
   }
@@ -37,17 +81,27 @@ final class ExpressionParser {
   private static Expression above(Tokens in, Level floor) {
     in.descend();
     Expression left = prefixed(in);
-    for (Level level = levelAt(in); level.tighterThan(floor); level = levelAt(in)) { left = extend(in, left, level); }
+    for (Level level = levelAt(in); level.tighterThan(floor); level = levelAt(in)) {
+      left = extend(in, left, level);
+    }
     in.ascend();
     return left;
   }
 
   private static Expression prefixed(Tokens in) {
     int position = in.position();
-    if (in.accept("not")) { return new Negation(above(in, Level.NOT), position); }
-    if (in.accept("-")) { return negate(above(in, Level.SIGN), position); }
-    if (in.accept("+")) { return new Prefix("+", above(in, Level.SIGN), position); }
-    if (levelAt(in) == Level.OTHER) { return new Prefix(operator(in), above(in, Level.OTHER), position); }
+    if (in.accept("not")) {
+      return new Negation(above(in, Level.NOT), position);
+    }
+    if (in.accept("-")) {
+      return negate(above(in, Level.SIGN), position);
+    }
+    if (in.accept("+")) {
+      return new Prefix("+", above(in, Level.SIGN), position);
+    }
+    if (levelAt(in) == Level.OTHER) {
+      return new Prefix(operator(in), above(in, Level.OTHER), position);
+    }
     return OperandParser.operand(in);
   }
 
@@ -113,9 +167,13 @@ final class ExpressionParser {
   }
 
   private static String operator(Tokens in) {
-    if (!in.accept("operator", "(")) { return in.expect(Token.Kind.OPERATOR).text(); }
+    if (!in.accept("operator", "(")) {
+      return in.expect(Token.Kind.OPERATOR).text();
+    }
     if (in.peek().isLabel()) {
-      if (!in.peek().text().equals("pg_catalog")) { throw in.unsupported("an operator outside pg_catalog"); }
+      if (!in.peek().text().equals("pg_catalog")) {
+        throw in.unsupported("an operator outside pg_catalog");
+      }
       in.next();
       in.expect(".");
     }
@@ -124,29 +182,41 @@ final class ExpressionParser {
     return operator;
   }
 
-  private static Expression infix(Tokens in, String operator, Expression left, Level level, int position) {
+  private static Expression infix(
+      Tokens in, String operator, Expression left, Level level, int position) {
     if (QUANTIFIERS.contains(in.peek().symbol())) {
       boolean all = in.next().is("all");
-      return in.atParenthesizedQuery() ? new QuantifiedQuery(operator, all, left, QueryParser.parenthesized(in), position)
-          : new QuantifiedArray(operator, all, left, in.parenthesized(ExpressionParser::expression), position);
+      return in.atParenthesizedQuery()
+          ? new QuantifiedQuery(operator, all, left, QueryParser.parenthesized(in), position)
+          : new QuantifiedArray(
+              operator, all, left, in.parenthesized(ExpressionParser::expression), position);
     }
     Expression right = level == Level.PATTERN ? likePattern(in) : above(in, level);
-    if (level == Level.COMPARISON || level == Level.PATTERN) { rejectChain(in, level); }
+    if (level == Level.COMPARISON || level == Level.PATTERN) {
+      rejectChain(in, level);
+    }
     return new Infix(operator, left, right, position);
   }
 
   private static void rejectChain(Tokens in, Level level) {
-    if (levelAt(in) == level) { throw in.unexpected(); }
+    if (levelAt(in) == level) {
+      throw in.unexpected();
+    }
   }
 
   private static Expression likePattern(Tokens in) {
     Expression pattern = above(in, Level.PATTERN);
-    return in.accept("escape") ? FunctionCall.of("like_escape", List.of(pattern, above(in, Level.PATTERN)), pattern.position()) : pattern;
+    return in.accept("escape")
+        ? FunctionCall.of(
+            "like_escape", List.of(pattern, above(in, Level.PATTERN)), pattern.position())
+        : pattern;
   }
 
   private static Expression test(Tokens in, Expression operand) {
     Token keyword = in.next();
-    if (!keyword.is("is")) { return new Is(operand, Tested.NULL, keyword.is("notnull"), keyword.position()); }
+    if (!keyword.is("is")) {
+      return new Is(operand, Tested.NULL, keyword.is("notnull"), keyword.position());
+    }
     boolean negated = in.accept("not");
     if (in.accept("distinct")) {
       in.expect("from");
@@ -154,8 +224,10 @@ final class ExpressionParser {
       rejectChain(in, Level.IS);
       return new IsDistinct(operand, right, negated, keyword.position());
     }
-    in.refuse("IS DOCUMENT or IS NORMALIZED", "document", "normalized", "nfc", "nfd", "nfkc", "nfkd");
-    Tested tested = Tested.valueOf(in.expectAny("null", "true", "false", "unknown").toUpperCase(Locale.ROOT));
+    in.refuse(
+        "IS DOCUMENT or IS NORMALIZED", "document", "normalized", "nfc", "nfd", "nfkc", "nfkd");
+    Tested tested =
+        Tested.valueOf(in.expectAny("null", "true", "false", "unknown").toUpperCase(Locale.ROOT));
     return new Is(operand, tested, negated, keyword.position());
   }
 
@@ -176,7 +248,10 @@ final class ExpressionParser {
   private static Expression similarPattern(Tokens in) {
     in.expect("to");
     Expression pattern = above(in, Level.PATTERN);
-    return FunctionCall.of("similar_to_escape", in.accept("escape") ? List.of(pattern, above(in, Level.PATTERN)) : List.of(pattern), pattern.position());
+    return FunctionCall.of(
+        "similar_to_escape",
+        in.accept("escape") ? List.of(pattern, above(in, Level.PATTERN)) : List.of(pattern),
+        pattern.position());
   }
 
   private static Expression between(Tokens in, Expression value, boolean negated, int position) {
@@ -189,15 +264,22 @@ final class ExpressionParser {
   }
 
   private static Expression overlaps(Expression left, Expression right, int position) {
-    if (left instanceof RowOf(var first, var _) && right instanceof RowOf(var second, var _) && first.size() == 2 && second.size() == 2) {
-      return FunctionCall.of("overlaps", List.of(first.get(0), first.get(1), second.get(0), second.get(1)), position);
+    if (left instanceof RowOf(var first, var _)
+        && right instanceof RowOf(var second, var _)
+        && first.size() == 2
+        && second.size() == 2) {
+      return FunctionCall.of(
+          "overlaps", List.of(first.get(0), first.get(1), second.get(0), second.get(1)), position);
     }
     throw Tokens.syntaxError("wrong number of parameters in OVERLAPS expression", position);
   }
 
   private static Expression membership(Tokens in, Expression value, boolean negated, int position) {
-    if (!in.atParenthesizedQuery()) { return new In(value, in.parenthesizedList(ExpressionParser::expression), negated, position); }
-    Expression any = new QuantifiedQuery("=", false, value, QueryParser.parenthesized(in), position);
+    if (!in.atParenthesizedQuery()) {
+      return new In(value, in.parenthesizedList(ExpressionParser::expression), negated, position);
+    }
+    Expression any =
+        new QuantifiedQuery("=", false, value, QueryParser.parenthesized(in), position);
     return negated ? new Negation(any, position) : any;
   }
 }

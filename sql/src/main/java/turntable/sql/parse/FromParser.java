@@ -1,26 +1,33 @@
 package turntable.sql.parse;
 
-import turntable.sql.syntax.Expression;
-import turntable.sql.syntax.FromItem;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import turntable.sql.plan.Plan.JoinKind;
+import turntable.sql.syntax.Expression;
+import turntable.sql.syntax.FromItem;
+import turntable.sql.syntax.FromItem.Alias;
+import turntable.sql.syntax.FromItem.Derived;
+import turntable.sql.syntax.FromItem.FunctionRows;
+import turntable.sql.syntax.FromItem.Joined;
+import turntable.sql.syntax.FromItem.Named;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.Query;
-import java.util.Set;
 
-import turntable.sql.plan.Plan.JoinKind;
-import turntable.sql.syntax.FromItem.*;
 /** The items of FROM, and joins between them. */
 final class FromParser {
-  private static final Set<String> STARTS_JOIN = Keywords.words("join cross natural inner left right full");
+  private static final Set<String> STARTS_JOIN =
+      Keywords.words("join cross natural inner left right full");
 
   private FromParser() {}
 
   static FromItem item(Tokens in) {
     in.descend();
     FromItem left = primary(in);
-    while (STARTS_JOIN.contains(in.peek().symbol())) { left = join(in, left); }
+    while (STARTS_JOIN.contains(in.peek().symbol())) {
+      left = join(in, left);
+    }
     in.ascend();
     return left;
   }
@@ -30,38 +37,58 @@ final class FromParser {
     boolean natural = !cross && in.accept("natural");
     JoinKind kind = cross ? JoinKind.INNER : kind(in);
     in.expect("join");
-    if (cross || natural) { return new Joined(kind, left, primary(in), natural, List.of(), null, null, null); }
+    if (cross || natural) {
+      return new Joined(kind, left, primary(in), natural, List.of(), null, null, null);
+    }
     FromItem right = item(in);
     if (in.accept("using")) {
       List<String> columns = in.parenthesizedList(Tokens::name);
-      return new Joined(kind, left, right, false, columns, in.accept("as") ? in.name() : null, null, null);
+      return new Joined(
+          kind, left, right, false, columns, in.accept("as") ? in.name() : null, null, null);
     }
     in.expect("on");
-    return new Joined(kind, left, right, false, List.of(), null, ExpressionParser.expression(in), null);
+    return new Joined(
+        kind, left, right, false, List.of(), null, ExpressionParser.expression(in), null);
   }
 
   private static JoinKind kind(Tokens in) {
     String word = in.acceptAny("inner", "left", "right", "full");
-    if (word.isEmpty() || word.equals("inner")) { return JoinKind.INNER; }
+    if (word.isEmpty() || word.equals("inner")) {
+      return JoinKind.INNER;
+    }
     in.accept("outer");
     return JoinKind.valueOf(word.toUpperCase(Locale.ROOT));
   }
 
   private static FromItem primary(Tokens in) {
     boolean lateral = in.accept("lateral");
-    if (in.atParenthesizedQuery()) { return derived(in, lateral); }
-    if (!lateral && in.at("(")) { return parenthesizedJoin(in); }
-    if (in.accept("rows", "from")) { return functionRows(in, in.parenthesizedList(OperandParser::operand)); }
-    if (atFunction(in)) { return functionRows(in, List.of(OperandParser.operand(in))); }
-    if (lateral) { throw in.unexpected(); }
+    if (in.atParenthesizedQuery()) {
+      return derived(in, lateral);
+    }
+    if (!lateral && in.at("(")) {
+      return parenthesizedJoin(in);
+    }
+    if (in.accept("rows", "from")) {
+      return functionRows(in, in.parenthesizedList(OperandParser::operand));
+    }
+    if (atFunction(in)) {
+      return functionRows(in, List.of(OperandParser.operand(in)));
+    }
+    if (lateral) {
+      throw in.unexpected();
+    }
     Named table = new Named(relation(in), alias(in));
     in.refuse("TABLESAMPLE", "tablesample");
     return table;
   }
 
   private static boolean atFunction(Tokens in) {
-    if (!in.peek().isLabel() || in.at("only")) { return false; }
-    return in.peek(1).is("(") || (in.peek(1).is(".") && in.peek(3).is("(")) || (!in.peek().isName() && in.peek().text().startsWith("current_"));
+    if (!in.peek().isLabel() || in.at("only")) {
+      return false;
+    }
+    return in.peek(1).is("(")
+        || (in.peek(1).is(".") && in.peek(3).is("("))
+        || (!in.peek().isName() && in.peek().text().startsWith("current_"));
   }
 
   private static FromItem derived(Tokens in, boolean lateral) {
@@ -69,22 +96,37 @@ final class FromParser {
     Query query = QueryParser.parenthesized(in);
     Alias alias = alias(in);
     if (alias == null) {
-      throw Tokens.syntaxError("subquery in FROM must have an alias", position).with('H', "For example, FROM (SELECT ...) [AS] foo.");
+      throw Tokens.syntaxError("subquery in FROM must have an alias", position)
+          .with('H', "For example, FROM (SELECT ...) [AS] foo.");
     }
     return new Derived(query, lateral, alias);
   }
 
   private static FromItem parenthesizedJoin(Tokens in) {
     in.expect("(");
-    if (!(item(in) instanceof Joined join) || join.alias() != null) { throw in.unexpected(); }
+    if (!(item(in) instanceof Joined join) || join.alias() != null) {
+      throw in.unexpected();
+    }
     in.expect(")");
-    return new Joined(join.kind(), join.left(), join.right(), join.natural(), join.using(), join.usingAlias(), join.on(), alias(in));
+    return new Joined(
+        join.kind(),
+        join.left(),
+        join.right(),
+        join.natural(),
+        join.using(),
+        join.usingAlias(),
+        join.on(),
+        alias(in));
   }
 
   private static FromItem functionRows(Tokens in, List<Expression> calls) {
     boolean ordinality = in.accept("with", "ordinality");
     int name = in.at("as") ? 1 : 0;
-    if (in.at("as", "(") || (in.peek(name + 1).is("(") && in.peek(name).isName() && in.peek(name + 2).isName() && in.peek(name + 3).isLabel())) {
+    if (in.at("as", "(")
+        || (in.peek(name + 1).is("(")
+            && in.peek(name).isName()
+            && in.peek(name + 2).isName()
+            && in.peek(name + 3).isLabel())) {
       throw in.unsupported("a column definition list");
     }
     return new FunctionRows(calls, ordinality, alias(in));
@@ -92,7 +134,9 @@ final class FromParser {
 
   /** A table's name. ONLY and a star change nothing, as no table has children. */
   static QualifiedName relation(Tokens in) {
-    if (in.accept("only")) { return in.at("(") ? in.parenthesized(Tokens::qualifiedName) : in.qualifiedName(); }
+    if (in.accept("only")) {
+      return in.at("(") ? in.parenthesized(Tokens::qualifiedName) : in.qualifiedName();
+    }
     QualifiedName name = in.qualifiedName();
     in.accept("*");
     return name;

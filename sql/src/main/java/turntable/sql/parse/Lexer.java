@@ -1,11 +1,12 @@
 package turntable.sql.parse;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.StatementLimits;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import turntable.sql.parse.Token.Kind;
+
 /** Splits text into tokens, one at a time, dropping white space and comments. */
 final class Lexer {
   private static final int MAX_NAME_BYTES = 63;
@@ -17,12 +18,15 @@ final class Lexer {
   private int start;
   private int countedTo;
   private int position = 1;
+
   /** Up to here, a run of operator characters is known to hold only signs, each its own token. */
   private int signsEnd;
 
   Lexer(String source) {
     if (source.length() > StatementLimits.MAX_CHARACTERS) {
-      throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "query string is longer than " + StatementLimits.MAX_CHARACTERS + " characters");
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "query string is longer than " + StatementLimits.MAX_CHARACTERS + " characters");
     }
     this.source = source;
   }
@@ -30,10 +34,16 @@ final class Lexer {
   Token next() {
     skipBlanks();
     begin();
-    if (at >= source.length()) { return token(Kind.END, ""); }
+    if (at >= source.length()) {
+      return token(Kind.END, "");
+    }
     char c = source.charAt(at);
-    if (isNameStart(c)) { return wordOrPrefixedLiteral(c); }
-    if (isDigit(c) || (c == '.' && isDigit(peek(1)))) { return number(); }
+    if (isNameStart(c)) {
+      return wordOrPrefixedLiteral(c);
+    }
+    if (isDigit(c) || (c == '.' && isDigit(peek(1)))) {
+      return number();
+    }
     return switch (c) {
       case '\'' -> token(Kind.STRING, string(false));
       case '"' -> token(Kind.QUOTED_NAME, truncate(quotedName()));
@@ -52,19 +62,25 @@ final class Lexer {
     countedTo = start;
   }
 
-  private Token token(Kind kind, String text) { return new Token(kind, text, start, at, position); }
+  private Token token(Kind kind, String text) {
+    return new Token(kind, text, start, at, position);
+  }
 
   private Token punctuation(String sign) {
     at += sign.length();
     return token(Kind.PUNCTUATION, sign);
   }
 
-  private char peek(int ahead) { return at + ahead < source.length() ? source.charAt(at + ahead) : 0; }
+  private char peek(int ahead) {
+    return at + ahead < source.length() ? source.charAt(at + ahead) : 0;
+  }
 
   private void skipBlanks() {
     while (true) {
       skipSpaceAndLineComments();
-      if (peek(0) != '/' || peek(1) != '*') { return; }
+      if (peek(0) != '/' || peek(1) != '*') {
+        return;
+      }
       skipBlockComment();
     }
   }
@@ -78,7 +94,9 @@ final class Lexer {
         newLine |= c == '\n' || c == '\r';
         at++;
       } else if (c == '-' && peek(1) == '-') {
-        while (at < source.length() && peek(0) != '\n' && peek(0) != '\r') { at++; }
+        while (at < source.length() && peek(0) != '\n' && peek(0) != '\r') {
+          at++;
+        }
       } else {
         return newLine;
       }
@@ -89,7 +107,9 @@ final class Lexer {
     begin();
     int depth = 0;
     do {
-      if (at >= source.length()) { throw error("unterminated /* comment"); }
+      if (at >= source.length()) {
+        throw error("unterminated /* comment");
+      }
       int change = source.startsWith("/*", at) ? 1 : source.startsWith("*/", at) ? -1 : 0;
       depth += change;
       at += change == 0 ? 1 : 2;
@@ -113,9 +133,13 @@ final class Lexer {
     }
     if ((first == 'u' || first == 'U') && peek(1) == '&' && (peek(2) == '\'' || peek(2) == '"')) {
       at += 2;
-      return peek(0) == '"' ? token(Kind.QUOTED_NAME, truncate(Escapes.unicode(quotedName()))) : token(Kind.STRING, Escapes.unicode(string(false)));
+      return peek(0) == '"'
+          ? token(Kind.QUOTED_NAME, truncate(Escapes.unicode(quotedName())))
+          : token(Kind.STRING, Escapes.unicode(string(false)));
     }
-    while (isNameStart(peek(0)) || isDigit(peek(0)) || peek(0) == '$') { at++; }
+    while (isNameStart(peek(0)) || isDigit(peek(0)) || peek(0) == '$') {
+      at++;
+    }
     char[] letters = new char[at - start];
     for (int i = 0; i < letters.length; i++) {
       char c = source.charAt(start + i);
@@ -125,11 +149,17 @@ final class Lexer {
   }
 
   private static String truncate(String name) {
-    if (name.length() * 3L <= MAX_NAME_BYTES) { return name; }
+    if (name.length() * 3L <= MAX_NAME_BYTES) {
+      return name;
+    }
     byte[] bytes = name.getBytes(UTF_8);
-    if (bytes.length <= MAX_NAME_BYTES) { return name; }
+    if (bytes.length <= MAX_NAME_BYTES) {
+      return name;
+    }
     int length = MAX_NAME_BYTES;
-    while ((bytes[length] & 0xc0) == 0x80) { length--; }
+    while ((bytes[length] & 0xc0) == 0x80) {
+      length--;
+    }
     return new String(bytes, 0, length, UTF_8);
   }
 
@@ -158,12 +188,16 @@ final class Lexer {
   }
 
   private void skipDigits() {
-    while (isDigit(peek(0))) { at++; }
+    while (isDigit(peek(0))) {
+      at++;
+    }
   }
 
   private void rejectJunk(String what) {
     if (isNameStart(peek(0))) {
-      while (isNameStart(peek(0)) || isDigit(peek(0))) { at++; }
+      while (isNameStart(peek(0)) || isDigit(peek(0))) {
+        at++;
+      }
       throw error("trailing junk after " + what);
     }
   }
@@ -174,7 +208,8 @@ final class Lexer {
     StringBuilder joined = null;
     int end = at;
     while (skipSpaceAndLineComments() && peek(0) == '\'') {
-      joined = (joined == null ? new StringBuilder(text) : joined).append(quoted('\'', backslashes));
+      joined =
+          (joined == null ? new StringBuilder(text) : joined).append(quoted('\'', backslashes));
       end = at;
     }
     at = end;
@@ -184,7 +219,9 @@ final class Lexer {
 
   private String quotedName() {
     String name = quoted('"', false);
-    if (name.isEmpty()) { throw error("zero-length delimited identifier"); }
+    if (name.isEmpty()) {
+      throw error("zero-length delimited identifier");
+    }
     return name;
   }
 
@@ -198,7 +235,9 @@ final class Lexer {
         at++;
       } else if (c == quote) {
         text.append(source, from, at - 1);
-        if (peek(0) != quote) { return text.toString(); }
+        if (peek(0) != quote) {
+          return text.toString();
+        }
         from = at++;
       }
     }
@@ -207,35 +246,57 @@ final class Lexer {
 
   private Token dollarQuoted() {
     int length = 1;
-    while (isNameStart(peek(length)) || isDigit(peek(length))) { length++; }
-    if (peek(length) != '$') { return punctuation("$"); }
+    while (isNameStart(peek(length)) || isDigit(peek(length))) {
+      length++;
+    }
+    if (peek(length) != '$') {
+      return punctuation("$");
+    }
     String tag = source.substring(at, at + length + 1);
     int from = at + tag.length();
     int end = source.indexOf(tag, from);
     at = end < 0 ? source.length() : end + tag.length();
-    if (end < 0) { throw error("unterminated dollar-quoted string"); }
+    if (end < 0) {
+      throw error("unterminated dollar-quoted string");
+    }
     return token(Kind.STRING, source.substring(from, end));
   }
 
-  /** An operator of the standard's characters cannot end in a sign, so that {@code a=-1} means what it seems to. */
+  /**
+   * An operator of the standard's characters cannot end in a sign, so that {@code a=-1} means what
+   * it seems to.
+   */
   private Token operator() {
     boolean standard = true;
     do {
       standard &= STANDARD_OPERATOR_CHARS.indexOf(peek(0)) >= 0;
       at++;
-    } while (at > signsEnd && OPERATOR_CHARS.indexOf(peek(0)) >= 0 && !source.startsWith("--", at) && !source.startsWith("/*", at));
+    } while (at > signsEnd
+        && OPERATOR_CHARS.indexOf(peek(0)) >= 0
+        && !source.startsWith("--", at)
+        && !source.startsWith("/*", at));
     signsEnd = Math.max(signsEnd, at);
-    while (standard && at - start > 1 && (peek(-1) == '+' || peek(-1) == '-')) { at--; }
-    if (at - start > MAX_NAME_BYTES) { throw error("operator too long"); }
+    while (standard && at - start > 1 && (peek(-1) == '+' || peek(-1) == '-')) {
+      at--;
+    }
+    if (at - start > MAX_NAME_BYTES) {
+      throw error("operator too long");
+    }
     String text = source.substring(start, at);
-    return token(text.equals("=>") ? Kind.PUNCTUATION : Kind.OPERATOR, text.equals("!=") ? "<>" : text);
+    return token(
+        text.equals("=>") ? Kind.PUNCTUATION : Kind.OPERATOR, text.equals("!=") ? "<>" : text);
   }
 
   private SqlException error(String problem) {
-    return Tokens.errorNear(problem, source.substring(start, Math.min(at, source.length())), position);
+    return Tokens.errorNear(
+        problem, source.substring(start, Math.min(at, source.length())), position);
   }
 
-  private static boolean isNameStart(char c) { return (c >= 'a' && c <= 'z') || (c >= 'A' && c <= 'Z') || c == '_' || c >= 0x80; }
+  private static boolean isNameStart(char c) {
+    return (c >= 'a' && c <= 'z') || (c >= 'A' && c <= 'Z') || c == '_' || c >= 0x80;
+  }
 
-  private static boolean isDigit(char c) { return c >= '0' && c <= '9'; }
+  private static boolean isDigit(char c) {
+    return c >= '0' && c <= '9';
+  }
 }

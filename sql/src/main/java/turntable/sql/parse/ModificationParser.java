@@ -1,17 +1,31 @@
 package turntable.sql.parse;
 
 import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.FromItem;
-import java.util.function.Function;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import turntable.sql.syntax.Modification.ColumnTarget;
+import turntable.sql.syntax.Modification.ConflictClause;
+import turntable.sql.syntax.Modification.Delete;
+import turntable.sql.syntax.Modification.Insert;
+import turntable.sql.syntax.Modification.Merge;
+import turntable.sql.syntax.Modification.MergeAction;
+import turntable.sql.syntax.Modification.MergeClause;
+import turntable.sql.syntax.Modification.MergeDelete;
+import turntable.sql.syntax.Modification.MergeInsert;
+import turntable.sql.syntax.Modification.MergeNothing;
+import turntable.sql.syntax.Modification.MergeUpdate;
+import turntable.sql.syntax.Modification.NewRows;
+import turntable.sql.syntax.Modification.Overriding;
+import turntable.sql.syntax.Modification.SetClause;
+import turntable.sql.syntax.Modification.Update;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.Query;
+import turntable.sql.syntax.Query.With;
 import turntable.sql.syntax.Statement;
 
-import turntable.sql.syntax.Modification.*;
-import turntable.sql.syntax.Query.With;
 /** INSERT, UPDATE, DELETE and MERGE. */
 final class ModificationParser {
   private ModificationParser() {}
@@ -29,17 +43,27 @@ final class ModificationParser {
 
   private static Insert insert(Tokens in, @Nullable With with) {
     in.expect("into");
-    FromItem.Named target = new FromItem.Named(in.qualifiedName(), in.accept("as") ? new FromItem.Alias(in.name(), List.of()) : null);
+    FromItem.Named target =
+        new FromItem.Named(
+            in.qualifiedName(), in.accept("as") ? new FromItem.Alias(in.name(), List.of()) : null);
     NewRows rows = newRows(in, QueryParser::query);
     return new Insert(with, target, rows, in.at("on") ? conflictClause(in) : null, returning(in));
   }
 
   private static NewRows newRows(Tokens in, Function<Tokens, Query> source) {
-    if (in.accept("default", "values")) { return new NewRows(List.of(), Overriding.NOTHING, null); }
-    List<ColumnTarget> columns = in.at("(") && !in.atParenthesizedQuery() ? in.parenthesizedList(ModificationParser::column) : List.of();
+    if (in.accept("default", "values")) {
+      return new NewRows(List.of(), Overriding.NOTHING, null);
+    }
+    List<ColumnTarget> columns =
+        in.at("(") && !in.atParenthesizedQuery()
+            ? in.parenthesizedList(ModificationParser::column)
+            : List.of();
     Overriding overriding = Overriding.NOTHING;
     if (in.accept("overriding")) {
-      overriding = in.expectAny("system", "user").equals("system") ? Overriding.SYSTEM_VALUE : Overriding.USER_VALUE;
+      overriding =
+          in.expectAny("system", "user").equals("system")
+              ? Overriding.SYSTEM_VALUE
+              : Overriding.USER_VALUE;
       in.expect("value");
     }
     return new NewRows(columns, overriding, source.apply(in));
@@ -49,7 +73,8 @@ final class ModificationParser {
     int position = in.position();
     String name = in.name();
     in.refuse("assigning to an element of a column", "[");
-    // No column has fields, so a dotted target is a mistake, usually a table's name. The binder reports it.
+    // No column has fields, so a dotted target is a mistake, usually a table's name. The binder
+    // reports it.
     return new ColumnTarget(in.accept(".") ? name + "." + in.label() : name, position);
   }
 
@@ -64,23 +89,39 @@ final class ModificationParser {
     }
     String constraint = columns.isEmpty() && in.accept("on", "constraint") ? in.name() : null;
     in.expect("do");
-    if (in.accept("nothing")) { return new ConflictClause(columns, constraint, List.of(), null, position); }
+    if (in.accept("nothing")) {
+      return new ConflictClause(columns, constraint, List.of(), null, position);
+    }
     in.expect("update");
-    return new ConflictClause(columns, constraint, setClauses(in), QueryParser.clause(in, "where"), position);
+    return new ConflictClause(
+        columns, constraint, setClauses(in), QueryParser.clause(in, "where"), position);
   }
 
   private static ColumnTarget conflictColumn(Tokens in) {
-    if (in.at("(") || in.peek(1).is("(")) { throw in.unsupported("an expression in ON CONFLICT"); }
+    if (in.at("(") || in.peek(1).is("(")) {
+      throw in.unsupported("an expression in ON CONFLICT");
+    }
     return column(in);
   }
 
   private static Update update(Tokens in, @Nullable With with) {
-    return new Update(with, target(in), setClauses(in), in.accept("from") ? in.list(FromParser::item) : List.of(), where(in), returning(in));
+    return new Update(
+        with,
+        target(in),
+        setClauses(in),
+        in.accept("from") ? in.list(FromParser::item) : List.of(),
+        where(in),
+        returning(in));
   }
 
   private static Delete delete(Tokens in, @Nullable With with) {
     in.expect("from");
-    return new Delete(with, target(in), in.accept("using") ? in.list(FromParser::item) : List.of(), where(in), returning(in));
+    return new Delete(
+        with,
+        target(in),
+        in.accept("using") ? in.list(FromParser::item) : List.of(),
+        where(in),
+        returning(in));
   }
 
   private static FromItem.Named target(Tokens in) {
@@ -96,17 +137,22 @@ final class ModificationParser {
 
   private static SetClause setClause(Tokens in) {
     boolean parenthesized = in.at("(");
-    List<ColumnTarget> columns = parenthesized ? in.parenthesizedList(ModificationParser::column) : List.of(column(in));
+    List<ColumnTarget> columns =
+        parenthesized ? in.parenthesizedList(ModificationParser::column) : List.of(column(in));
     in.expect("=");
     return new SetClause(columns, parenthesized, ExpressionParser.expression(in));
   }
 
   private static @Nullable Expression where(Tokens in) {
-    if (in.at("where", "current", "of")) { throw in.unsupported("WHERE CURRENT OF"); }
+    if (in.at("where", "current", "of")) {
+      throw in.unsupported("WHERE CURRENT OF");
+    }
     return QueryParser.clause(in, "where");
   }
 
-  private static List<Query.Item> returning(Tokens in) { return in.accept("returning") ? in.list(QueryParser::item) : List.of(); }
+  private static List<Query.Item> returning(Tokens in) {
+    return in.accept("returning") ? in.list(QueryParser::item) : List.of();
+  }
 
   private static Merge merge(Tokens in, @Nullable With with) {
     in.expect("into");
@@ -128,14 +174,21 @@ final class ModificationParser {
   }
 
   private static MergeAction mergeAction(Tokens in, boolean matched) {
-    if (in.accept("do", "nothing")) { return new MergeNothing(); }
-    if (matched) { return in.expectAny("update", "delete").equals("update") ? new MergeUpdate(setClauses(in)) : new MergeDelete(); }
+    if (in.accept("do", "nothing")) {
+      return new MergeNothing();
+    }
+    if (matched) {
+      return in.expectAny("update", "delete").equals("update")
+          ? new MergeUpdate(setClauses(in))
+          : new MergeDelete();
+    }
     in.expect("insert");
     return new MergeInsert(newRows(in, ModificationParser::singleRow));
   }
 
   private static Query singleRow(Tokens in) {
     in.expect("values");
-    return Query.of(new Query.ValueRows(List.of(in.parenthesizedList(ExpressionParser::expression))));
+    return Query.of(
+        new Query.ValueRows(List.of(in.parenthesizedList(ExpressionParser::expression))));
   }
 }

@@ -1,17 +1,36 @@
 package turntable.sql.parse;
 
 import java.util.ArrayList;
-import turntable.sql.syntax.Expression;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import turntable.sql.syntax.QualifiedName;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.StatementLimits;
+import turntable.sql.syntax.Expression;
+import turntable.sql.syntax.Expression.ArrayOf;
+import turntable.sql.syntax.Expression.ArrayQuery;
+import turntable.sql.syntax.Expression.Branch;
+import turntable.sql.syntax.Expression.CaseWhen;
+import turntable.sql.syntax.Expression.Cast;
+import turntable.sql.syntax.Expression.ColumnName;
+import turntable.sql.syntax.Expression.Default;
+import turntable.sql.syntax.Expression.ExistsQuery;
+import turntable.sql.syntax.Expression.FieldOf;
+import turntable.sql.syntax.Expression.Literal;
+import turntable.sql.syntax.Expression.LiteralKind;
+import turntable.sql.syntax.Expression.Placeholder;
+import turntable.sql.syntax.Expression.RowOf;
+import turntable.sql.syntax.Expression.Slice;
+import turntable.sql.syntax.Expression.Star;
+import turntable.sql.syntax.Expression.Subquery;
+import turntable.sql.syntax.Expression.Subscript;
+import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.TypeName;
 
-import turntable.sql.syntax.Expression.*;
-/** Expressions that need no precedence: literals, names, parentheses, CASE, CAST and the constructors. */
+/**
+ * Expressions that need no precedence: literals, names, parentheses, CASE, CAST and the
+ * constructors.
+ */
 final class OperandParser {
   private static final int MAX_PARAMETER_DIGITS = 9;
   private static final int MAX_NAME_PARTS = 3;
@@ -33,43 +52,75 @@ final class OperandParser {
 
   private static Expression string(Tokens in) {
     Token token = in.expect(Token.Kind.STRING);
-    if (in.at("uescape") && in.peek(1).kind() == Token.Kind.STRING) { throw in.unsupported("UESCAPE"); }
+    if (in.at("uescape") && in.peek(1).kind() == Token.Kind.STRING) {
+      throw in.unsupported("UESCAPE");
+    }
     return new Literal(LiteralKind.STRING, token.text(), token.position());
   }
 
   private static Expression placeholder(Token token) {
-    int number = token.text().length() > MAX_PARAMETER_DIGITS ? Integer.MAX_VALUE : Integer.parseInt(token.text());
+    int number =
+        token.text().length() > MAX_PARAMETER_DIGITS
+            ? Integer.MAX_VALUE
+            : Integer.parseInt(token.text());
     if (number > StatementLimits.MAX_PARAMETERS) {
-      throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "a statement can have at most " + StatementLimits.MAX_PARAMETERS + " parameters").at(token.position());
+      throw new SqlException(
+              SqlState.PROGRAM_LIMIT_EXCEEDED,
+              "a statement can have at most " + StatementLimits.MAX_PARAMETERS + " parameters")
+          .at(token.position());
     }
     return new Placeholder(number, token.position());
   }
 
   private static Expression parenthesized(Tokens in) {
     int position = in.position();
-    if (in.atParenthesizedQuery()) { return new Subquery(QueryParser.parenthesized(in), position); }
+    if (in.atParenthesizedQuery()) {
+      return new Subquery(QueryParser.parenthesized(in), position);
+    }
     List<Expression> items = in.parenthesizedList(ExpressionParser::expression);
     return items.size() == 1 ? items.getFirst() : new RowOf(items, position);
   }
 
   private static Expression keywordOrName(Tokens in) {
     int position = in.position();
-    if (in.accept("null")) { return new Literal(LiteralKind.NULL, "", position); }
-    if (in.at("true") || in.at("false")) { return new Literal(LiteralKind.BOOLEAN, in.next().text(), position); }
-    if (in.accept("default")) { return new Default(position); }
-    if (in.accept("case")) { return caseWhen(in, position); }
-    if (in.accept("array")) { return in.at("(") ? new ArrayQuery(QueryParser.parenthesized(in), position) : array(in); }
+    if (in.accept("null")) {
+      return new Literal(LiteralKind.NULL, "", position);
+    }
+    if (in.at("true") || in.at("false")) {
+      return new Literal(LiteralKind.BOOLEAN, in.next().text(), position);
+    }
+    if (in.accept("default")) {
+      return new Default(position);
+    }
+    if (in.accept("case")) {
+      return caseWhen(in, position);
+    }
+    if (in.accept("array")) {
+      return in.at("(") ? new ArrayQuery(QueryParser.parenthesized(in), position) : array(in);
+    }
     Expression special = in.peek(1).is("(") ? keywordCall(in, position) : null;
-    if (special == null) { special = CallParser.valueFunction(in); }
-    if (special == null) { special = standardTypeLiteral(in); }
+    if (special == null) {
+      special = CallParser.valueFunction(in);
+    }
+    if (special == null) {
+      special = standardTypeLiteral(in);
+    }
     return special != null ? special : named(in);
   }
 
   private static @Nullable Expression keywordCall(Tokens in, int position) {
-    if (in.accept("exists")) { return new ExistsQuery(QueryParser.parenthesized(in), position); }
-    if (in.accept("row", "(", ")")) { return new RowOf(List.of(), position); }
-    if (in.accept("row")) { return new RowOf(in.parenthesizedList(ExpressionParser::expression), position); }
-    if (!in.accept("cast", "(")) { return CallParser.standardForm(in); }
+    if (in.accept("exists")) {
+      return new ExistsQuery(QueryParser.parenthesized(in), position);
+    }
+    if (in.accept("row", "(", ")")) {
+      return new RowOf(List.of(), position);
+    }
+    if (in.accept("row")) {
+      return new RowOf(in.parenthesizedList(ExpressionParser::expression), position);
+    }
+    if (!in.accept("cast", "(")) {
+      return CallParser.standardForm(in);
+    }
     Expression operand = ExpressionParser.expression(in);
     in.expect("as");
     TypeName type = TypeParser.type(in);
@@ -88,7 +139,8 @@ final class OperandParser {
     }
     Expression text = string(in);
     boolean fieldsMayFollow = type.name().name().equals("interval") && type.modifiers().isEmpty();
-    return new Cast(text, fieldsMayFollow ? TypeParser.intervalFields(in, position) : type, position);
+    return new Cast(
+        text, fieldsMayFollow ? TypeParser.intervalFields(in, position) : type, position);
   }
 
   private static Expression caseWhen(Tokens in, int position) {
@@ -116,23 +168,36 @@ final class OperandParser {
 
   private static Expression named(Tokens in) {
     Token first = in.peek();
-    boolean call = in.peek(1).is("(") && (first.kind() != Token.Kind.WORD || Keywords.canNameFunction(first.text()));
+    boolean call =
+        in.peek(1).is("(")
+            && (first.kind() != Token.Kind.WORD || Keywords.canNameFunction(first.text()));
     List<String> parts = new ArrayList<>(2);
     parts.add(call ? in.label() : in.name());
     while (in.accept(".")) {
-      if (in.accept("*")) { return new Star(parts, first.position()); }
+      if (in.accept("*")) {
+        return new Star(parts, first.position());
+      }
       parts.add(in.label());
     }
-    if (call || (parts.size() > 1 && in.at("("))) { return callOrTypedLiteral(in, Tokens.qualified(parts, first.position())); }
-    if (in.at(Token.Kind.STRING)) {
-      return new Cast(string(in), new TypeName(Tokens.qualified(parts, first.position()), List.of(), null, false), first.position());
+    if (call || (parts.size() > 1 && in.at("("))) {
+      return callOrTypedLiteral(in, Tokens.qualified(parts, first.position()));
     }
-    if (parts.size() > MAX_NAME_PARTS) { throw SqlException.unsupported("a name qualified by its database").at(first.position()); }
+    if (in.at(Token.Kind.STRING)) {
+      return new Cast(
+          string(in),
+          new TypeName(Tokens.qualified(parts, first.position()), List.of(), null, false),
+          first.position());
+    }
+    if (parts.size() > MAX_NAME_PARTS) {
+      throw SqlException.unsupported("a name qualified by its database").at(first.position());
+    }
     return indirections(in, new ColumnName(parts, first.position()));
   }
 
   private static Expression callOrTypedLiteral(Tokens in, QualifiedName name) {
-    if (in.peek(1).kind() == Token.Kind.NUMBER && in.peek(2).is(")") && in.peek(3).kind() == Token.Kind.STRING) {
+    if (in.peek(1).kind() == Token.Kind.NUMBER
+        && in.peek(2).is(")")
+        && in.peek(3).kind() == Token.Kind.STRING) {
       TypeName type = new TypeName(name, TypeParser.modifiers(in), null, false);
       return new Cast(string(in), type, name.position());
     }
@@ -156,7 +221,9 @@ final class OperandParser {
 
   private static Expression subscript(Tokens in, Expression array, int position) {
     Expression lower = in.at(":") ? null : ExpressionParser.expression(in);
-    if (lower != null && !in.at(":")) { return new Subscript(array, lower, position); }
+    if (lower != null && !in.at(":")) {
+      return new Subscript(array, lower, position);
+    }
     in.expect(":");
     return new Slice(array, lower, in.at("]") ? null : ExpressionParser.expression(in), position);
   }

@@ -1,13 +1,13 @@
 package turntable.sql.parse;
 
 import java.util.ArrayList;
-import turntable.sql.syntax.Expression;
-import java.util.function.Function;
 import java.util.List;
-import turntable.sql.syntax.QualifiedName;
-import turntable.sql.syntax.Sourced;
+import java.util.function.Function;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.syntax.Expression;
+import turntable.sql.syntax.QualifiedName;
+import turntable.sql.syntax.Sourced;
 import turntable.sql.syntax.Statement;
 import turntable.sql.syntax.TypeName;
 
@@ -20,9 +20,13 @@ public final class Parser {
     Tokens in = new Tokens(text);
     List<Sourced<Statement>> statements = new ArrayList<>();
     while (!in.at(Token.Kind.END)) {
-      if (in.accept(";")) { continue; }
+      if (in.accept(";")) {
+        continue;
+      }
       statements.add(in.sourced(StatementParser::statement));
-      if (!in.atStatementEnd()) { throw in.unexpected(); }
+      if (!in.atStatementEnd()) {
+        throw in.unexpected();
+      }
     }
     return statements;
   }
@@ -30,15 +34,24 @@ public final class Parser {
   /** Parses exactly one statement. */
   public static Statement parseStatement(String text) {
     List<Sourced<Statement>> statements = parse(text);
-    if (statements.size() != 1) { throw new SqlException(SqlState.SYNTAX_ERROR, "expected one statement, found " + statements.size()); }
+    if (statements.size() != 1) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "expected one statement, found " + statements.size());
+    }
     return statements.getFirst().tree();
   }
 
-  public static Expression parseExpression(String text) { return whole(text, ExpressionParser::expression); }
+  public static Expression parseExpression(String text) {
+    return whole(text, ExpressionParser::expression);
+  }
 
-  public static TypeName parseTypeName(String text) { return whole(text, TypeParser::type); }
+  public static TypeName parseTypeName(String text) {
+    return whole(text, TypeParser::type);
+  }
 
-  /** Parses a relation's name as {@code regclass} reads it, where a reserved word needs no quotes. */
+  /**
+   * Parses a relation's name as {@code regclass} reads it, where a reserved word needs no quotes.
+   */
   public static QualifiedName parseRelationName(String text) {
     List<String> parts = new ArrayList<>();
     try {
@@ -46,9 +59,13 @@ public final class Parser {
       do {
         parts.add(in.label());
       } while (in.accept("."));
-      if (in.at(Token.Kind.END)) { return Tokens.qualified(parts, 0); }
+      if (in.at(Token.Kind.END)) {
+        return Tokens.qualified(parts, 0);
+      }
     } catch (SqlException e) {
-      if (e.state() != SqlState.SYNTAX_ERROR) { throw e; }
+      if (e.state() != SqlState.SYNTAX_ERROR) {
+        throw e;
+      }
     }
     throw new SqlException(SqlState.INVALID_NAME, "invalid name syntax");
   }
@@ -56,7 +73,9 @@ public final class Parser {
   private static <T> T whole(String text, Function<Tokens, T> rule) {
     Tokens in = new Tokens(text);
     T result = rule.apply(in);
-    if (!in.at(Token.Kind.END)) { throw in.unexpected(); }
+    if (!in.at(Token.Kind.END)) {
+      throw in.unexpected();
+    }
     return result;
   }
 }

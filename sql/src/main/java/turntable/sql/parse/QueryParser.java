@@ -1,27 +1,47 @@
 package turntable.sql.parse;
 
+import static turntable.sql.parse.ExpressionParser.expression;
+
 import java.util.ArrayList;
-import turntable.sql.syntax.Expression;
-import turntable.sql.syntax.FromItem;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Program;
+import turntable.sql.syntax.Expression;
+import turntable.sql.syntax.FromItem;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.Query;
-import java.util.Set;
+import turntable.sql.syntax.Query.Combination;
+import turntable.sql.syntax.Query.CommonTable;
+import turntable.sql.syntax.Query.Cube;
+import turntable.sql.syntax.Query.GroupKeys;
+import turntable.sql.syntax.Query.Grouping;
+import turntable.sql.syntax.Query.GroupingSets;
+import turntable.sql.syntax.Query.Item;
+import turntable.sql.syntax.Query.Locking;
+import turntable.sql.syntax.Query.NamedWindow;
+import turntable.sql.syntax.Query.Ordering;
+import turntable.sql.syntax.Query.Rollup;
+import turntable.sql.syntax.Query.Select;
+import turntable.sql.syntax.Query.ValueRows;
+import turntable.sql.syntax.Query.With;
 
-import static turntable.sql.parse.ExpressionParser.expression;
-import turntable.sql.syntax.Query.*;
 /** SELECT, VALUES, TABLE, set operations and the clauses around them. */
 final class QueryParser {
-  private static final Set<String> ENDS_SELECT_LIST = Keywords.words("; ) from where group having window order limit offset fetch for union intersect except into on returning with");
+  private static final Set<String> ENDS_SELECT_LIST =
+      Keywords.words(
+          "; ) from where group having window order limit offset fetch for union intersect except into on returning with");
 
   private QueryParser() {}
 
-  static Query query(Tokens in) { return query(in, with(in)); }
+  static Query query(Tokens in) {
+    return query(in, with(in));
+  }
 
-  static Query parenthesized(Tokens in) { return in.parenthesized(QueryParser::query); }
+  static Query parenthesized(Tokens in) {
+    return in.parenthesized(QueryParser::query);
+  }
 
   /** Reads the rest of a query whose WITH clause, if any, has been read. */
   static Query query(Tokens in, @Nullable With with) {
@@ -35,20 +55,37 @@ final class QueryParser {
     locks(in, locking);
     in.ascend();
     // Clauses outside parentheses join those inside, as in PostgreSQL.
-    List<Ordering> joinedOrder = once(inner.order().isEmpty() ? null : inner.order(), order.isEmpty() ? null : order, "ORDER BY", position);
-    if (slice.withTies() && joinedOrder == null) { throw Tokens.syntaxError("WITH TIES cannot be specified without ORDER BY clause", position); }
-    return new Query(once(inner.with(), with, "WITH", position), inner.body(), joinedOrder == null ? List.of() : joinedOrder,
-        once(inner.limit(), slice.limit(), "LIMIT", position), once(inner.offset(), slice.offset(), "OFFSET", position),
-        inner.withTies() || slice.withTies(), locking);
+    List<Ordering> joinedOrder =
+        once(
+            inner.order().isEmpty() ? null : inner.order(),
+            order.isEmpty() ? null : order,
+            "ORDER BY",
+            position);
+    if (slice.withTies() && joinedOrder == null) {
+      throw Tokens.syntaxError("WITH TIES cannot be specified without ORDER BY clause", position);
+    }
+    return new Query(
+        once(inner.with(), with, "WITH", position),
+        inner.body(),
+        joinedOrder == null ? List.of() : joinedOrder,
+        once(inner.limit(), slice.limit(), "LIMIT", position),
+        once(inner.offset(), slice.offset(), "OFFSET", position),
+        inner.withTies() || slice.withTies(),
+        locking);
   }
 
-  private static <T> @Nullable T once(@Nullable T inner, @Nullable T outer, String clause, int position) {
-    if (inner != null && outer != null) { throw Tokens.syntaxError("multiple " + clause + " clauses not allowed", position); }
+  private static <T> @Nullable T once(
+      @Nullable T inner, @Nullable T outer, String clause, int position) {
+    if (inner != null && outer != null) {
+      throw Tokens.syntaxError("multiple " + clause + " clauses not allowed", position);
+    }
     return inner != null ? inner : outer;
   }
 
   static @Nullable With with(Tokens in) {
-    return in.accept("with") ? new With(in.accept("recursive"), in.list(QueryParser::commonTable)) : null;
+    return in.accept("with")
+        ? new With(in.accept("recursive"), in.list(QueryParser::commonTable))
+        : null;
   }
 
   private static CommonTable commonTable(Tokens in) {
@@ -56,7 +93,9 @@ final class QueryParser {
     String name = in.name();
     List<String> columns = in.columnNames();
     in.expect("as");
-    if (!in.accept("not", "materialized")) { in.accept("materialized"); }
+    if (!in.accept("not", "materialized")) {
+      in.accept("materialized");
+    }
     in.expect("(");
     in.refuse("a write inside WITH", "insert", "update", "delete");
     in.descend();
@@ -78,32 +117,59 @@ final class QueryParser {
 
   private static Query intersections(Tokens in) {
     Query left = term(in);
-    while (in.accept("intersect")) { left = Query.of(new Combination(Plan.SetKind.INTERSECT, all(in), left, term(in))); }
+    while (in.accept("intersect")) {
+      left = Query.of(new Combination(Plan.SetKind.INTERSECT, all(in), left, term(in)));
+    }
     return left;
   }
 
-  private static boolean all(Tokens in) { return in.acceptAny("all", "distinct").equals("all"); }
+  private static boolean all(Tokens in) {
+    return in.acceptAny("all", "distinct").equals("all");
+  }
 
   private static Query term(Tokens in) {
-    if (in.at("(")) { return parenthesized(in); }
-    if (in.accept("values")) { return Query.of(new ValueRows(in.list(t -> t.parenthesizedList(ExpressionParser::expression)))); }
+    if (in.at("(")) {
+      return parenthesized(in);
+    }
+    if (in.accept("values")) {
+      return Query.of(
+          new ValueRows(in.list(t -> t.parenthesizedList(ExpressionParser::expression))));
+    }
     int position = in.position();
-    if (in.accept("table")) { return selectFrom(FromParser.relation(in), List.of(new Expression.Star(List.of(), position))); }
+    if (in.accept("table")) {
+      return selectFrom(FromParser.relation(in), List.of(new Expression.Star(List.of(), position)));
+    }
     in.expect("select");
     return Query.of(select(in));
   }
 
   static Query selectFrom(QualifiedName table, List<Expression> values) {
     List<Item> items = values.stream().map(value -> new Item(value, null)).toList();
-    return Query.of(new Select(false, List.of(), items, List.of(new FromItem.Named(table, null)), null, List.of(), false, null, List.of()));
+    return Query.of(
+        new Select(
+            false,
+            List.of(),
+            items,
+            List.of(new FromItem.Named(table, null)),
+            null,
+            List.of(),
+            false,
+            null,
+            List.of()));
   }
 
   private static Select select(Tokens in) {
     boolean distinct = in.acceptAny("all", "distinct").equals("distinct");
-    List<Expression> distinctOn = distinct && in.accept("on") ? in.parenthesizedList(ExpressionParser::expression) : List.of();
-    boolean empty = !distinct && (in.at(Token.Kind.END) || ENDS_SELECT_LIST.contains(in.peek().symbol()));
+    List<Expression> distinctOn =
+        distinct && in.accept("on")
+            ? in.parenthesizedList(ExpressionParser::expression)
+            : List.of();
+    boolean empty =
+        !distinct && (in.at(Token.Kind.END) || ENDS_SELECT_LIST.contains(in.peek().symbol()));
     List<Item> items = empty ? List.of() : in.list(QueryParser::item);
-    if (in.at("into")) { throw in.unsupported("SELECT INTO").with('H', "Use CREATE TABLE AS."); }
+    if (in.at("into")) {
+      throw in.unsupported("SELECT INTO").with('H', "Use CREATE TABLE AS.");
+    }
     List<FromItem> from = in.accept("from") ? in.list(FromParser::item) : List.of();
     Expression where = clause(in, "where");
     List<Grouping> groupBy = List.of();
@@ -115,17 +181,23 @@ final class QueryParser {
     }
     Expression having = clause(in, "having");
     List<NamedWindow> windows = in.accept("window") ? in.list(QueryParser::namedWindow) : List.of();
-    return new Select(distinct, distinctOn, items, from, where, groupBy, distinctGroups, having, windows);
+    return new Select(
+        distinct, distinctOn, items, from, where, groupBy, distinctGroups, having, windows);
   }
 
   /** The expression after a keyword, or null without the keyword. */
-  static @Nullable Expression clause(Tokens in, String keyword) { return in.accept(keyword) ? expression(in) : null; }
+  static @Nullable Expression clause(Tokens in, String keyword) {
+    return in.accept(keyword) ? expression(in) : null;
+  }
 
   static Item item(Tokens in) {
     int position = in.position();
-    if (in.accept("*")) { return new Item(new Expression.Star(List.of(), position), null); }
+    if (in.accept("*")) {
+      return new Item(new Expression.Star(List.of(), position), null);
+    }
     Expression value = expression(in);
-    boolean labelled = in.accept("as") || (in.peek().isLabel() && Keywords.canBeBareLabel(in.peek().symbol()));
+    boolean labelled =
+        in.accept("as") || (in.peek().isLabel() && Keywords.canBeBareLabel(in.peek().symbol()));
     return new Item(value, labelled ? in.label() : null);
   }
 
@@ -141,7 +213,9 @@ final class QueryParser {
       List<GroupKeys> units = in.parenthesizedList(QueryParser::groupKeys);
       return rollup ? new Rollup(units) : new Cube(units);
     }
-    if (!in.accept("grouping", "sets")) { return groupKeys(in); }
+    if (!in.accept("grouping", "sets")) {
+      return groupKeys(in);
+    }
     in.descend();
     List<Grouping> sets = in.parenthesizedList(QueryParser::grouping);
     in.ascend();
@@ -149,14 +223,18 @@ final class QueryParser {
   }
 
   private static GroupKeys groupKeys(Tokens in) {
-    if (in.accept("(", ")")) { return new GroupKeys(List.of()); }
+    if (in.accept("(", ")")) {
+      return new GroupKeys(List.of());
+    }
     boolean list = in.at("(");
     Expression key = expression(in);
     return new GroupKeys(list && key instanceof Expression.RowOf row ? row.fields() : List.of(key));
   }
 
   static List<Ordering> orderBy(Tokens in) {
-    if (!in.accept("order")) { return List.of(); }
+    if (!in.accept("order")) {
+      return List.of();
+    }
     in.expect("by");
     return in.list(QueryParser::ordering);
   }
@@ -165,12 +243,17 @@ final class QueryParser {
     Expression value = expression(in);
     boolean descending;
     if (in.accept("using")) {
-      if (!in.at("<") && !in.at(">")) { throw in.unsupported("ORDER BY USING an operator other than < or >"); }
+      if (!in.at("<") && !in.at(">")) {
+        throw in.unsupported("ORDER BY USING an operator other than < or >");
+      }
       descending = in.next().is(">");
     } else {
       descending = in.acceptAny("asc", "desc").equals("desc");
     }
-    return new Ordering(value, descending, in.accept("nulls") ? in.expectAny("first", "last").equals("first") : descending);
+    return new Ordering(
+        value,
+        descending,
+        in.accept("nulls") ? in.expectAny("first", "last").equals("first") : descending);
   }
 
   private record Slice(@Nullable Expression limit, @Nullable Expression offset, boolean withTies) {}
@@ -181,33 +264,59 @@ final class QueryParser {
     boolean withTies = false;
     int position = in.position();
     if (in.accept("limit")) {
-      limit = in.accept("all") ? new Expression.Literal(Expression.LiteralKind.NULL, "", position) : expression(in);
-      if (in.at(",")) { throw Tokens.syntaxError("LIMIT #,# syntax is not supported", position).with('H', "Use separate LIMIT and OFFSET clauses."); }
+      limit =
+          in.accept("all")
+              ? new Expression.Literal(Expression.LiteralKind.NULL, "", position)
+              : expression(in);
+      if (in.at(",")) {
+        throw Tokens.syntaxError("LIMIT #,# syntax is not supported", position)
+            .with('H', "Use separate LIMIT and OFFSET clauses.");
+      }
     } else if (in.accept("fetch")) {
       in.expectAny("first", "next");
-      limit = in.at("row") || in.at("rows") ? new Expression.Literal(Expression.LiteralKind.NUMBER, "1", position) : expression(in);
+      limit =
+          in.at("row") || in.at("rows")
+              ? new Expression.Literal(Expression.LiteralKind.NUMBER, "1", position)
+              : expression(in);
       in.expectAny("row", "rows");
       withTies = in.accept("with", "ties");
-      if (!withTies) { in.expect("only"); }
+      if (!withTies) {
+        in.expect("only");
+      }
     }
     return new Slice(limit, offset != null ? offset : offset(in), withTies);
   }
 
   private static @Nullable Expression offset(Tokens in) {
     Expression offset = clause(in, "offset");
-    if (offset != null) { in.acceptAny("row", "rows"); }
+    if (offset != null) {
+      in.acceptAny("row", "rows");
+    }
     return offset;
   }
 
-  /** Every strength of lock is taken as the strongest, which can only make a session wait longer. */
+  /**
+   * Every strength of lock is taken as the strongest, which can only make a session wait longer.
+   */
   private static void locks(Tokens in, List<Locking> locking) {
     while (in.accept("for")) {
-      if (in.accept("read", "only")) { continue; }
+      if (in.accept("read", "only")) {
+        continue;
+      }
       boolean shared = in.accept("key", "share") || in.accept("share");
-      if (!shared && !in.accept("no", "key", "update")) { in.expect("update"); }
+      if (!shared && !in.accept("no", "key", "update")) {
+        in.expect("update");
+      }
       List<QualifiedName> tables = in.accept("of") ? in.list(Tokens::qualifiedName) : List.of();
-      if (shared) { in.refuse("a shared row lock that does not wait", "nowait", "skip"); }
-      Program.Command command = in.accept("nowait") ? Program.Command.LOCK_NOWAIT : in.accept("skip", "locked") ? Program.Command.LOCK_SKIP_LOCKED : Program.Command.LOCK;
+      if (shared) {
+        in.refuse("a shared row lock that does not wait", "nowait", "skip");
+      }
+      Program.Command command =
+          in.accept("nowait")
+              ? Program.Command.LOCK_NOWAIT
+              : in.accept("skip", "locked")
+                  ? Program.Command.LOCK_SKIP_LOCKED
+                  : Program.Command.LOCK;
       locking.add(new Locking(command, tables));
     }
   }

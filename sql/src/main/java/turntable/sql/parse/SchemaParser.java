@@ -1,40 +1,54 @@
 package turntable.sql.parse;
 
 import java.util.ArrayList;
-import turntable.sql.syntax.Expression;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import turntable.sql.SqlException;
+import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.Query;
 import turntable.sql.syntax.SchemaChange;
-import java.util.Set;
+import turntable.sql.syntax.SchemaChange.Comment;
+import turntable.sql.syntax.SchemaChange.CreateIndex;
+import turntable.sql.syntax.SchemaChange.CreateSchema;
+import turntable.sql.syntax.SchemaChange.CreateSequence;
+import turntable.sql.syntax.SchemaChange.CreateView;
+import turntable.sql.syntax.SchemaChange.Drop;
+import turntable.sql.syntax.SchemaChange.ObjectKind;
+import turntable.sql.syntax.SchemaChange.SequenceOptions;
+import turntable.sql.syntax.SchemaChange.Truncate;
 import turntable.sql.syntax.Sourced;
-import turntable.sql.SqlException;
 import turntable.sql.syntax.TypeName;
 
-import turntable.sql.syntax.SchemaChange.*;
 /** CREATE, DROP, TRUNCATE and COMMENT. Each entry point starts after its statement's first word. */
 final class SchemaParser {
   /** The first words of the kinds of object that PostgreSQL has and we lack. */
-  private static final Set<String> OTHER_OBJECTS = Keywords.words("""
-      access aggregate cast collation constraint conversion database default domain event extension foreign
-      function language large materialized operator owned policy procedural procedure publication
-      recursive role routine rule server statistics subscription system tablespace text transform trigger
-      trusted type user""");
+  private static final Set<String> OTHER_OBJECTS =
+      Keywords.words(
+          """
+          access aggregate cast collation constraint conversion database default domain event extension foreign
+          function language large materialized operator owned policy procedural procedure publication
+          recursive role routine rule server statistics subscription system tablespace text transform trigger
+          trusted type user\
+          """);
 
   private SchemaParser() {}
 
   static SchemaChange create(Tokens in) {
     boolean orReplace = in.accept("or", "replace");
     boolean scoped = !in.acceptAny("global", "local").isEmpty();
-    boolean temporary = !(scoped ? in.expectAny("temp", "temporary") : in.acceptAny("temp", "temporary")).isEmpty();
+    boolean temporary =
+        !(scoped ? in.expectAny("temp", "temporary") : in.acceptAny("temp", "temporary")).isEmpty();
     // An unlogged table only gives up durability, so it is made as an ordinary one.
     in.accept("unlogged");
     boolean unique = in.at("unique", "index") && in.accept("unique");
-    if (orReplace && !in.at("view")) { throw otherObject(in, "CREATE"); }
+    if (orReplace && !in.at("view")) {
+      throw otherObject(in, "CREATE");
+    }
     return switch (kind(in, "CREATE")) {
       case TABLE -> TableParser.createTable(in, temporary);
       case VIEW -> view(in, orReplace, temporary);
@@ -50,22 +64,35 @@ final class SchemaParser {
 
   static ObjectKind kind(Tokens in, String verb) {
     String word = in.acceptAny("table", "view", "index", "sequence", "schema");
-    if (word.isEmpty()) { throw otherObject(in, verb); }
+    if (word.isEmpty()) {
+      throw otherObject(in, verb);
+    }
     return ObjectKind.valueOf(word.toUpperCase(Locale.ROOT));
   }
 
   private static SqlException otherObject(Tokens in, String verb) {
     String word = in.peek().symbol();
-    if (!OTHER_OBJECTS.contains(word)) { return in.unexpected(); }
-    String kind = in.peek(1).is("view") || in.peek(1).is("table") || in.peek(1).is("privileges") ? word + " " + in.peek(1).text() : word;
+    if (!OTHER_OBJECTS.contains(word)) {
+      return in.unexpected();
+    }
+    String kind =
+        in.peek(1).is("view") || in.peek(1).is("table") || in.peek(1).is("privileges")
+            ? word + " " + in.peek(1).text()
+            : word;
     return in.unsupported(verb + " " + kind.toUpperCase(Locale.ROOT));
   }
 
-  static boolean ifNotExists(Tokens in) { return in.accept("if", "not", "exists"); }
+  static boolean ifNotExists(Tokens in) {
+    return in.accept("if", "not", "exists");
+  }
 
-  static boolean ifExists(Tokens in) { return in.accept("if", "exists"); }
+  static boolean ifExists(Tokens in) {
+    return in.accept("if", "exists");
+  }
 
-  static boolean cascade(Tokens in) { return in.acceptAny("cascade", "restrict").equals("cascade"); }
+  static boolean cascade(Tokens in) {
+    return in.acceptAny("cascade", "restrict").equals("cascade");
+  }
 
   private static CreateSchema schema(Tokens in) {
     boolean ifNotExists = ifNotExists(in);
@@ -94,7 +121,14 @@ final class SchemaParser {
     String method = in.accept("using") ? in.name() : "btree";
     List<Sourced<Expression>> keys = in.parenthesizedList(SchemaParser::indexKey);
     TableParser.indexOptions(in);
-    return new CreateIndex(name, table, unique, ifNotExists, method, keys, in.accept("where") ? in.sourced(ExpressionParser::expression) : null);
+    return new CreateIndex(
+        name,
+        table,
+        unique,
+        ifNotExists,
+        method,
+        keys,
+        in.accept("where") ? in.sourced(ExpressionParser::expression) : null);
   }
 
   private static Sourced<Expression> indexKey(Tokens in) {
@@ -105,7 +139,9 @@ final class SchemaParser {
       in.qualifiedName();
     }
     in.acceptAny("asc", "desc");
-    if (in.accept("nulls")) { in.expectAny("first", "last"); }
+    if (in.accept("nulls")) {
+      in.expectAny("first", "last");
+    }
     return key;
   }
 
@@ -115,7 +151,9 @@ final class SchemaParser {
     while (!in.atStatementEnd() && !in.at(")")) {
       in.refuse("a sequence that cycles", "cycle");
       in.refuse("OWNED BY", "owned");
-      String word = in.expectAny("as", "no", "sequence", "start", "increment", "minvalue", "maxvalue", "cache");
+      String word =
+          in.expectAny(
+              "as", "no", "sequence", "start", "increment", "minvalue", "maxvalue", "cache");
       switch (word) {
         case "as" -> type = TypeParser.type(in);
         case "no" -> in.expectAny("minvalue", "maxvalue", "cycle");
@@ -123,16 +161,25 @@ final class SchemaParser {
         default -> {
           in.acceptAny("with", "by");
           int position = in.position();
-          if (numbers.put(word, in.signedInteger()) != null) { throw Tokens.syntaxError("conflicting or redundant options", position); }
+          if (numbers.put(word, in.signedInteger()) != null) {
+            throw Tokens.syntaxError("conflicting or redundant options", position);
+          }
         }
       }
     }
-    return new SequenceOptions(type, numbers.get("start"), numbers.get("increment"), numbers.get("minvalue"), numbers.get("maxvalue"));
+    return new SequenceOptions(
+        type,
+        numbers.get("start"),
+        numbers.get("increment"),
+        numbers.get("minvalue"),
+        numbers.get("maxvalue"));
   }
 
   static Drop drop(Tokens in) {
     ObjectKind kind = kind(in, "DROP");
-    if (kind == ObjectKind.INDEX) { in.accept("concurrently"); }
+    if (kind == ObjectKind.INDEX) {
+      in.accept("concurrently");
+    }
     boolean ifExists = ifExists(in);
     return new Drop(kind, in.list(Tokens::qualifiedName), ifExists, cascade(in));
   }
@@ -146,13 +193,20 @@ final class SchemaParser {
 
   static Comment comment(Tokens in) {
     in.expect("on");
-    if (!in.accept("column")) { return new Comment(kind(in, "COMMENT ON"), in.qualifiedName(), null, commentText(in)); }
+    if (!in.accept("column")) {
+      return new Comment(kind(in, "COMMENT ON"), in.qualifiedName(), null, commentText(in));
+    }
     int position = in.position();
     List<String> parts = new ArrayList<>(List.of(in.name()));
-    while (in.accept(".")) { parts.add(in.label()); }
-    if (parts.size() == 1) { throw Tokens.syntaxError("column name must be qualified", position); }
+    while (in.accept(".")) {
+      parts.add(in.label());
+    }
+    if (parts.size() == 1) {
+      throw Tokens.syntaxError("column name must be qualified", position);
+    }
     String column = parts.removeLast();
-    return new Comment(ObjectKind.COLUMN, Tokens.qualified(parts, position), column, commentText(in));
+    return new Comment(
+        ObjectKind.COLUMN, Tokens.qualified(parts, position), column, commentText(in));
   }
 
   private static @Nullable String commentText(Tokens in) {

@@ -3,34 +3,65 @@ package turntable.sql.parse;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
-import turntable.sql.syntax.Statement;
 import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.syntax.Statement;
+import turntable.sql.syntax.Statement.Begin;
+import turntable.sql.syntax.Statement.Commit;
+import turntable.sql.syntax.Statement.Deallocate;
+import turntable.sql.syntax.Statement.Declare;
+import turntable.sql.syntax.Statement.Direction;
+import turntable.sql.syntax.Statement.Discard;
+import turntable.sql.syntax.Statement.Discarded;
+import turntable.sql.syntax.Statement.Fetch;
+import turntable.sql.syntax.Statement.Isolation;
+import turntable.sql.syntax.Statement.Prepare;
+import turntable.sql.syntax.Statement.ReleaseSavepoint;
+import turntable.sql.syntax.Statement.Rollback;
+import turntable.sql.syntax.Statement.RollbackToSavepoint;
+import turntable.sql.syntax.Statement.Savepoint;
+import turntable.sql.syntax.Statement.SetSetting;
+import turntable.sql.syntax.Statement.SetTransaction;
+import turntable.sql.syntax.Statement.TransactionControl;
+import turntable.sql.syntax.Statement.TransactionModes;
+import turntable.sql.syntax.Statement.Unlisten;
 import turntable.sql.syntax.TypeName;
 
-import turntable.sql.syntax.Statement.*;
-/** Transactions, settings, prepared statements and cursors. Each method starts after its statement's first word. */
+/**
+ * Transactions, settings, prepared statements and cursors. Each method starts after its statement's
+ * first word.
+ */
 final class SessionParser {
   private SessionParser() {}
 
   static TransactionControl transactionControl(Tokens in, String word) {
-    if (word.equals("savepoint")) { return new Savepoint(in.name()); }
-    if (word.equals("release")) { return new ReleaseSavepoint(savepointName(in)); }
+    if (word.equals("savepoint")) {
+      return new Savepoint(in.name());
+    }
+    if (word.equals("release")) {
+      return new ReleaseSavepoint(savepointName(in));
+    }
     if (word.equals("start")) {
       in.expect("transaction");
       return new Begin(modes(in), true);
     }
     in.refuse("two-phase commit", "prepared");
     in.acceptAny("work", "transaction");
-    if (word.equals("begin")) { return new Begin(modes(in), false); }
-    if (word.equals("rollback") && in.accept("to")) { return new RollbackToSavepoint(savepointName(in)); }
+    if (word.equals("begin")) {
+      return new Begin(modes(in), false);
+    }
+    if (word.equals("rollback") && in.accept("to")) {
+      return new RollbackToSavepoint(savepointName(in));
+    }
     boolean chain = !in.accept("and", "no", "chain") && in.accept("and", "chain");
     return word.equals("commit") || word.equals("end") ? new Commit(chain) : new Rollback(chain);
   }
 
   private static String savepointName(Tokens in) {
-    if (in.peek(1).isName()) { in.expect("savepoint"); }
+    if (in.peek(1).isName()) {
+      in.expect("savepoint");
+    }
     return in.name();
   }
 
@@ -52,47 +83,77 @@ final class SessionParser {
   }
 
   private static Isolation isolation(Tokens in) {
-    if (in.accept("serializable")) { return Isolation.SERIALIZABLE; }
-    if (in.accept("repeatable", "read")) { return Isolation.REPEATABLE_READ; }
+    if (in.accept("serializable")) {
+      return Isolation.SERIALIZABLE;
+    }
+    if (in.accept("repeatable", "read")) {
+      return Isolation.REPEATABLE_READ;
+    }
     in.expect("read");
-    return in.expectAny("committed", "uncommitted").equals("committed") ? Isolation.READ_COMMITTED : Isolation.READ_UNCOMMITTED;
+    return in.expectAny("committed", "uncommitted").equals("committed")
+        ? Isolation.READ_COMMITTED
+        : Isolation.READ_UNCOMMITTED;
   }
 
   static Statement set(Tokens in) {
     boolean local = in.accept("local");
-    if (!local && !in.peek(1).is("authorization") && !in.peek(1).is("characteristics")) { in.accept("session"); }
-    if (in.accept("session", "characteristics", "as", "transaction")) { return new SetTransaction(modes(in), true); }
+    if (!local && !in.peek(1).is("authorization") && !in.peek(1).is("characteristics")) {
+      in.accept("session");
+    }
+    if (in.accept("session", "characteristics", "as", "transaction")) {
+      return new SetTransaction(modes(in), true);
+    }
     if (in.accept("transaction")) {
       in.refuse("SET TRANSACTION SNAPSHOT", "snapshot");
       return new SetTransaction(modes(in), false);
     }
     in.refuse("SET CONSTRAINTS", "constraints");
-    if (in.accept("time", "zone")) { return new SetSetting("timezone", timeZone(in), local); }
-    if (in.accept("session", "authorization")) { return new SetSetting("session_authorization", values(in), local); }
+    if (in.accept("time", "zone")) {
+      return new SetSetting("timezone", timeZone(in), local);
+    }
+    if (in.accept("session", "authorization")) {
+      return new SetSetting("session_authorization", values(in), local);
+    }
     String name = setting(in);
-    if (!in.acceptAny("to", "=").isEmpty()) { return new SetSetting(name, values(in), local); }
+    if (!in.acceptAny("to", "=").isEmpty()) {
+      return new SetSetting(name, values(in), local);
+    }
     return switch (name) {
-      case "names" -> new SetSetting("client_encoding", in.atStatementEnd() ? List.of() : values(in), local);
+      case "names" ->
+          new SetSetting("client_encoding", in.atStatementEnd() ? List.of() : values(in), local);
       case "schema" -> new SetSetting("search_path", List.of(in.string()), local);
       case "role" -> new SetSetting(name, values(in), local);
-      default -> throw in.at("from", "current") ? in.unsupported("SET FROM CURRENT") : in.unexpected();
+      default ->
+          throw in.at("from", "current") ? in.unsupported("SET FROM CURRENT") : in.unexpected();
     };
   }
 
-  private static List<String> values(Tokens in) { return in.accept("default") ? List.of() : in.list(StatementParser::optionValue); }
+  private static List<String> values(Tokens in) {
+    return in.accept("default") ? List.of() : in.list(StatementParser::optionValue);
+  }
 
   private static List<String> timeZone(Tokens in) {
-    if (in.accept("local")) { return List.of(); }
-    if (!in.accept("interval")) { return values(in); }
+    if (in.accept("local")) {
+      return List.of();
+    }
+    if (!in.accept("interval")) {
+      return values(in);
+    }
     String offset = in.string();
     TypeParser.intervalFields(in, in.position());
     return List.of("INTERVAL '" + offset + "'");
   }
 
   static @Nullable String settingOrAll(Tokens in) {
-    if (in.accept("all")) { return null; }
-    if (in.accept("time", "zone")) { return "timezone"; }
-    if (in.accept("transaction", "isolation", "level")) { return "transaction_isolation"; }
+    if (in.accept("all")) {
+      return null;
+    }
+    if (in.accept("time", "zone")) {
+      return "timezone";
+    }
+    if (in.accept("transaction", "isolation", "level")) {
+      return "transaction_isolation";
+    }
     return in.accept("session", "authorization") ? "session_authorization" : setting(in);
   }
 
@@ -106,16 +167,23 @@ final class SessionParser {
 
   static Discard discard(Tokens in) {
     String word = in.expectAny("all", "plans", "sequences", "temp", "temporary");
-    return new Discard(word.equals("temporary") ? Discarded.TEMP : Discarded.valueOf(word.toUpperCase(Locale.ROOT)));
+    return new Discard(
+        word.equals("temporary")
+            ? Discarded.TEMP
+            : Discarded.valueOf(word.toUpperCase(Locale.ROOT)));
   }
 
   static Unlisten unlisten(Tokens in) {
-    if (!in.accept("*")) { in.name(); }
+    if (!in.accept("*")) {
+      in.name();
+    }
     return new Unlisten();
   }
 
   static Prepare prepare(Tokens in) {
-    if (in.at("transaction") && in.peek(1).kind() == Token.Kind.STRING) { throw in.unsupported("two-phase commit"); }
+    if (in.at("transaction") && in.peek(1).kind() == Token.Kind.STRING) {
+      throw in.unsupported("two-phase commit");
+    }
     String name = in.name();
     List<TypeName> parameters = in.at("(") ? in.parenthesizedList(TypeParser::type) : List.of();
     in.expect("as");
@@ -123,7 +191,9 @@ final class SessionParser {
   }
 
   static Deallocate deallocate(Tokens in) {
-    if (in.peek(1).isLabel()) { in.expect("prepare"); }
+    if (in.peek(1).isLabel()) {
+      in.expect("prepare");
+    }
     return new Deallocate(in.accept("all") ? null : in.name());
   }
 
@@ -131,28 +201,42 @@ final class SessionParser {
     String name = in.name();
     Set<String> options = new HashSet<>();
     while (!in.accept("cursor")) {
-      if (!in.accept("no", "scroll")) { options.add(in.expectAny("binary", "scroll", "insensitive", "asensitive")); }
+      if (!in.accept("no", "scroll")) {
+        options.add(in.expectAny("binary", "scroll", "insensitive", "asensitive"));
+      }
     }
     boolean hold = !in.accept("without", "hold") && in.accept("with", "hold");
     in.expect("for");
-    return new Declare(name, options.contains("binary"), options.contains("scroll"), hold, in.sourced(QueryParser::query));
+    return new Declare(
+        name,
+        options.contains("binary"),
+        options.contains("scroll"),
+        hold,
+        in.sourced(QueryParser::query));
   }
 
   static Fetch fetch(Tokens in, boolean move) {
     boolean nameOnly = in.peek(1).kind() == Token.Kind.END || in.peek(1).is(";");
-    String word = nameOnly ? "" : in.acceptAny("next", "prior", "first", "last", "absolute", "relative", "forward", "backward");
-    Direction direction = switch (word) {
-      case "prior", "backward" -> Direction.BACKWARD;
-      case "first", "last", "absolute" -> Direction.ABSOLUTE;
-      case "relative" -> Direction.RELATIVE;
-      default -> Direction.FORWARD;
-    };
-    long count = switch (word) {
-      case "next", "prior", "first" -> 1;
-      case "last" -> -1;
-      case "absolute", "relative" -> in.signedInteger();
-      default -> in.accept("all") ? Long.MAX_VALUE : in.peek().isLabel() ? 1 : in.signedInteger();
-    };
+    String word =
+        nameOnly
+            ? ""
+            : in.acceptAny(
+                "next", "prior", "first", "last", "absolute", "relative", "forward", "backward");
+    Direction direction =
+        switch (word) {
+          case "prior", "backward" -> Direction.BACKWARD;
+          case "first", "last", "absolute" -> Direction.ABSOLUTE;
+          case "relative" -> Direction.RELATIVE;
+          default -> Direction.FORWARD;
+        };
+    long count =
+        switch (word) {
+          case "next", "prior", "first" -> 1;
+          case "last" -> -1;
+          case "absolute", "relative" -> in.signedInteger();
+          default ->
+              in.accept("all") ? Long.MAX_VALUE : in.peek().isLabel() ? 1 : in.signedInteger();
+        };
     in.acceptAny("from", "in");
     return new Fetch(in.name(), direction, count, move);
   }

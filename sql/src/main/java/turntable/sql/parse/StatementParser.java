@@ -1,32 +1,50 @@
 package turntable.sql.parse;
 
 import java.util.ArrayList;
-import turntable.sql.syntax.Expression;
 import java.util.List;
 import java.util.Locale;
-import turntable.sql.syntax.QualifiedName;
 import java.util.Set;
+import turntable.sql.syntax.Expression;
+import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.Sourced;
 import turntable.sql.syntax.Statement;
+import turntable.sql.syntax.Statement.CallProcedure;
+import turntable.sql.syntax.Statement.Close;
+import turntable.sql.syntax.Statement.Execute;
+import turntable.sql.syntax.Statement.Explain;
+import turntable.sql.syntax.Statement.Option;
+import turntable.sql.syntax.Statement.Reset;
+import turntable.sql.syntax.Statement.Show;
+import turntable.sql.syntax.Statement.Vacuum;
 
-import turntable.sql.syntax.Statement.*;
-/** Picks a statement's family by its first word, and reads the utility statements that belong to none. */
+/**
+ * Picks a statement's family by its first word, and reads the utility statements that belong to
+ * none.
+ */
 final class StatementParser {
-  private static final Set<String> PLANNABLE = Keywords.words("select with values table ( insert update delete merge");
-  private static final Set<String> UNSUPPORTED = Keywords.words("checkpoint cluster do import listen load lock notify reassign refresh reindex security");
+  private static final Set<String> PLANNABLE =
+      Keywords.words("select with values table ( insert update delete merge");
+  private static final Set<String> UNSUPPORTED =
+      Keywords.words(
+          "checkpoint cluster do import listen load lock notify reassign refresh reindex security");
   private static final Set<String> ROLE_WORDS = Keywords.words("role user group");
 
   private StatementParser() {}
 
   static Statement statement(Tokens in) {
     String word = in.peek().symbol();
-    if (PLANNABLE.contains(word)) { return ModificationParser.plannable(in); }
-    if (UNSUPPORTED.contains(word)) { throw in.unsupported(word.toUpperCase(Locale.ROOT)); }
+    if (PLANNABLE.contains(word)) {
+      return ModificationParser.plannable(in);
+    }
+    if (UNSUPPORTED.contains(word)) {
+      throw in.unsupported(word.toUpperCase(Locale.ROOT));
+    }
     int mark = in.mark();
     in.next();
     boolean role = ROLE_WORDS.contains(in.peek().symbol()) && !in.peek(1).is("mapping");
     return switch (word) {
-      case "begin", "start", "commit", "end", "rollback", "abort", "savepoint", "release" -> SessionParser.transactionControl(in, word);
+      case "begin", "start", "commit", "end", "rollback", "abort", "savepoint", "release" ->
+          SessionParser.transactionControl(in, word);
       case "set" -> SessionParser.set(in);
       case "reset" -> new Reset(SessionParser.settingOrAll(in));
       case "show" -> new Show(SessionParser.settingOrAll(in));
@@ -41,7 +59,8 @@ final class StatementParser {
       case "copy" -> CopyParser.copy(in);
       case "explain" -> explain(in);
       case "vacuum", "analyze", "analyse" -> vacuum(in, !word.equals("vacuum"));
-      case "call" -> new CallProcedure(in.qualifiedName(), in.accept("(", ")") ? List.of() : arguments(in));
+      case "call" ->
+          new CallProcedure(in.qualifiedName(), in.accept("(", ")") ? List.of() : arguments(in));
       case "create" -> role ? AccessParser.createRole(in) : SchemaParser.create(in);
       case "alter" -> role ? AccessParser.alterRole(in) : AlterParser.alter(in);
       case "drop" -> role ? AccessParser.dropRole(in) : SchemaParser.drop(in);
@@ -55,17 +74,27 @@ final class StatementParser {
     };
   }
 
-  private static List<Sourced<Expression>> arguments(Tokens in) { return in.parenthesizedList(t -> t.sourced(ExpressionParser::expression)); }
+  private static List<Sourced<Expression>> arguments(Tokens in) {
+    return in.parenthesizedList(t -> t.sourced(ExpressionParser::expression));
+  }
 
   private static Explain explain(Tokens in) {
     List<Option> options = options(in, "analyze", "analyse", "verbose");
-    if (!PLANNABLE.contains(in.peek().symbol()) && !in.at("execute") && !in.at("declare") && !in.at("create")) { throw in.unexpected(); }
+    if (!PLANNABLE.contains(in.peek().symbol())
+        && !in.at("execute")
+        && !in.at("declare")
+        && !in.at("create")) {
+      throw in.unexpected();
+    }
     return new Explain(options, in.sourced(StatementParser::statement));
   }
 
   private static Vacuum vacuum(Tokens in, boolean analyzeOnly) {
     List<Option> options = options(in, "full", "freeze", "verbose", "analyze", "analyse");
-    return new Vacuum(analyzeOnly, options, in.atStatementEnd() ? List.of() : in.list(StatementParser::tableWithColumns));
+    return new Vacuum(
+        analyzeOnly,
+        options,
+        in.atStatementEnd() ? List.of() : in.list(StatementParser::tableWithColumns));
   }
 
   private static QualifiedName tableWithColumns(Tokens in) {
@@ -76,7 +105,9 @@ final class StatementParser {
 
   /** Options in parentheses, or else any of the given bare keywords. */
   private static List<Option> options(Tokens in, String... keywords) {
-    if (in.at("(") && !in.atParenthesizedQuery()) { return in.parenthesizedList(StatementParser::option); }
+    if (in.at("(") && !in.atParenthesizedQuery()) {
+      return in.parenthesizedList(StatementParser::option);
+    }
     List<Option> options = new ArrayList<>();
     for (String word = in.acceptAny(keywords); !word.isEmpty(); word = in.acceptAny(keywords)) {
       options.add(new Option(word.equals("analyse") ? "analyze" : word, List.of()));
@@ -86,13 +117,21 @@ final class StatementParser {
 
   static Option option(Tokens in) {
     String name = in.label();
-    if (in.at(",") || in.at(")")) { return new Option(name, List.of()); }
-    return new Option(name, in.at("(") ? in.parenthesizedList(StatementParser::optionValue) : List.of(in.accept("*") ? "*" : optionValue(in)));
+    if (in.at(",") || in.at(")")) {
+      return new Option(name, List.of());
+    }
+    return new Option(
+        name,
+        in.at("(")
+            ? in.parenthesizedList(StatementParser::optionValue)
+            : List.of(in.accept("*") ? "*" : optionValue(in)));
   }
 
   /** A word, a string or a signed number, as text. */
   static String optionValue(Tokens in) {
-    if (in.at(Token.Kind.STRING) || in.peek().isLabel()) { return in.next().text(); }
+    if (in.at(Token.Kind.STRING) || in.peek().isLabel()) {
+      return in.next().text();
+    }
     String sign = in.acceptAny("-", "+").equals("-") ? "-" : "";
     return sign + in.expect(Token.Kind.NUMBER).text();
   }

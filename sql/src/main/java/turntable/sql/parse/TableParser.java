@@ -1,26 +1,52 @@
 package turntable.sql.parse;
 
 import java.util.ArrayList;
-import turntable.sql.syntax.Expression;
-import java.util.function.Function;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.Query;
 import turntable.sql.syntax.SchemaChange;
-import java.util.Set;
+import turntable.sql.syntax.SchemaChange.CheckConstraint;
+import turntable.sql.syntax.SchemaChange.ColumnDefinition;
+import turntable.sql.syntax.SchemaChange.Constraint;
+import turntable.sql.syntax.SchemaChange.CreateTable;
+import turntable.sql.syntax.SchemaChange.CreateTableAs;
+import turntable.sql.syntax.SchemaChange.IdentitySpec;
+import turntable.sql.syntax.SchemaChange.KeyConstraint;
+import turntable.sql.syntax.SchemaChange.LikeTable;
+import turntable.sql.syntax.SchemaChange.OnCommit;
+import turntable.sql.syntax.SchemaChange.SequenceOptions;
+import turntable.sql.syntax.SchemaChange.TableHeader;
 import turntable.sql.syntax.Sourced;
+import turntable.sql.syntax.Statement.Option;
 import turntable.sql.syntax.TypeName;
 
-import turntable.sql.syntax.SchemaChange.*;
-import turntable.sql.syntax.Statement.Option;
 /** CREATE TABLE, with the column and constraint definitions that ALTER TABLE shares. */
 final class TableParser {
-  private static final Map<String, String> SERIAL_TYPES = Map.of("smallserial", "int2", "serial2", "int2", "serial", "int4", "serial4", "int4", "bigserial", "int8", "serial8", "int8");
-  private static final Set<String> STARTS_CONSTRAINT = Keywords.words("constraint primary unique check foreign");
-  private static final Set<String> LIKE_OPTIONS = Keywords.words("comments compression constraints defaults generated identity indexes statistics storage");
+  private static final Map<String, String> SERIAL_TYPES =
+      Map.of(
+          "smallserial",
+          "int2",
+          "serial2",
+          "int2",
+          "serial",
+          "int4",
+          "serial4",
+          "int4",
+          "bigserial",
+          "int8",
+          "serial8",
+          "int8");
+  private static final Set<String> STARTS_CONSTRAINT =
+      Keywords.words("constraint primary unique check foreign");
+  private static final Set<String> LIKE_OPTIONS =
+      Keywords.words(
+          "comments compression constraints defaults generated identity indexes statistics storage");
 
   private TableParser() {}
 
@@ -34,7 +60,8 @@ final class TableParser {
       in.expect("as");
       in.refuse("CREATE TABLE AS EXECUTE", "execute");
       Sourced<Query> query = in.sourced(QueryParser::query);
-      return new CreateTableAs(header, names, query, in.accept("with", "data") || !in.accept("with", "no", "data"));
+      return new CreateTableAs(
+          header, names, query, in.accept("with", "data") || !in.accept("with", "no", "data"));
     }
     List<ColumnDefinition> columns = new ArrayList<>();
     List<Constraint> constraints = new ArrayList<>();
@@ -54,29 +81,40 @@ final class TableParser {
     return new CreateTable(header(in, name, temporary, ifNotExists), columns, constraints, likes);
   }
 
-  private static TableHeader header(Tokens in, QualifiedName name, boolean temporary, boolean ifNotExists) {
+  private static TableHeader header(
+      Tokens in, QualifiedName name, boolean temporary, boolean ifNotExists) {
     in.refuse("table inheritance", "inherits");
     in.refuse("a partitioned table", "partition");
-    if (!in.accept("using", "heap")) { in.refuse("a table access method", "using"); }
+    if (!in.accept("using", "heap")) {
+      in.refuse("a table access method", "using");
+    }
     List<Option> storage = in.accept("without", "oids") ? List.of() : storageOptions(in);
     OnCommit onCommit = OnCommit.PRESERVE_ROWS;
     if (in.accept("on", "commit") && !in.accept("preserve", "rows")) {
       onCommit = in.accept("delete", "rows") ? OnCommit.DELETE_ROWS : OnCommit.DROP;
-      if (onCommit == OnCommit.DROP) { in.expect("drop"); }
+      if (onCommit == OnCommit.DROP) {
+        in.expect("drop");
+      }
     }
     tablespace(in);
     return new TableHeader(name, temporary, ifNotExists, storage, onCommit);
   }
 
-  private static List<Option> storageOptions(Tokens in) { return in.accept("with") ? in.parenthesizedList(TableParser::storageOption) : List.of(); }
+  private static List<Option> storageOptions(Tokens in) {
+    return in.accept("with") ? in.parenthesizedList(TableParser::storageOption) : List.of();
+  }
 
   private static Option storageOption(Tokens in) {
     String name = in.label();
-    return new Option(in.accept(".") ? name + "." + in.label() : name, in.accept("=") ? List.of(StatementParser.optionValue(in)) : List.of());
+    return new Option(
+        in.accept(".") ? name + "." + in.label() : name,
+        in.accept("=") ? List.of(StatementParser.optionValue(in)) : List.of());
   }
 
   private static void tablespace(Tokens in) {
-    if (!in.accept("tablespace", "pg_default")) { in.refuse("a tablespace", "tablespace"); }
+    if (!in.accept("tablespace", "pg_default")) {
+      in.refuse("a tablespace", "tablespace");
+    }
   }
 
   private static LikeTable like(Tokens in, int index) {
@@ -84,9 +122,15 @@ final class TableParser {
     Set<String> including = new HashSet<>();
     while (in.at("including") || in.at("excluding")) {
       boolean include = in.next().is("including");
-      if (!in.at("all") && !LIKE_OPTIONS.contains(in.peek().symbol())) { throw in.unexpected(); }
+      if (!in.at("all") && !LIKE_OPTIONS.contains(in.peek().symbol())) {
+        throw in.unexpected();
+      }
       Set<String> words = in.accept("all") ? LIKE_OPTIONS : Set.of(in.next().text());
-      if (include) { including.addAll(words); } else { including.removeAll(words); }
+      if (include) {
+        including.addAll(words);
+      } else {
+        including.removeAll(words);
+      }
     }
     return new LikeTable(table, index, Set.copyOf(including));
   }
@@ -104,13 +148,15 @@ final class TableParser {
       int position = in.position();
       boolean hasDefault = defaultValue != null || identity != null || behindSerial != null;
       if (hasDefault && (in.at("default") || in.at("generated"))) {
-        throw Tokens.syntaxError("multiple default values specified for column \"" + name + '"', position);
+        throw Tokens.syntaxError(
+            "multiple default values specified for column \"" + name + '"', position);
       }
       if (in.at("not", "null") || in.at("null")) {
         boolean stated = in.accept("not");
         in.next();
         if (notNull != null && notNull != stated) {
-          throw Tokens.syntaxError("conflicting NULL/NOT NULL declarations for column \"" + name + '"', position);
+          throw Tokens.syntaxError(
+              "conflicting NULL/NOT NULL declarations for column \"" + name + '"', position);
         }
         notNull = stated;
       } else if (in.accept("default")) {
@@ -122,13 +168,25 @@ final class TableParser {
         constraints.add(constraint(in, constraintName, _ -> List.of(name)));
       }
     }
-    TypeName stored = behindSerial == null ? type : TypeParser.builtIn(behindSerial, type.modifiers(), type.name().position());
-    return new ColumnDefinition(name, stored, behindSerial != null, Boolean.TRUE.equals(notNull), defaultValue, identity, constraints);
+    TypeName stored =
+        behindSerial == null
+            ? type
+            : TypeParser.builtIn(behindSerial, type.modifiers(), type.name().position());
+    return new ColumnDefinition(
+        name,
+        stored,
+        behindSerial != null,
+        Boolean.TRUE.equals(notNull),
+        defaultValue,
+        identity,
+        constraints);
   }
 
   /** Reads an optional COLLATE that names the only order we have. */
   static boolean collation(Tokens in) {
-    if (!in.accept("collate")) { return false; }
+    if (!in.accept("collate")) {
+      return false;
+    }
     QualifiedName name = in.qualifiedName();
     Expression.Collate.requireByteOrder(name.name(), name.position());
     return true;
@@ -137,14 +195,24 @@ final class TableParser {
   static IdentitySpec identity(Tokens in) {
     in.expect("generated");
     boolean always = in.accept("always");
-    if (!always) { in.expect("by", "default"); }
+    if (!always) {
+      in.expect("by", "default");
+    }
     in.expect("as");
     in.refuse("a generated column", "(");
     in.expect("identity");
-    return new IdentitySpec(always, in.at("(") ? in.parenthesized(SchemaParser::sequenceOptions) : new SequenceOptions(null, null, null, null, null));
+    return new IdentitySpec(
+        always,
+        in.at("(")
+            ? in.parenthesized(SchemaParser::sequenceOptions)
+            : new SequenceOptions(null, null, null, null, null));
   }
 
-  static boolean atConstraint(Tokens in) { return STARTS_CONSTRAINT.contains(in.peek().symbol()) || in.at("exclude", "using") || in.at("exclude", "("); }
+  static boolean atConstraint(Tokens in) {
+    return STARTS_CONSTRAINT.contains(in.peek().symbol())
+        || in.at("exclude", "using")
+        || in.at("exclude", "(");
+  }
 
   static Constraint tableConstraint(Tokens in) {
     String name = in.accept("constraint") ? in.name() : null;
@@ -156,12 +224,14 @@ final class TableParser {
     return in.parenthesizedList(Tokens::name);
   }
 
-  private static Constraint constraint(Tokens in, @Nullable String name, Function<Tokens, List<String>> columns) {
+  private static Constraint constraint(
+      Tokens in, @Nullable String name, Function<Tokens, List<String>> columns) {
     in.refuse("a foreign key", "foreign", "references");
     in.refuse("an exclusion constraint", "exclude");
     Constraint constraint;
     if (in.accept("check")) {
-      constraint = new CheckConstraint(name, in.parenthesized(t -> t.sourced(ExpressionParser::expression)));
+      constraint =
+          new CheckConstraint(name, in.parenthesized(t -> t.sourced(ExpressionParser::expression)));
       in.accept("no", "inherit");
     } else {
       boolean primary = in.accept("primary");
@@ -173,17 +243,23 @@ final class TableParser {
     in.accept("not", "deferrable");
     in.accept("initially", "immediate");
     in.refuse("a deferrable constraint", "deferrable", "initially");
-    if (in.at("not", "valid")) { throw in.unsupported("NOT VALID"); }
+    if (in.at("not", "valid")) {
+      throw in.unsupported("NOT VALID");
+    }
     return constraint;
   }
 
   private static void nullsDistinct(Tokens in) {
-    if (!in.accept("nulls", "distinct")) { in.refuse("NULLS NOT DISTINCT", "nulls"); }
+    if (!in.accept("nulls", "distinct")) {
+      in.refuse("NULLS NOT DISTINCT", "nulls");
+    }
   }
 
   /** Reads the clauses that only say how PostgreSQL should lay out an index. */
   static void indexOptions(Tokens in) {
-    if (in.accept("include")) { in.parenthesizedList(Tokens::name); }
+    if (in.accept("include")) {
+      in.parenthesizedList(Tokens::name);
+    }
     nullsDistinct(in);
     storageOptions(in);
     in.accept("using", "index");

@@ -1,21 +1,25 @@
 package turntable.sql.parse;
 
 import java.util.ArrayList;
-import java.util.function.Function;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import turntable.sql.syntax.QualifiedName;
 import java.util.Set;
-import turntable.sql.syntax.Sourced;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.StatementLimits;
-
 import turntable.sql.parse.Token.Kind;
-/** A cursor over the tokens of one query string, with the small pieces of grammar that every statement uses. */
+import turntable.sql.syntax.QualifiedName;
+import turntable.sql.syntax.Sourced;
+
+/**
+ * A cursor over the tokens of one query string, with the small pieces of grammar that every
+ * statement uses.
+ */
 final class Tokens {
   private static final int MAX_QUOTED_IN_ERROR = 200;
-  private static final Set<String> CONTINUES_QUERY = Keywords.words(") union intersect except order limit offset fetch for");
+  private static final Set<String> CONTINUES_QUERY =
+      Keywords.words(") union intersect except order limit offset fetch for");
 
   private final String source;
   private final List<Token> tokens = new ArrayList<>();
@@ -28,41 +32,65 @@ final class Tokens {
     Lexer lexer = new Lexer(source);
     do {
       if (tokens.size() > StatementLimits.MAX_TOKENS) {
-        throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "query string has more than " + StatementLimits.MAX_TOKENS + " tokens");
+        throw new SqlException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "query string has more than " + StatementLimits.MAX_TOKENS + " tokens");
       }
       tokens.add(lexer.next());
     } while (tokens.getLast().kind() != Kind.END);
   }
 
-  Token peek() { return tokens.get(index); }
+  Token peek() {
+    return tokens.get(index);
+  }
 
-  Token peek(int ahead) { return get(index + ahead); }
+  Token peek(int ahead) {
+    return get(index + ahead);
+  }
 
-  private Token get(int at) { return tokens.get(Math.min(at, tokens.size() - 1)); }
+  private Token get(int at) {
+    return tokens.get(Math.min(at, tokens.size() - 1));
+  }
 
-  int position() { return peek().position(); }
+  int position() {
+    return peek().position();
+  }
 
   Token next() {
-    if (at(Kind.END)) { throw unexpected(); }
+    if (at(Kind.END)) {
+      throw unexpected();
+    }
     return tokens.get(index++);
   }
 
-  int mark() { return index; }
+  int mark() {
+    return index;
+  }
 
-  void reset(int mark) { index = mark; }
+  void reset(int mark) {
+    index = mark;
+  }
 
-  boolean at(Kind kind) { return peek().kind() == kind; }
+  boolean at(Kind kind) {
+    return peek().kind() == kind;
+  }
 
-  boolean at(String symbol) { return peek().is(symbol); }
+  boolean at(String symbol) {
+    return peek().is(symbol);
+  }
 
   boolean at(String... symbols) {
     for (int i = 0; i < symbols.length; i++) {
-      if (!peek(i).is(symbols[i])) { return false; }
+      if (!peek(i).is(symbols[i])) {
+        return false;
+      }
     }
     return true;
   }
 
-  boolean atStatementEnd() { return at(Kind.END) || at(";"); }
+  boolean atStatementEnd() {
+    return at(Kind.END) || at(";");
+  }
 
   boolean accept(String symbol) {
     boolean found = at(symbol);
@@ -80,59 +108,83 @@ final class Tokens {
   /** Takes one of the symbols and returns it, or else returns an empty string. */
   String acceptAny(String... symbols) {
     for (String symbol : symbols) {
-      if (accept(symbol)) { return symbol; }
+      if (accept(symbol)) {
+        return symbol;
+      }
     }
     return "";
   }
 
   String expectAny(String... symbols) {
     String found = acceptAny(symbols);
-    if (found.isEmpty()) { throw unexpected(); }
+    if (found.isEmpty()) {
+      throw unexpected();
+    }
     return found;
   }
 
   void expect(String... symbols) {
     for (String symbol : symbols) {
-      if (!accept(symbol)) { throw unexpected(); }
+      if (!accept(symbol)) {
+        throw unexpected();
+      }
     }
   }
 
   Token expect(Kind kind) {
-    if (!at(kind)) { throw unexpected(); }
+    if (!at(kind)) {
+      throw unexpected();
+    }
     return next();
   }
 
   /** Refuses valid PostgreSQL that starts with one of these words. */
   void refuse(String feature, String... symbols) {
     for (String symbol : symbols) {
-      if (at(symbol)) { throw unsupported(feature); }
+      if (at(symbol)) {
+        throw unsupported(feature);
+      }
     }
   }
 
   String name() {
-    if (!peek().isName()) { throw unexpected(); }
+    if (!peek().isName()) {
+      throw unexpected();
+    }
     return next().text();
   }
 
   /** A name in a place where even a reserved word is allowed. */
   String label() {
-    if (!peek().isLabel()) { throw unexpected(); }
+    if (!peek().isLabel()) {
+      throw unexpected();
+    }
     return next().text();
   }
 
-  String string() { return expect(Kind.STRING).text(); }
+  String string() {
+    return expect(Kind.STRING).text();
+  }
 
   QualifiedName qualifiedName() {
     int position = position();
     List<String> parts = new ArrayList<>(List.of(name()));
-    while (accept(".")) { parts.add(label()); }
+    while (accept(".")) {
+      parts.add(label());
+    }
     return qualified(parts, position);
   }
 
   static QualifiedName qualified(List<String> parts, int position) {
-    if (parts.size() > 3) { throw syntaxError("improper qualified name (too many dotted names): " + String.join(".", parts), position); }
-    if (parts.size() == 3) { throw SqlException.unsupported("a name qualified by its database").at(position); }
-    return new QualifiedName(parts.size() == 2 ? parts.getFirst() : null, parts.getLast(), position);
+    if (parts.size() > 3) {
+      throw syntaxError(
+          "improper qualified name (too many dotted names): " + String.join(".", parts), position);
+    }
+    if (parts.size() == 3) {
+      throw SqlException.unsupported("a name qualified by its database").at(position);
+    }
+    return new QualifiedName(
+        parts.size() == 2 ? parts.getFirst() : null, parts.getLast(), position);
   }
 
   long signedInteger() {
@@ -172,7 +224,9 @@ final class Tokens {
   }
 
   /** An optional list of names in parentheses. */
-  List<String> columnNames() { return at("(") ? parenthesizedList(Tokens::name) : List.of(); }
+  List<String> columnNames() {
+    return at("(") ? parenthesizedList(Tokens::name) : List.of();
+  }
 
   <T> Sourced<T> sourced(Function<Tokens, T> content) {
     int start = peek().start();
@@ -181,21 +235,37 @@ final class Tokens {
   }
 
   void descend() {
-    if (++nesting > StatementLimits.MAX_NESTING) { throw StatementLimits.tooDeep(); }
+    if (++nesting > StatementLimits.MAX_NESTING) {
+      throw StatementLimits.tooDeep();
+    }
   }
 
-  void ascend() { nesting--; }
+  void ascend() {
+    nesting--;
+  }
 
-  /** Whether the next token opens a query in parentheses, as opposed to an expression or a join that only starts with one. */
+  /**
+   * Whether the next token opens a query in parentheses, as opposed to an expression or a join that
+   * only starts with one.
+   */
   boolean atParenthesizedQuery() {
-    if (!at("(")) { return false; }
+    if (!at("(")) {
+      return false;
+    }
     int inner = index + 1;
     for (; get(inner).is("("); inner++) {
-      if (!CONTINUES_QUERY.contains(get(closer(inner) + 1).symbol())) { return false; }
-      if (inner - index > StatementLimits.MAX_NESTING) { throw StatementLimits.tooDeep(); }
+      if (!CONTINUES_QUERY.contains(get(closer(inner) + 1).symbol())) {
+        return false;
+      }
+      if (inner - index > StatementLimits.MAX_NESTING) {
+        throw StatementLimits.tooDeep();
+      }
     }
     Token first = get(inner);
-    return first.is("select") || first.is("with") || first.is("table") || (first.is("values") && get(inner + 1).is("("));
+    return first.is("select")
+        || first.is("with")
+        || first.is("table")
+        || (first.is("values") && get(inner + 1).is("("));
   }
 
   /** Pairs all parentheses once, so that looking past one costs nothing. */
@@ -220,15 +290,25 @@ final class Tokens {
 
   SqlException unexpected() {
     Token token = peek();
-    return token.kind() == Kind.END ? syntaxError("syntax error at end of input", token.position())
+    return token.kind() == Kind.END
+        ? syntaxError("syntax error at end of input", token.position())
         : errorNear("syntax error", source.substring(token.start(), token.end()), token.position());
   }
 
-  SqlException unsupported(String feature) { return SqlException.unsupported(feature).at(position()); }
-
-  static SqlException errorNear(String problem, String text, int position) {
-    return syntaxError(problem + " at or near \"" + text.substring(0, Math.min(text.length(), MAX_QUOTED_IN_ERROR)) + '"', position);
+  SqlException unsupported(String feature) {
+    return SqlException.unsupported(feature).at(position());
   }
 
-  static SqlException syntaxError(String message, int position) { return new SqlException(SqlState.SYNTAX_ERROR, message).at(position); }
+  static SqlException errorNear(String problem, String text, int position) {
+    return syntaxError(
+        problem
+            + " at or near \""
+            + text.substring(0, Math.min(text.length(), MAX_QUOTED_IN_ERROR))
+            + '"',
+        position);
+  }
+
+  static SqlException syntaxError(String message, int position) {
+    return new SqlException(SqlState.SYNTAX_ERROR, message).at(position);
+  }
 }

@@ -2,28 +2,41 @@ package turntable.sql.parse;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import turntable.sql.syntax.QualifiedName;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.TypeName;
 
 /** Type names, with the standard's spellings of several words. */
 final class TypeParser {
   private static final int MAX_FLOAT4_BITS = 24;
   private static final int MAX_FLOAT8_BITS = 53;
-  private static final List<String> INTERVAL_FIELDS = List.of("year", "month", "day", "hour", "minute", "second");
-  private static final Set<String> INTERVAL_RANGES = Set.of("year to month", "day to hour", "day to minute", "day to second", "hour to minute", "hour to second", "minute to second");
+  private static final List<String> INTERVAL_FIELDS =
+      List.of("year", "month", "day", "hour", "minute", "second");
+  private static final Set<String> INTERVAL_RANGES =
+      Set.of(
+          "year to month",
+          "day to hour",
+          "day to minute",
+          "day to second",
+          "hour to minute",
+          "hour to second",
+          "minute to second");
 
   private TypeParser() {}
 
   static TypeName type(Tokens in) {
     TypeName type = standardType(in, false);
-    if (type == null) { type = namedType(in); }
+    if (type == null) {
+      type = namedType(in);
+    }
     boolean array = in.accept("array");
     while (in.accept("[")) {
-      if (!in.at("]")) { in.expect(Token.Kind.NUMBER); }
+      if (!in.at("]")) {
+        in.expect(Token.Kind.NUMBER);
+      }
       in.expect("]");
       array = true;
     }
@@ -32,7 +45,9 @@ final class TypeParser {
 
   private static TypeName namedType(Tokens in) {
     int position = in.position();
-    if (in.at(Token.Kind.WORD) && !Keywords.canNameFunction(in.peek().text())) { throw in.unexpected(); }
+    if (in.at(Token.Kind.WORD) && !Keywords.canNameFunction(in.peek().text())) {
+      throw in.unexpected();
+    }
     List<String> parts = new ArrayList<>();
     do {
       parts.add(in.label());
@@ -49,24 +64,31 @@ final class TypeParser {
     int position = in.position();
     int mark = in.mark();
     String word = in.next().symbol();
-    TypeName type = switch (word) {
-      case "smallint" -> builtIn("int2", List.of(), position);
-      case "int", "integer" -> builtIn("int4", List.of(), position);
-      case "bigint" -> builtIn("int8", List.of(), position);
-      case "real" -> builtIn("float4", List.of(), position);
-      case "boolean" -> builtIn("bool", List.of(), position);
-      case "double" -> in.accept("precision") ? builtIn("float8", List.of(), position) : null;
-      case "float" -> builtIn(floatOfPrecision(modifiers(in)), List.of(), position);
-      case "dec", "decimal", "numeric" -> builtIn("numeric", modifiers(in), position);
-      case "bit" -> builtIn(in.accept("varying") ? "varbit" : "bit", modifiers(in), position);
-      case "varchar" -> builtIn("varchar", modifiers(in), position);
-      case "char", "character", "nchar" -> character(in, literal, position);
-      case "national" -> in.acceptAny("char", "character").isEmpty() ? null : character(in, literal, position);
-      case "time", "timestamp" -> dateTime(in, word, position);
-      case "interval" -> in.at("(") ? builtIn("interval", modifiers(in), position) : intervalFields(in, position);
-      default -> null;
-    };
-    if (type == null) { in.reset(mark); }
+    TypeName type =
+        switch (word) {
+          case "smallint" -> builtIn("int2", List.of(), position);
+          case "int", "integer" -> builtIn("int4", List.of(), position);
+          case "bigint" -> builtIn("int8", List.of(), position);
+          case "real" -> builtIn("float4", List.of(), position);
+          case "boolean" -> builtIn("bool", List.of(), position);
+          case "double" -> in.accept("precision") ? builtIn("float8", List.of(), position) : null;
+          case "float" -> builtIn(floatOfPrecision(modifiers(in)), List.of(), position);
+          case "dec", "decimal", "numeric" -> builtIn("numeric", modifiers(in), position);
+          case "bit" -> builtIn(in.accept("varying") ? "varbit" : "bit", modifiers(in), position);
+          case "varchar" -> builtIn("varchar", modifiers(in), position);
+          case "char", "character", "nchar" -> character(in, literal, position);
+          case "national" ->
+              in.acceptAny("char", "character").isEmpty() ? null : character(in, literal, position);
+          case "time", "timestamp" -> dateTime(in, word, position);
+          case "interval" ->
+              in.at("(")
+                  ? builtIn("interval", modifiers(in), position)
+                  : intervalFields(in, position);
+          default -> null;
+        };
+    if (type == null) {
+      in.reset(mark);
+    }
     return type;
   }
 
@@ -75,19 +97,27 @@ final class TypeParser {
   }
 
   static List<Integer> modifiers(Tokens in) {
-    return in.at("(") ? in.parenthesizedList(t -> Math.clamp(t.signedInteger(), Integer.MIN_VALUE, Integer.MAX_VALUE)) : List.of();
+    return in.at("(")
+        ? in.parenthesizedList(
+            t -> Math.clamp(t.signedInteger(), Integer.MIN_VALUE, Integer.MAX_VALUE))
+        : List.of();
   }
 
   private static String floatOfPrecision(List<Integer> modifiers) {
     int bits = modifiers.isEmpty() ? MAX_FLOAT8_BITS : modifiers.getFirst();
     if (bits < 1 || bits > MAX_FLOAT8_BITS) {
-      throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "precision for type float must be " + (bits < 1 ? "at least 1 bit" : "less than 54 bits"));
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "precision for type float must be "
+              + (bits < 1 ? "at least 1 bit" : "less than 54 bits"));
     }
     return bits <= MAX_FLOAT4_BITS ? "float4" : "float8";
   }
 
   private static TypeName character(Tokens in, boolean literal, int position) {
-    if (in.accept("varying")) { return builtIn("varchar", modifiers(in), position); }
+    if (in.accept("varying")) {
+      return builtIn("varchar", modifiers(in), position);
+    }
     return builtIn("bpchar", in.at("(") || literal ? modifiers(in) : List.of(1), position);
   }
 
@@ -102,10 +132,14 @@ final class TypeParser {
     String fields = INTERVAL_FIELDS.contains(in.peek().symbol()) ? in.next().text() : null;
     if (fields != null && in.accept("to")) {
       fields += " to " + in.peek().symbol();
-      if (!INTERVAL_RANGES.contains(fields)) { throw in.unexpected(); }
+      if (!INTERVAL_RANGES.contains(fields)) {
+        throw in.unexpected();
+      }
       in.next();
     }
-    List<Integer> precision = fields != null && fields.endsWith("second") ? modifiers(in) : List.of();
-    return new TypeName(new QualifiedName("pg_catalog", "interval", position), precision, fields, false);
+    List<Integer> precision =
+        fields != null && fields.endsWith("second") ? modifiers(in) : List.of();
+    return new TypeName(
+        new QualifiedName("pg_catalog", "interval", position), precision, fields, false);
   }
 }

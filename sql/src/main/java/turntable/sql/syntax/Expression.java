@@ -1,7 +1,9 @@
 package turntable.sql.syntax;
 
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import turntable.sql.SqlException;
 
 /**
  * A scalar expression. The standard's special call forms, such as EXTRACT and TRIM, arrive as plain
@@ -101,7 +103,16 @@ public sealed interface Expression {
 
   record Cast(Expression operand, TypeName type, int position) implements Expression {}
 
-  record Collate(Expression operand, String collation, int position) implements Expression {}
+  record Collate(Expression operand, String collation, int position) implements Expression {
+    private static final Set<String> BYTE_ORDER = Set.of("default", "C", "POSIX", "ucs_basic");
+
+    /** Refuses a collation that does not order by bytes, as ours does. */
+    public static void requireByteOrder(String collation, int position) {
+      if (!BYTE_ORDER.contains(collation)) {
+        throw SqlException.unsupported("collation \"" + collation + '"').at(position);
+      }
+    }
+  }
 
   record CaseWhen(
       @Nullable Expression operand,
