@@ -1,5 +1,7 @@
 package turntable.sql.parse;
 
+import turntable.sql.syntax.Statement;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -30,10 +32,12 @@ final class AccessParser {
     return new CreateRole(name, options);
   }
 
-  static AlterRole alterRole(Tokens in) {
+  static Statement alterRole(Tokens in) {
     in.next();
     String name = in.label();
-    in.refuse("renaming a role, or giving it settings,", "rename", "set", "reset", "in");
+    in.refuse("renaming a role", "rename");
+in.refuse("ALTER ROLE IN DATABASE", "in");
+if (in.at("set") || in.at("reset")) { return AlterParser.setting(in, (setting, values) -> new AccessChange.AlterRoleSetting(name, setting, values)); }
     return new AlterRole(name, options(in));
   }
 

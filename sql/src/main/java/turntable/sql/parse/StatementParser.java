@@ -1,5 +1,7 @@
 package turntable.sql.parse;
 
+import java.util.StringJoiner;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -26,7 +28,7 @@ final class StatementParser {
       Keywords.words("select with values table ( insert update delete merge");
   private static final Set<String> UNSUPPORTED =
       Keywords.words(
-          "checkpoint cluster do import listen load lock notify reassign refresh reindex security");
+          "checkpoint cluster do import listen load notify reassign refresh reindex security");
   private static final Set<String> ROLE_WORDS = Keywords.words("role user group");
 
   private StatementParser() {}
@@ -56,7 +58,8 @@ final class StatementParser {
       case "declare" -> SessionParser.declare(in);
       case "fetch", "move" -> SessionParser.fetch(in, word.equals("move"));
       case "close" -> new Close(in.accept("all") ? null : in.name());
-      case "copy" -> CopyParser.copy(in);
+      case "lock" -> lock(in);
+case "copy" -> CopyParser.copy(in);
       case "explain" -> explain(in);
       case "vacuum", "analyze", "analyse" -> vacuum(in, !word.equals("vacuum"));
       case "call" ->
@@ -78,7 +81,17 @@ final class StatementParser {
     return in.parenthesizedList(t -> t.sourced(ExpressionParser::expression));
   }
 
-  private static Explain explain(Tokens in) {
+  private static Statement lock(Tokens in) {
+in.accept("table");
+List<QualifiedName> tables = in.list(FromParser::relation);
+StringJoiner mode = new StringJoiner(" ").setEmptyValue("access exclusive");
+if (in.accept("in")) {
+do { mode.add(in.expectAny("access", "row", "share", "update", "exclusive")); } while (!in.accept("mode"));
+}
+return new Statement.LockTable(tables, mode.toString(), in.accept("nowait"));
+}
+
+private static Explain explain(Tokens in) {
     List<Option> options = options(in, "analyze", "analyse", "verbose");
     if (!PLANNABLE.contains(in.peek().symbol())
         && !in.at("execute")

@@ -1,5 +1,7 @@
 package turntable.sql.syntax;
 
+import org.jspecify.annotations.Nullable;
+
 import java.util.List;
 
 /** A statement about roles and their privileges. */
@@ -12,7 +14,10 @@ public sealed interface AccessChange extends Statement {
 
   record AlterRole(String name, List<Statement.Option> options) implements AccessChange {}
 
-  record DropRole(List<String> names, boolean ifExists) implements AccessChange {}
+  /** ALTER ROLE SET or RESET. A null setting means ALL, and no values means the default. */
+record AlterRoleSetting(String role, @Nullable String setting, List<String> values) implements AccessChange {}
+
+record DropRole(List<String> names, boolean ifExists) implements AccessChange {}
 
   enum Scope {
     TABLE,

@@ -15,7 +15,7 @@ public sealed interface Statement
         Statement.CopyTo,
         Statement.Explain,
         Statement.Vacuum,
-        Statement.CallProcedure,
+        Statement.CallProcedure, Statement.AlterSystem, Statement.LockTable,
         SchemaChange,
         AccessChange {
   /** What the binder turns into a plan. */
@@ -128,6 +128,12 @@ public sealed interface Statement
   record Vacuum(boolean analyzeOnly, List<Option> options, List<QualifiedName> tables)
       implements Statement {}
 
-  record CallProcedure(QualifiedName name, List<Sourced<Expression>> arguments)
+  /** ALTER SYSTEM SET or RESET. A null name means ALL, and no values means the default. */
+record AlterSystem(@Nullable String name, List<String> values) implements Statement {}
+
+/** {@code mode} is in lower case, such as {@code access share}. */
+record LockTable(List<QualifiedName> tables, String mode, boolean nowait) implements Statement {}
+
+record CallProcedure(QualifiedName name, List<Sourced<Expression>> arguments)
       implements Statement {}
 }
