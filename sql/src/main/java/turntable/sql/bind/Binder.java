@@ -19,6 +19,11 @@ import turntable.sql.type.SqlType;
 public final class Binder {
   private Binder() {}
 
+  @SuppressWarnings("TypeParameterUnusedInFormals")
+  private static <T> T refuse() {
+    throw SqlException.unsupported("binding");
+  }
+
   /**
    * Binds a query or a write.
    *
@@ -27,7 +32,7 @@ public final class Binder {
    */
   public static BoundStatement bind(
       Statement.Plannable statement, Namespace namespace, List<SqlType> declared) {
-    throw SqlException.unsupported("binding");
+    return refuse();
   }
 
   /**
@@ -35,7 +40,7 @@ public final class Binder {
    * columns if none is named.
    */
   public static BoundStatement bindCopy(Relation table, List<String> columns, Namespace namespace) {
-    throw SqlException.unsupported("binding");
+    return refuse();
   }
 
   /**
@@ -44,7 +49,7 @@ public final class Binder {
    */
   public static BoundStatement bindInsertInto(
       Relation table, Query query, Namespace namespace, List<SqlType> declared) {
-    throw SqlException.unsupported("binding");
+    return refuse();
   }
 
   /**
@@ -53,16 +58,16 @@ public final class Binder {
    */
   public static BoundStatement bindDefault(
       Expression value, String column, SqlType type, Namespace namespace) {
-    throw SqlException.unsupported("binding");
+    return refuse();
   }
 
   /** Checks a CHECK constraint, and returns the columns that it reads. */
   public static List<Definition.TableColumn> checkConstraint(
       Expression condition, Relation table, Namespace namespace) {
-    throw SqlException.unsupported("binding");
+    return refuse();
   }
 
   public static SqlType resolveType(TypeName name) {
-    throw SqlException.unsupported("binding");
+    return refuse();
   }
 }

@@ -1,7 +1,5 @@
 package turntable.sql.parse;
 
-import turntable.sql.syntax.Statement;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -13,6 +11,7 @@ import turntable.sql.syntax.AccessChange.DropRole;
 import turntable.sql.syntax.AccessChange.Grant;
 import turntable.sql.syntax.AccessChange.GrantRole;
 import turntable.sql.syntax.AccessChange.Scope;
+import turntable.sql.syntax.Statement;
 import turntable.sql.syntax.Statement.Option;
 
 /** Roles and privileges. Each entry point starts after its statement's first word. */
@@ -36,8 +35,11 @@ final class AccessParser {
     in.next();
     String name = in.label();
     in.refuse("renaming a role", "rename");
-in.refuse("ALTER ROLE IN DATABASE", "in");
-if (in.at("set") || in.at("reset")) { return AlterParser.setting(in, (setting, values) -> new AccessChange.AlterRoleSetting(name, setting, values)); }
+    in.refuse("ALTER ROLE IN DATABASE", "in");
+    if (in.at("set") || in.at("reset")) {
+      return AlterParser.setting(
+          in, (setting, values) -> new AccessChange.AlterRoleSetting(name, setting, values));
+    }
     return new AlterRole(name, options(in));
   }
 

@@ -1,32 +1,33 @@
 package turntable.sql.parse;
 
-import java.util.function.BiFunction;
-import org.jspecify.annotations.Nullable;
-import turntable.sql.syntax.Statement;
-
 import java.util.List;
 import java.util.Locale;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.syntax.QualifiedName;
-import turntable.sql.syntax.SchemaChange.ObjectKind;
+import turntable.sql.syntax.SchemaChange.AddColumn;
+import turntable.sql.syntax.SchemaChange.AddConstraint;
+import turntable.sql.syntax.SchemaChange.AddIdentity;
 import turntable.sql.syntax.SchemaChange.Alter;
 import turntable.sql.syntax.SchemaChange.Alteration;
-import turntable.sql.syntax.SchemaChange.AddColumn;
 import turntable.sql.syntax.SchemaChange.DropColumn;
-import turntable.sql.syntax.SchemaChange.RenameColumn;
-import turntable.sql.syntax.SchemaChange.RenameTo;
-import turntable.sql.syntax.SchemaChange.SetSchema;
-import turntable.sql.syntax.SchemaChange.AddConstraint;
 import turntable.sql.syntax.SchemaChange.DropConstraint;
-import turntable.sql.syntax.SchemaChange.RenameConstraint;
-import turntable.sql.syntax.SchemaChange.SetDefault;
-import turntable.sql.syntax.SchemaChange.SetNotNull;
-import turntable.sql.syntax.SchemaChange.SetType;
-import turntable.sql.syntax.SchemaChange.AddIdentity;
 import turntable.sql.syntax.SchemaChange.DropIdentity;
+import turntable.sql.syntax.SchemaChange.ObjectKind;
+import turntable.sql.syntax.SchemaChange.OwnedBy;
+import turntable.sql.syntax.SchemaChange.RenameColumn;
+import turntable.sql.syntax.SchemaChange.RenameConstraint;
+import turntable.sql.syntax.SchemaChange.RenameTo;
+import turntable.sql.syntax.SchemaChange.Restart;
+import turntable.sql.syntax.SchemaChange.SetDefault;
 import turntable.sql.syntax.SchemaChange.SetEngine;
+import turntable.sql.syntax.SchemaChange.SetNotNull;
 import turntable.sql.syntax.SchemaChange.SetOwner;
+import turntable.sql.syntax.SchemaChange.SetSchema;
+import turntable.sql.syntax.SchemaChange.SetType;
+import turntable.sql.syntax.Statement;
 import turntable.sql.syntax.TypeName;
 
 /** ALTER TABLE and its relatives. */
@@ -34,7 +35,9 @@ final class AlterParser {
   private AlterParser() {}
 
   static Statement alter(Tokens in) {
-if (in.accept("system")) { return setting(in, Statement.AlterSystem::new); }
+    if (in.accept("system")) {
+      return setting(in, Statement.AlterSystem::new);
+    }
     ObjectKind kind = SchemaParser.kind(in, "ALTER");
     boolean ifExists = SchemaParser.ifExists(in);
     QualifiedName name = FromParser.relation(in);
@@ -44,27 +47,36 @@ if (in.accept("system")) { return setting(in, Statement.AlterSystem::new); }
     if (in.accept("set", "schema")) {
       return new Alter(kind, name, ifExists, List.of(new SetSchema(in.name())));
     }
-    if (kind == ObjectKind.SEQUENCE && (in.at("restart") || in.at("owned"))) { return new Alter(kind, name, ifExists, List.of(sequence(in))); }
-if (kind != ObjectKind.TABLE && !in.at("owner")) {
+    if (kind == ObjectKind.SEQUENCE && (in.at("restart") || in.at("owned"))) {
+      return new Alter(kind, name, ifExists, List.of(sequence(in)));
+    }
+    if (kind != ObjectKind.TABLE && !in.at("owner")) {
       throw other(in, "ALTER " + kind);
     }
     return new Alter(kind, name, ifExists, in.list(AlterParser::alteration));
   }
 
   /** Reads SET or RESET of a stored setting, and gives its name and values to {@code statement}. */
-static Statement setting(Tokens in, BiFunction<@Nullable String, List<String>, Statement> statement) {
-if (in.expectAny("set", "reset").equals("reset")) { return statement.apply(SessionParser.settingOrAll(in), List.of()); }
-if (SessionParser.set(in) instanceof Statement.SetSetting set) { return statement.apply(set.name(), set.values()); }
-throw in.unexpected();
-}
+  static Statement setting(
+      Tokens in, BiFunction<@Nullable String, List<String>, Statement> statement) {
+    if (in.expectAny("set", "reset").equals("reset")) {
+      return statement.apply(SessionParser.settingOrAll(in), List.of());
+    }
+    if (SessionParser.set(in) instanceof Statement.SetSetting set) {
+      return statement.apply(set.name(), set.values());
+    }
+    throw in.unexpected();
+  }
 
-private static Alteration sequence(Tokens in) {
-if (in.accept("restart")) { return new Restart(in.accept("with") || !in.atStatementEnd() ? in.signedInteger() : null); }
-in.expect("owned", "by");
-return new OwnedBy(in.accept("none") ? null : SchemaParser.columnOf(in));
-}
+  private static Alteration sequence(Tokens in) {
+    if (in.accept("restart")) {
+      return new Restart(in.accept("with") || !in.atStatementEnd() ? in.signedInteger() : null);
+    }
+    in.expect("owned", "by");
+    return new OwnedBy(in.accept("none") ? null : SchemaParser.columnOf(in));
+  }
 
-private static Alteration rename(Tokens in) {
+  private static Alteration rename(Tokens in) {
     if (in.accept("to")) {
       return new RenameTo(in.name());
     }

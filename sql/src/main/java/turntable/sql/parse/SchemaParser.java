@@ -12,15 +12,16 @@ import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.Query;
 import turntable.sql.syntax.SchemaChange;
+import turntable.sql.syntax.SchemaChange.ColumnOf;
+import turntable.sql.syntax.SchemaChange.Comment;
+import turntable.sql.syntax.SchemaChange.CreateIndex;
+import turntable.sql.syntax.SchemaChange.CreateSchema;
+import turntable.sql.syntax.SchemaChange.CreateSequence;
+import turntable.sql.syntax.SchemaChange.CreateView;
+import turntable.sql.syntax.SchemaChange.Drop;
 import turntable.sql.syntax.SchemaChange.ObjectKind;
 import turntable.sql.syntax.SchemaChange.SequenceOptions;
-import turntable.sql.syntax.SchemaChange.CreateSchema;
-import turntable.sql.syntax.SchemaChange.CreateView;
-import turntable.sql.syntax.SchemaChange.CreateIndex;
-import turntable.sql.syntax.SchemaChange.CreateSequence;
-import turntable.sql.syntax.SchemaChange.Drop;
 import turntable.sql.syntax.SchemaChange.Truncate;
-import turntable.sql.syntax.SchemaChange.Comment;
 import turntable.sql.syntax.Sourced;
 import turntable.sql.syntax.TypeName;
 
@@ -197,17 +198,21 @@ final class SchemaParser {
       return new Comment(kind(in, "COMMENT ON"), in.qualifiedName(), null, commentText(in));
     }
     ColumnOf column = columnOf(in);
-return new Comment(ObjectKind.COLUMN, column.table(), column.column(), commentText(in));
-}
+    return new Comment(ObjectKind.COLUMN, column.table(), column.column(), commentText(in));
+  }
 
-static ColumnOf columnOf(Tokens in) {
-int position = in.position();
-List<String> parts = new ArrayList<>(List.of(in.name()));
-while (in.accept(".")) { parts.add(in.label()); }
-if (parts.size() == 1) { throw Tokens.syntaxError("column name must be qualified", position); }
-String column = parts.removeLast();
-return new ColumnOf(Tokens.qualified(parts, position), column);
-}
+  static ColumnOf columnOf(Tokens in) {
+    int position = in.position();
+    List<String> parts = new ArrayList<>(List.of(in.name()));
+    while (in.accept(".")) {
+      parts.add(in.label());
+    }
+    if (parts.size() == 1) {
+      throw Tokens.syntaxError("column name must be qualified", position);
+    }
+    String column = parts.removeLast();
+    return new ColumnOf(Tokens.qualified(parts, position), column);
+  }
 
   private static @Nullable String commentText(Tokens in) {
     in.expect("is");

@@ -1,11 +1,10 @@
 package turntable.sql.parse;
 
-import java.util.StringJoiner;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.StringJoiner;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.Sourced;
@@ -59,7 +58,7 @@ final class StatementParser {
       case "fetch", "move" -> SessionParser.fetch(in, word.equals("move"));
       case "close" -> new Close(in.accept("all") ? null : in.name());
       case "lock" -> lock(in);
-case "copy" -> CopyParser.copy(in);
+      case "copy" -> CopyParser.copy(in);
       case "explain" -> explain(in);
       case "vacuum", "analyze", "analyse" -> vacuum(in, !word.equals("vacuum"));
       case "call" ->
@@ -82,16 +81,18 @@ case "copy" -> CopyParser.copy(in);
   }
 
   private static Statement lock(Tokens in) {
-in.accept("table");
-List<QualifiedName> tables = in.list(FromParser::relation);
-StringJoiner mode = new StringJoiner(" ").setEmptyValue("access exclusive");
-if (in.accept("in")) {
-do { mode.add(in.expectAny("access", "row", "share", "update", "exclusive")); } while (!in.accept("mode"));
-}
-return new Statement.LockTable(tables, mode.toString(), in.accept("nowait"));
-}
+    in.accept("table");
+    List<QualifiedName> tables = in.list(FromParser::relation);
+    StringJoiner mode = new StringJoiner(" ").setEmptyValue("access exclusive");
+    if (in.accept("in")) {
+      do {
+        mode.add(in.expectAny("access", "row", "share", "update", "exclusive"));
+      } while (!in.accept("mode"));
+    }
+    return new Statement.LockTable(tables, mode.toString(), in.accept("nowait"));
+  }
 
-private static Explain explain(Tokens in) {
+  private static Explain explain(Tokens in) {
     List<Option> options = options(in, "analyze", "analyse", "verbose");
     if (!PLANNABLE.contains(in.peek().symbol())
         && !in.at("execute")

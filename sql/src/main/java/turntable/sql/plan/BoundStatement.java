@@ -1,9 +1,8 @@
 package turntable.sql.plan;
 
-import turntable.sql.schema.Access;
-
 import java.util.List;
 import turntable.sql.function.ScalarFunction;
+import turntable.sql.schema.Access;
 import turntable.sql.schema.Relation;
 import turntable.sql.type.SqlType;
 
@@ -22,9 +21,13 @@ public record BoundStatement(
     List<Relation> dependencies,
     List<SqlType> parameters,
     List<ResultColumn> results,
-    ScalarFunction.Volatility volatility, List<Use> uses) {
-/** A privilege that the statement needs: the session's own, or else that of the owner of the view {@code viaViewId}. */
-public record Use(long relationId, long viaViewId, Access.Privilege privilege) {}
+    ScalarFunction.Volatility volatility,
+    List<Use> uses) {
+  /**
+   * A privilege that the statement needs: the session's own, or else that of the owner of the view
+   * {@code viaViewId}.
+   */
+  public record Use(long relationId, long viaViewId, Access.Privilege privilege) {}
 
   /**
    * {@code slot} and {@code columnId} name the stored column that this one merely repeats, or are

@@ -1,8 +1,7 @@
 package turntable.sql.syntax;
 
-import org.jspecify.annotations.Nullable;
-
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A statement about roles and their privileges. */
 public sealed interface AccessChange extends Statement {
@@ -15,9 +14,10 @@ public sealed interface AccessChange extends Statement {
   record AlterRole(String name, List<Statement.Option> options) implements AccessChange {}
 
   /** ALTER ROLE SET or RESET. A null setting means ALL, and no values means the default. */
-record AlterRoleSetting(String role, @Nullable String setting, List<String> values) implements AccessChange {}
+  record AlterRoleSetting(String role, @Nullable String setting, List<String> values)
+      implements AccessChange {}
 
-record DropRole(List<String> names, boolean ifExists) implements AccessChange {}
+  record DropRole(List<String> names, boolean ifExists) implements AccessChange {}
 
   enum Scope {
     TABLE,

@@ -157,14 +157,14 @@ public sealed interface SchemaChange extends Statement {
   record DropIdentity(String column, boolean ifExists) implements Alteration {}
 
   /** For a sequence. A null value means its start. */
-record Restart(@Nullable Long value) implements Alteration {}
+  record Restart(@Nullable Long value) implements Alteration {}
 
-/** For a sequence. A null column means NONE. */
-record OwnedBy(@Nullable ColumnOf column) implements Alteration {}
+  /** For a sequence. A null column means NONE. */
+  record OwnedBy(@Nullable ColumnOf column) implements Alteration {}
 
-record ColumnOf(QualifiedName table, String column) {}
+  record ColumnOf(QualifiedName table, String column) {}
 
-record SetOwner(String role) implements Alteration {}
+  record SetOwner(String role) implements Alteration {}
 
   /** {@code engine} is {@code a} or {@code b}. */
   record SetEngine(String engine, boolean force) implements Alteration {}

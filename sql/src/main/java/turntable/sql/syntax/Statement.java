@@ -15,7 +15,9 @@ public sealed interface Statement
         Statement.CopyTo,
         Statement.Explain,
         Statement.Vacuum,
-        Statement.CallProcedure, Statement.AlterSystem, Statement.LockTable,
+        Statement.CallProcedure,
+        Statement.AlterSystem,
+        Statement.LockTable,
         SchemaChange,
         AccessChange {
   /** What the binder turns into a plan. */
@@ -129,11 +131,11 @@ public sealed interface Statement
       implements Statement {}
 
   /** ALTER SYSTEM SET or RESET. A null name means ALL, and no values means the default. */
-record AlterSystem(@Nullable String name, List<String> values) implements Statement {}
+  record AlterSystem(@Nullable String name, List<String> values) implements Statement {}
 
-/** {@code mode} is in lower case, such as {@code access share}. */
-record LockTable(List<QualifiedName> tables, String mode, boolean nowait) implements Statement {}
+  /** {@code mode} is in lower case, such as {@code access share}. */
+  record LockTable(List<QualifiedName> tables, String mode, boolean nowait) implements Statement {}
 
-record CallProcedure(QualifiedName name, List<Sourced<Expression>> arguments)
+  record CallProcedure(QualifiedName name, List<Sourced<Expression>> arguments)
       implements Statement {}
 }
