@@ -1,0 +1,106 @@
+package turntable.bench;
+
+import java.nio.file.Path;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Option;
+import turntable.bench.work.Workload;
+
+/** The size and course of a run. The defaults are Ledgerline's. */
+public final class BenchOptions {
+  /** Where the tables go during the run. */
+  public enum Destination {
+    A,
+    B,
+    NONE
+  }
+
+  @Option(names = "--mix", description = "ledgerline, one_table or hot_row.")
+  Workload.Mix mix = Workload.Mix.LEDGERLINE;
+
+  @Option(names = "--tables", description = "How many tables.")
+  int tables = 40_000;
+
+  @Option(names = "--rows", description = "Rows in the largest table; table i has ROWS / i.")
+  long rows = 10_000_000;
+
+  @Option(names = "--connections", description = "How many clients.")
+  int connections = 9_000;
+
+  @Option(names = "--rate", description = "Statements a second.")
+  int rate = 2_500;
+
+  @Option(
+      names = "--warm-up",
+      description =
+          "Seconds of traffic that is checked but not timed. The rate rises through the first half.")
+  int warmUp = 60;
+
+  @Option(names = "--before", description = "Seconds of timed traffic before the move.")
+  int before = 30;
+
+  @Option(
+      names = "--during",
+      description = "Keep moving the tables back and forth for at least this many seconds.")
+  int during;
+
+  @Option(names = "--after", description = "Seconds of timed traffic after the move.")
+  int after = 15;
+
+  @Option(names = "--overload", description = "Seconds at twice the rate, after the move.")
+  int overload;
+
+  @Option(names = "--move", description = "a, b, or none for a server that is not Turntable.")
+  Destination move = Destination.B;
+
+  @Option(
+      names = "--job-seconds",
+      description = "How long each long job sleeps within its statement.")
+  int jobSeconds = 10;
+
+  @Option(names = "--result-cache", description = "Leave Turntable's result cache on.")
+  boolean resultCache;
+
+  @Option(
+      names = "--schema",
+      description =
+          "The schema that holds the tables. A later run of the same size uses them again.")
+  String schema = "ledgerline";
+
+  @Option(
+      names = "--seed",
+      description = "Repeats a run's data and statements.",
+      showDefaultValue = Visibility.NEVER)
+  long seed = new Random().nextLong(1_000_000_000);
+
+  @Option(names = "--json", description = "Also write the report to this file.")
+  @Nullable Path json;
+
+  @Option(
+      names = "--timeline",
+      description = "Write each second's p50, p99 and worst short wait to this CSV file.")
+  @Nullable Path timeline;
+
+  /** Ledgerline's size on 32 cores, and in proportion on fewer. */
+  public static BenchOptions sizedFor(int cores) {
+    BenchOptions options = new BenchOptions();
+    double share = Math.min(1, cores / 32.0);
+    options.tables = (int) (options.tables * share * Math.sqrt(share));
+    options.rows = (long) (options.rows * share * Math.sqrt(share));
+    options.connections = (int) (options.connections * share);
+    options.rate = (int) (options.rate * share);
+    return options;
+  }
+
+  void validate() {
+    if (connections < 1
+        || rate < 1
+        || IntStream.of(warmUp, before, during, after, overload, jobSeconds)
+            .anyMatch(seconds -> seconds < 0)) {
+      throw new IllegalArgumentException(
+          "--connections and --rate must be positive, and no time may be negative");
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package turntable.bench;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/**
+ * The result of a run. Times are in milliseconds; an infinite one is a statement that was never
+ * served.
+ */
+public record Report(
+    long seed,
+    List<Phase> phases,
+    Waits nearFlips,
+    List<Double> moveSeconds,
+    Waits jobs,
+    long statements,
+    long wrong,
+    long failed,
+    long refused,
+    long inDoubt,
+    long unserved,
+    List<String> examples) {
+  public record Waits(long count, double p50, double p99, double p999, double worst) {
+    String line(String label) {
+      return String.format(
+          Locale.ROOT,
+          "  %-26s %,11d %9.2f %9.2f %9.2f %9.1f%n",
+          label,
+          count,
+          p50,
+          p99,
+          p999,
+          worst);
+    }
+  }
+
+  public record Phase(
+      String name,
+      double seconds,
+      double rate,
+      Waits shortStatements,
+      Waits reads,
+      Waits writes,
+      Waits dashboards,
+      Waits catalog) {}
+
+  /**
+   * Nothing was wrong or lost, and every statement got an answer or an error that the contract
+   * allows.
+   */
+  public boolean passed() {
+    return wrong == 0 && failed == 0 && unserved == 0;
+  }
+
+  public String text() {
+    StringBuilder text =
+        new StringBuilder(
+            String.format(
+                "%-28s %11s %9s %9s %9s %9s%n",
+                "Waits in ms", "statements", "p50", "p99", "p99.9", "worst"));
+    for (Phase phase : phases) {
+      text.append(
+          String.format(
+              Locale.ROOT, "%s: %.0f s at %,.0f/s%n", phase.name(), phase.seconds(), phase.rate()));
+      Map<String, Waits> lines = new LinkedHashMap<>();
+      lines.put("short reads", phase.reads());
+      lines.put("short writes", phase.writes());
+      lines.put("dashboards", phase.dashboards());
+      lines.put("catalog queries", phase.catalog());
+      lines.forEach((label, waits) -> text.append(waits.count() == 0 ? "" : waits.line(label)));
+    }
+    text.append(String.format("Whole run, seed %d%n", seed))
+        .append(jobs.count() == 0 ? "" : jobs.line("long jobs"));
+    if (!moveSeconds.isEmpty()) {
+      text.append(nearFlips.line("short, within 1 s of flip"));
+      text.append(
+          String.format(
+              Locale.ROOT,
+              "Moves of every table: %d, the first in %.1f s%n",
+              moveSeconds.size(),
+              moveSeconds.getFirst()));
+    }
+    examples.forEach(example -> text.append(example).append('\n'));
+    phases.forEach(phase ->
+        text.append(
+            String.format(
+                Locale.ROOT,
+                "Short p99, %s: %.2f ms%n",
+                phase.name().toLowerCase(Locale.ROOT),
+                phase.shortStatements().p99())));
+    return text
+        + String.format(
+            Locale.ROOT,
+            "%s: %,d statements checked and every table audited; %d wrong or lost, %d failed, %d unserved, %d refusals retried, %d in doubt",
+            passed() ? "PASSED" : "FAILED",
+            statements,
+            wrong,
+            failed,
+            unserved,
+            refused,
+            inDoubt);
+  }
+}

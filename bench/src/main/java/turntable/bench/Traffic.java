@@ -1,0 +1,200 @@
+package turntable.bench;
+
+import java.sql.SQLException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import turntable.bench.check.WrongAnswer;
+import turntable.bench.client.Client;
+import turntable.bench.client.Endpoint;
+import turntable.bench.work.Operation;
+import turntable.bench.work.Workload;
+
+/**
+ * Open-loop load. Statements fall due at random times whatever the server does, and each is timed
+ * from then, through any wait for a free client and any retry, until its whole answer has arrived.
+ */
+final class Traffic implements AutoCloseable {
+  private static final long GIVE_UP_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final long LONGEST_BACK_OFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private record Due(Operation operation, long nanoTime) {}
+
+  private final Samples samples;
+  private final Findings findings;
+  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private final long originNanos = System.nanoTime();
+  private final long originMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+  private final LongAdder served = new LongAdder();
+  // Both queues are guarded by this object's lock, and at most one of them has anything in it.
+  private final Queue<Client> idle;
+  private final Queue<Due> waiting = new ArrayDeque<>();
+  private final List<Thread> sources = new ArrayList<>();
+  private volatile double rate;
+  private volatile boolean stopping;
+
+  Traffic(List<Client> clients, Samples samples, Findings findings) {
+    this.idle = new ArrayDeque<>(clients);
+    this.samples = samples;
+    this.findings = findings;
+  }
+
+  long nowMicros() {
+    return wallMicros(System.nanoTime());
+  }
+
+  long served() {
+    return served.sum();
+  }
+
+  void setRate(double perSecond) {
+    rate = perSecond;
+  }
+
+  private long wallMicros(long nanoTime) {
+    return originMicros + (nanoTime - originNanos) / 1_000;
+  }
+
+  void start(Workload workload, long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    sources.add(
+        Thread.ofPlatform()
+            .name("arrivals")
+            .start(() -> {
+              for (long due = System.nanoTime();
+                  !stopping;
+                  due += (long) (random.nextExponential() * 1e9 / rate)) {
+                Operation operation = workload.next();
+                for (long early = due - System.nanoTime();
+                    early > 0;
+                    early = due - System.nanoTime()) {
+                  LockSupport.parkNanos(early);
+                }
+                arrive(new Due(operation, due));
+              }
+            }));
+  }
+
+  /** Runs a job over and over, on a thread of its own because checking it takes a while. */
+  void repeat(Operation job, Client client) {
+    sources.add(
+        Thread.ofPlatform()
+            .name("job")
+            .start(() -> {
+              try (client) {
+                while (!stopping) {
+                  if (!serve(new Due(job, System.nanoTime()), client)) {
+                    LockSupport.parkNanos(LONGEST_BACK_OFF_NANOS);
+                  }
+                }
+              }
+            }));
+  }
+
+  private void arrive(Due due) {
+    Client client;
+    synchronized (this) {
+      client = idle.poll();
+      if (client == null) {
+        waiting.add(due);
+        return;
+      }
+    }
+    threads.execute(() -> {
+      for (Due next = due; next != null; next = takeOrRest(client)) {
+        serve(next, client);
+      }
+    });
+  }
+
+  private synchronized @Nullable Due takeOrRest(Client client) {
+    if (waiting.isEmpty()) {
+      idle.add(client);
+    }
+    return waiting.poll();
+  }
+
+  private boolean serve(Due due, Client client) {
+    Operation operation = due.operation();
+    long[] waited = {Samples.NEVER_MICROS};
+    for (long backOff = TimeUnit.MILLISECONDS.toNanos(2);
+        ;
+        backOff = Math.min(backOff * 2, LONGEST_BACK_OFF_NANOS)) {
+      if (System.nanoTime() - due.nanoTime() > GIVE_UP_NANOS) {
+        findings.add(Findings.Kind.UNSERVED, operation.kind() + " on " + operation.table().name());
+        break;
+      }
+      if (!attempt(
+          operation, client, () -> waited[0] = (System.nanoTime() - due.nanoTime()) / 1_000)) {
+        break;
+      }
+      LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(backOff));
+    }
+    samples.add(
+        new Samples.Sample(
+            operation.kind(),
+            operation.table().number(),
+            operation.otherTable().number(),
+            wallMicros(due.nanoTime()),
+            waited[0]));
+    served.increment();
+    return waited[0] != Samples.NEVER_MICROS;
+  }
+
+  /** Returns whether to try again. A write whose outcome is unknown is never repeated. */
+  private boolean attempt(Operation operation, Client client, Runnable answered) {
+    boolean connected = false;
+    try {
+      client.connection();
+      connected = true;
+      operation.run(client, answered);
+    } catch (RuntimeException e) {
+      findings.add(
+          Findings.Kind.WRONG,
+          e instanceof WrongAnswer ? e.getMessage() : e + " while checking " + operation);
+    } catch (SQLException e) {
+      String message =
+          e.getSQLState()
+              + " "
+              + e.getMessage()
+              + " ("
+              + operation.kind()
+              + " on "
+              + operation.table().name()
+              + ")";
+      if (Endpoint.isRefusal(e)) {
+        findings.add(Findings.Kind.REFUSED, message);
+        return true;
+      }
+      client.close();
+      findings.add(Endpoint.isDoubt(e) ? Findings.Kind.IN_DOUBT : Findings.Kind.FAILED, message);
+      return Endpoint.isDoubt(e) && !(connected && operation.kind() == Operation.Kind.WRITE);
+    }
+    return false;
+  }
+
+  /** Stops the arrivals and waits for what is under way. */
+  @Override
+  public void close() {
+    stopping = true;
+    try {
+      for (Thread source : sources) {
+        source.join();
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+    threads.close();
+  }
+}

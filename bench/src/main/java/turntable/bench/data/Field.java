@@ -1,0 +1,43 @@
+package turntable.bench.data;
+
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.LocalDate;
+import java.time.OffsetDateTime;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** The columns that never change once a row exists. */
+public enum Field {
+  ID,
+  REF,
+  AMOUNT,
+  FEE,
+  QTY,
+  STATUS,
+  BOOKED_AT,
+  MEMO,
+  RISK,
+  SETTLED,
+  DUE_ON,
+  BATCH;
+
+  public String column() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  /** Reads the column in the form that {@link LedgerTable#value} gives. */
+  public @Nullable Object read(ResultSet row, int index) throws SQLException {
+    Object value =
+        switch (this) {
+          case ID, REF, QTY, BATCH -> row.getLong(index);
+          case AMOUNT, FEE -> row.getBigDecimal(index);
+          case STATUS, MEMO -> row.getString(index);
+          case BOOKED_AT -> row.getObject(index, OffsetDateTime.class);
+          case RISK -> row.getDouble(index);
+          case SETTLED -> row.getBoolean(index);
+          case DUE_ON -> row.getObject(index, LocalDate.class);
+        };
+    return row.wasNull() ? null : value;
+  }
+}

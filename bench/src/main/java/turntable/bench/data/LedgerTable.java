@@ -1,0 +1,145 @@
+package turntable.bench.data;
+
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One table and the formulas for its rows, each given in SQL and in Java.
+ *
+ * @param number counted from one, largest table first
+ * @param refs references point to ids 1 to {@code refs}, which every table has
+ */
+public record LedgerTable(String schema, int number, long rows, long salt, long refs) {
+  public static final long NULL = Long.MAX_VALUE;
+
+  /** In sort order. */
+  public static final List<String> STATUSES =
+      List.of("failed", "held", "paid", "pending", "refunded");
+
+  private static final long MODULUS = 1_000_003;
+  private static final long DAY = 86_400;
+
+  /** Tables start shortly before a clock change in New York or London. */
+  private static final List<Instant> STARTS =
+      Stream.of("2024-03-10", "2024-03-31", "2024-10-27", "2024-11-03")
+          .map(day -> Instant.parse(day + "T00:00:00Z").minusSeconds(DAY / 4))
+          .toList();
+
+  public Layout layout() {
+    return new Layout(number % Layout.COUNT);
+  }
+
+  public String name() {
+    return layout().name() + "_" + number;
+  }
+
+  public String qualifiedName() {
+    return schema + "." + name();
+  }
+
+  private long noise(long id) {
+    long linear = (id * 7919 + salt) % MODULUS;
+    return (linear * linear + id) % MODULUS;
+  }
+
+  public long ref(long id) {
+    return noise(id) % refs + 1;
+  }
+
+  public long cents(long id) {
+    return noise(id) % 99_991 - 5_000;
+  }
+
+  /** In ten-thousandths, or NULL. */
+  public long fee(long id) {
+    return noise(id) % 7 == 0 ? NULL : noise(id) % 49_999;
+  }
+
+  public long qty(long id) {
+    return noise(id) % 11 == 0 ? NULL : noise(id) % 29 - 8;
+  }
+
+  /** An index into STATUSES, or NULL. */
+  public long status(long id) {
+    return noise(id) % 13 == 0 ? NULL : noise(id) % 5;
+  }
+
+  public long bookedAt(long id) {
+    return start().getEpochSecond() + id * 60;
+  }
+
+  public long openingBalance(long id) {
+    return id <= rows ? noise(id) % 10_007 : 0;
+  }
+
+  private Instant start() {
+    return STARTS.get((int) (salt % STARTS.size()));
+  }
+
+  public @Nullable Object value(Field field, long id) {
+    return switch (field) {
+      case ID -> id;
+      case REF -> ref(id);
+      case AMOUNT -> BigDecimal.valueOf(cents(id), 2);
+      case FEE -> fee(id) == NULL ? null : BigDecimal.valueOf(fee(id), 4);
+      case QTY -> qty(id) == NULL ? null : Long.valueOf(qty(id));
+      case STATUS -> status(id) == NULL ? null : STATUSES.get((int) status(id));
+      case BOOKED_AT -> Instant.ofEpochSecond(bookedAt(id)).atOffset(ZoneOffset.UTC);
+      case MEMO -> "order " + noise(id) % 997;
+      case RISK -> (noise(id) % 1_024) / 1_024.0;
+      case SETTLED -> noise(id) % 3 == 0;
+      case DUE_ON -> LocalDate.of(2024, 1, 1).plusDays(noise(id) % 366);
+      case BATCH -> id / 500;
+    };
+  }
+
+  private String formula(Field field) {
+    return switch (field) {
+      case ID -> "id";
+      case REF -> "n % " + refs + " + 1";
+      case AMOUNT -> "(n % 99991 - 5000) * 0.01";
+      case FEE -> "CASE WHEN n % 7 <> 0 THEN (n % 49999) * 0.0001 END";
+      case QTY -> "CASE WHEN n % 11 <> 0 THEN n % 29 - 8 END";
+      case STATUS ->
+          IntStream.range(0, STATUSES.size())
+              .mapToObj(i -> " WHEN n % 5 = " + i + " THEN '" + STATUSES.get(i) + "'")
+              .collect(Collectors.joining("", "CASE WHEN n % 13 = 0 THEN NULL", " END"));
+      case BOOKED_AT -> "timestamptz '" + start() + "' + id * interval '1 minute'";
+      case MEMO -> "'order ' || n % 997";
+      case RISK -> "(n % 1024)::float8 / 1024";
+      case SETTLED -> "n % 3 = 0";
+      case DUE_ON -> "date '2024-01-01' + (n % 366)::integer";
+      case BATCH -> "id / 500";
+    };
+  }
+
+  String createStatement() {
+    String fixed =
+        layout().fields().stream()
+            .map(field -> field.column() + " " + layout().type(field))
+            .collect(Collectors.joining(", "));
+    return "CREATE TABLE "
+        + qualifiedName()
+        + " ("
+        + fixed
+        + ", balance bigint NOT NULL, rev integer NOT NULL, swept integer NOT NULL, PRIMARY KEY (id))";
+  }
+
+  String fillStatement() {
+    return "INSERT INTO %s SELECT %s, n %% 10007, 0, 0 FROM (SELECT id, (l * l + id) %% %d AS n FROM (SELECT id, (id * 7919 + %d) %% %d AS l FROM generate_series(1::bigint, %d) AS id) a) b"
+        .formatted(
+            qualifiedName(),
+            layout().fields().stream().map(this::formula).collect(Collectors.joining(", ")),
+            MODULUS,
+            salt,
+            MODULUS,
+            rows);
+  }
+}

@@ -1,0 +1,108 @@
+package turntable.bench.work;
+
+import static turntable.bench.data.LedgerTable.NULL;
+
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.OffsetDateTime;
+import java.time.ZoneId;
+import java.time.zone.ZoneOffsetTransition;
+import java.util.function.LongUnaryOperator;
+import turntable.bench.check.WrongAnswer;
+import turntable.bench.data.LedgerTable;
+
+/**
+ * What a dashboard groups by. Each group is a long that sorts as the SQL value does, with NULL
+ * last.
+ */
+enum Grouping {
+  STATUS("t.status"),
+  QTY_BAND("t.qty / 3"),
+  UNPRICED("t.fee IS NULL"),
+  REF_DIGIT("t.ref % 10"),
+  NEW_YORK_DAY("(t.booked_at AT TIME ZONE 'America/New_York')::date"),
+  LOCAL_DAY("date_trunc('day', t.booked_at)"),
+  LOCAL_HOUR("extract(hour FROM t.booked_at)"),
+  JOINED_STATUS("o.status"),
+  JOINED_QTY_BAND("o.qty / 5");
+
+  private static final ZoneId NEW_YORK = ZoneId.of("America/New_York");
+  private static final long DAY = 86_400;
+
+  final String sql;
+
+  Grouping(String sql) {
+    this.sql = sql;
+  }
+
+  boolean joins() {
+    return this == JOINED_STATUS || this == JOINED_QTY_BAND;
+  }
+
+  LongUnaryOperator of(LedgerTable table, LedgerTable joined, ZoneId sessionZone) {
+    WallClock clock = new WallClock(this == NEW_YORK_DAY ? NEW_YORK : sessionZone);
+    return switch (this) {
+      case STATUS -> table::status;
+      case QTY_BAND -> id -> divide(table.qty(id), 3);
+      case UNPRICED -> id -> table.fee(id) == NULL ? 1 : 0;
+      case REF_DIGIT -> id -> table.ref(id) % 10;
+      case NEW_YORK_DAY, LOCAL_DAY -> id -> clock.at(table.bookedAt(id)) / DAY;
+      case LOCAL_HOUR -> id -> clock.at(table.bookedAt(id)) % DAY / 3_600;
+      case JOINED_STATUS -> id -> joined.status(table.ref(id));
+      case JOINED_QTY_BAND -> id -> divide(joined.qty(table.ref(id)), 5);
+    };
+  }
+
+  long read(ResultSet row, ZoneId sessionZone) throws SQLException {
+    if (row.getString(1) == null) {
+      return NULL;
+    }
+    return switch (this) {
+      case STATUS, JOINED_STATUS -> LedgerTable.STATUSES.indexOf(row.getString(1));
+      case QTY_BAND, REF_DIGIT, LOCAL_HOUR, JOINED_QTY_BAND ->
+          row.getBigDecimal(1).longValueExact();
+      case UNPRICED -> row.getBoolean(1) ? 1 : 0;
+      case NEW_YORK_DAY -> row.getObject(1, LocalDate.class).toEpochDay();
+      case LOCAL_DAY -> {
+        LocalDateTime midnight =
+            row.getObject(1, OffsetDateTime.class).atZoneSameInstant(sessionZone).toLocalDateTime();
+        WrongAnswer.expect(
+            LocalTime.MIDNIGHT,
+            midnight.toLocalTime(),
+            () -> "the start of a day in " + sessionZone);
+        yield midnight.toLocalDate().toEpochDay();
+      }
+    };
+  }
+
+  static long divide(long value, long divisor) {
+    return value == NULL ? NULL : value / divisor;
+  }
+
+  /** Local seconds. It keeps the last offset, since rows come in time order. */
+  private static final class WallClock {
+    private final ZoneId zone;
+    private long from = Long.MAX_VALUE;
+    private long until;
+    private long offset;
+
+    WallClock(ZoneId zone) {
+      this.zone = zone;
+    }
+
+    long at(long second) {
+      if (second < from || second >= until) {
+        Instant instant = Instant.ofEpochSecond(second);
+        ZoneOffsetTransition next = zone.getRules().nextTransition(instant);
+        from = second;
+        until = next == null ? Long.MAX_VALUE : next.toEpochSecond();
+        offset = zone.getRules().getOffset(instant).getTotalSeconds();
+      }
+      return second + offset;
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package turntable.bench.work;
+
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import turntable.bench.check.Books;
+import turntable.bench.check.Effect;
+import turntable.bench.check.Expectation;
+import turntable.bench.check.WrongAnswer;
+import turntable.bench.client.Client;
+import turntable.bench.data.Field;
+import turntable.bench.data.LedgerTable;
+
+/** A look-up by key, or a range of keys, with every column. */
+record RowRead(Books books, long first, long last) implements Operation {
+  @Override
+  public Kind kind() {
+    return Kind.READ;
+  }
+
+  @Override
+  public LedgerTable table() {
+    return books.table();
+  }
+
+  @Override
+  public void run(Client client, Runnable answered) throws SQLException {
+    String select = "SELECT * FROM " + table().qualifiedName();
+    try (PreparedStatement statement =
+            first == last
+                ? client.prepare(select + " WHERE id = ?", first)
+                : client.prepare(select + " WHERE id BETWEEN ? AND ? ORDER BY id", first, last);
+        Books.Read read = books.read();
+        ResultSet rows = statement.executeQuery()) {
+      answered.run();
+      verify(rows, read);
+    }
+  }
+
+  private void verify(ResultSet rows, Books.Read read) throws SQLException {
+    Map<Long, Expectation> written = read.expectations(first, last, id -> id);
+    Expectation untouched = new Expectation();
+    List<Field> fields = table().layout().fields();
+    Set<Long> sweeps = new HashSet<>();
+    boolean more = rows.next();
+    for (long next = first; next <= last; next++) {
+      long id = next;
+      Supplier<String> what = () -> table().name() + " row " + id;
+      long loaded = id <= table().rows() ? 1 : 0;
+      Effect seen = new Effect(-loaded, 0, 0);
+      if (more && rows.getLong(1) == id) {
+        for (int i = 1; i < fields.size(); i++) {
+          WrongAnswer.expect(
+              table().value(fields.get(i), id), fields.get(i).read(rows, i + 1), what);
+        }
+        seen =
+            new Effect(
+                1 - loaded,
+                rows.getLong(fields.size() + 2),
+                rows.getLong(fields.size() + 1) - table().openingBalance(id));
+        if (loaded == 1) {
+          sweeps.add(rows.getLong(fields.size() + 3));
+        }
+        more = rows.next();
+      }
+      written.getOrDefault(id, untouched).verify(seen, what);
+    }
+    WrongAnswer.expect(
+        false,
+        more,
+        () -> table().name() + " rows out of order or outside " + first + " to " + last);
+    WrongAnswer.expect(
+        true,
+        sweeps.size() <= 1,
+        () -> table().name() + " rows from one snapshot, with sweeps " + sweeps);
+    sweeps.forEach(read::verifySweeps);
+  }
+}

@@ -1,0 +1,156 @@
+package turntable.bench.work;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import turntable.bench.check.Books;
+import turntable.bench.data.Layout;
+import turntable.bench.data.LedgerTable;
+import turntable.bench.work.ShortWrite.Step;
+
+/** Draws the next operation. Used by one thread. */
+public final class Workload {
+  /** What the clients do. */
+  public enum Mix {
+    /**
+     * 55% short reads, 30% dashboards, 12% short writes and 3% catalog queries, beside two long
+     * jobs.
+     */
+    LEDGERLINE,
+    /** Single-row inserts into one table; one statement in ten reads it. */
+    ONE_TABLE,
+    /** Updates of one row. */
+    HOT_ROW
+  }
+
+  private static final int DASHBOARDS_PER_LAYOUT = 24;
+  private static final long DASHBOARD_FEWEST_ROWS = 1_000;
+  private static final long DASHBOARD_MOST_ROWS = 100_000;
+  private static final int SWEPT_TABLE = 20;
+
+  private final Mix mix;
+  private final List<Books> bySize;
+  private final List<Books> byPopularity;
+  private final List<Books> largeByPopularity;
+  private final List<Dashboard.Shape> shapes;
+  private final Random random;
+
+  public Workload(Mix mix, List<Books> bySize, long seed) {
+    this.mix = mix;
+    this.bySize = bySize;
+    random = new Random(seed);
+    byPopularity = new ArrayList<>(bySize);
+    Collections.shuffle(byPopularity, random);
+    long large = Math.min(DASHBOARD_FEWEST_ROWS, bySize.getFirst().table().rows());
+    largeByPopularity =
+        byPopularity.stream().filter(books -> books.table().rows() >= large).toList();
+    shapes =
+        IntStream.range(0, Layout.COUNT * DASHBOARDS_PER_LAYOUT)
+            .mapToObj(i -> Dashboard.Shape.random(random, i % 4 == 0))
+            .toList();
+  }
+
+  public List<Operation> jobs(int seconds) {
+    return mix == Mix.LEDGERLINE
+        ? List.of(
+            new LongJobs.Report(bySize.getFirst(), seconds),
+            new LongJobs.Sweep(bySize.get(Math.min(SWEPT_TABLE, bySize.size()) - 1), seconds))
+        : List.of();
+  }
+
+  public Operation next() {
+    int percent = random.nextInt(100);
+    Books one = byPopularity.getFirst();
+    return switch (mix) {
+      case LEDGERLINE ->
+          percent < 55
+              ? read(popular(byPopularity))
+              : percent < 85 ? dashboard() : percent < 97 ? write() : catalogQuery();
+      case ONE_TABLE ->
+          percent < 10
+              ? read(one)
+              : new ShortWrite(List.of(Step.insert(one, one.newId(), amount())));
+      case HOT_ROW -> new ShortWrite(List.of(Step.update(one, 1, amount())));
+    };
+  }
+
+  private Books popular(List<Books> tables) {
+    return tables.get((int) Zipf.rank(random, tables.size()) - 1);
+  }
+
+  private long amount() {
+    return random.nextLong(1, 1_000);
+  }
+
+  /** One read in ten aims at the newest rows, which inserts and deletes are changing. */
+  private Operation read(Books books) {
+    long rows = random.nextInt(5) == 0 ? random.nextLong(2, 101) : 1;
+    long first =
+        random.nextInt(10) == 0
+            ? Math.max(1, books.lastId() - rows + 1)
+            : Zipf.id(random, books.table());
+    return new RowRead(books, first, first + rows - 1);
+  }
+
+  private Operation dashboard() {
+    Books books = popular(largeByPopularity);
+    LedgerTable table = books.table();
+    double most = Math.min(DASHBOARD_MOST_ROWS, table.rows());
+    double fewest = Math.min(DASHBOARD_FEWEST_ROWS, most);
+    long rows = (long) (fewest * Math.pow(most / fewest, random.nextDouble()));
+    long first = Math.min(Zipf.id(random, table), table.rows() - rows + 1);
+    LedgerTable joined = bySize.get((table.number() - 1 + Layout.COUNT) % bySize.size()).table();
+    return new Dashboard(
+        books,
+        joined,
+        shapes.get(
+            table.layout().number() * DASHBOARDS_PER_LAYOUT
+                + random.nextInt(DASHBOARDS_PER_LAYOUT)),
+        first,
+        first + rows - 1);
+  }
+
+  private Operation write() {
+    Books books = popular(byPopularity);
+    long id = Zipf.id(random, books.table());
+    int tenth = random.nextInt(10);
+    if (tenth < 2) {
+      return transfer(books, id);
+    }
+    Books.Write inserted = tenth == 2 ? books.takeDeletable() : null;
+    return new ShortWrite(
+        List.of(
+            inserted != null
+                ? Step.delete(books, inserted)
+                : tenth < 5
+                    ? Step.insert(books, books.newId(), amount())
+                    : tenth < 7
+                        ? Step.upsert(books, random.nextBoolean() ? id : books.newId(), amount())
+                        : Step.update(books, id, amount())));
+  }
+
+  /** Takes its two rows in table order, as careful applications do to avoid deadlocks. */
+  private Operation transfer(Books from, long id) {
+    Books to = popular(byPopularity);
+    while (to.equals(from)) {
+      to = popular(byPopularity);
+    }
+    long amount = amount();
+    return new ShortWrite(
+        Stream.of(
+                Step.update(from, id, -amount),
+                Step.update(to, Zipf.id(random, to.table()), amount))
+            .sorted(Comparator.comparingInt(step -> step.books().table().number()))
+            .toList());
+  }
+
+  private Operation catalogQuery() {
+    return new CatalogQuery(
+        popular(byPopularity).table(),
+        CatalogQuery.Question.values()[random.nextInt(CatalogQuery.Question.values().length)]);
+  }
+}
