@@ -1,7 +1,9 @@
 package turntable.bench;
 
+import java.io.Console;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * A line of progress on standard error: redrawn on a terminal, and printed every few seconds
@@ -10,7 +12,8 @@ import java.util.concurrent.TimeUnit;
 public final class Progress {
   private static final int BAR = 24;
 
-  private final boolean terminal = System.console() != null && System.console().isTerminal();
+  private final boolean terminal =
+      Stream.ofNullable(System.console()).anyMatch(Console::isTerminal);
   private final long gapNanos = TimeUnit.MILLISECONDS.toNanos(terminal ? 200 : 10_000);
   private String label = "";
   private long startedAt;

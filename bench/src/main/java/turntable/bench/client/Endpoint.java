@@ -7,10 +7,11 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 
@@ -67,25 +68,25 @@ public record Endpoint(
   public <T> void forEach(List<T> items, IntConsumer done, Task<T> task) throws SQLException {
     AtomicInteger next = new AtomicInteger();
     AtomicInteger finished = new AtomicInteger();
-    AtomicReference<SQLException> failure = new AtomicReference<>();
+    Queue<SQLException> failures = new ConcurrentLinkedQueue<>();
     try (ExecutorService workers = Executors.newVirtualThreadPerTaskExecutor()) {
       for (int worker = 0; worker < Math.min(WORKERS, items.size()); worker++) {
         workers.execute(() -> {
           try (Connection connection = connect()) {
             for (int i = next.getAndIncrement();
-                i < items.size() && failure.get() == null;
+                i < items.size() && failures.isEmpty();
                 i = next.getAndIncrement()) {
               task.run(connection, items.get(i));
               done.accept(finished.incrementAndGet());
             }
           } catch (SQLException | RuntimeException e) {
-            failure.compareAndSet(null, e instanceof SQLException sql ? sql : new SQLException(e));
+            failures.add(e instanceof SQLException sql ? sql : new SQLException(e));
           }
         });
       }
     }
-    if (failure.get() != null) {
-      throw failure.get();
+    if (!failures.isEmpty()) {
+      throw failures.remove();
     }
   }
 

@@ -1,0 +1,69 @@
+package turntable.system;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** A real PostgreSQL 15 with UTF8 and C collation: the oracle. */
+public final class Postgres implements Server {
+  /** Debian's place for the server's programs, and for pgbench. */
+  public static final Path BIN =
+      Path.of(System.getProperty("postgres.bin", "/usr/lib/postgresql/15/bin"));
+
+  private final int port = FreePorts.block();
+  private final String directory = asOwner("mktemp", "-d", "/tmp/turntable-oracle.XXXXXX").strip();
+
+  public Postgres() {
+    asOwner(
+        BIN + "/initdb",
+        "-A",
+        "trust",
+        "-U",
+        "postgres",
+        "-E",
+        "UTF8",
+        "--locale=C",
+        "--no-sync",
+        "-D",
+        directory);
+    asOwner(
+        BIN + "/pg_ctl",
+        "-D",
+        directory,
+        "-l",
+        directory + "/log",
+        "-o",
+        "-p " + port + " -k " + directory + " -h 127.0.0.1 -F -c timezone=UTC -c jit=off",
+        "start");
+  }
+
+  /** PostgreSQL refuses to run as root. */
+  private static String asOwner(String... command) {
+    List<String> prefix =
+        System.getProperty("user.name").equals("root")
+            ? List.of("runuser", "-u", "postgres", "--", "env", "-C", "/")
+            : List.of();
+    return Shell.run(Map.of(), Stream.concat(prefix.stream(), Stream.of(command)).toList())
+        .checked();
+  }
+
+  @Override
+  public Map<String, String> environment() {
+    return Map.of(
+        "PGHOST",
+        "127.0.0.1",
+        "PGPORT",
+        String.valueOf(port),
+        "PGUSER",
+        "postgres",
+        "PGDATABASE",
+        "postgres");
+  }
+
+  @Override
+  public void close() {
+    asOwner(BIN + "/pg_ctl", "-D", directory, "-m", "immediate", "stop");
+    asOwner("rm", "-r", directory);
+  }
+}
