@@ -1,0 +1,191 @@
+package turntable.kernel.vector;
+
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.type.SqlType;
+
+/** Makes vectors from vectors and values. */
+public final class Vectors {
+  private static final int REFERENCE_BYTES = 4;
+  private static final int OBJECT_BYTES = 40;
+  private static final int SIZE_SAMPLES = 32;
+
+  private Vectors() {}
+
+  public static Vector of(SqlType type, List<? extends @Nullable Object> values) {
+    VectorBuilder builder = new VectorBuilder(type, values.size());
+    values.forEach(builder::append);
+    return builder.build();
+  }
+
+  public static Vector constant(SqlType type, @Nullable Object value, int size) {
+    VectorBuilder builder = new VectorBuilder(type, 1);
+    builder.append(value);
+    return size == 1 ? builder.build() : repeat(builder.build(), 0, size);
+  }
+
+  /** One row's value, {@code count} times. */
+  public static Vector repeat(Vector vector, int row, int count) {
+    int[] rows = new int[count];
+    Arrays.fill(rows, row);
+    return gather(vector, rows, count);
+  }
+
+  /** The first {@code count} of the listed rows. */
+  public static Vector gather(Vector vector, int[] rows, int count) {
+    return switch (vector) {
+      case Vector.Booleans v ->
+          new Vector.Booleans(
+              gather(v.values(), rows, count), gatherNulls(v.nulls(), rows, count), count);
+      case Vector.Longs v ->
+          new Vector.Longs(
+              gather(v.values(), rows, count), gatherNulls(v.nulls(), rows, count), count);
+      case Vector.Decimals v ->
+          new Vector.Decimals(
+              gather(v.unscaled(), rows, count),
+              v.scale(),
+              gatherNulls(v.nulls(), rows, count),
+              count);
+      case Vector.Doubles v -> {
+        double[] from = v.values();
+        double[] values = new double[count];
+        for (int i = 0; i < count; i++) {
+          values[i] = from[rows[i]];
+        }
+        yield new Vector.Doubles(values, gatherNulls(v.nulls(), rows, count), count);
+      }
+      case Vector.Boxed v -> {
+        @Nullable Object[] from = v.values();
+        @Nullable Object[] values = new Object[count];
+        for (int i = 0; i < count; i++) {
+          values[i] = from[rows[i]];
+        }
+        yield new Vector.Boxed(values, count);
+      }
+    };
+  }
+
+  private static long[] gather(long[] from, int[] rows, int count) {
+    long[] values = new long[count];
+    for (int i = 0; i < count; i++) {
+      values[i] = from[rows[i]];
+    }
+    return values;
+  }
+
+  private static boolean[] gather(boolean[] from, int[] rows, int count) {
+    boolean[] values = new boolean[count];
+    for (int i = 0; i < count; i++) {
+      values[i] = from[rows[i]];
+    }
+    return values;
+  }
+
+  private static boolean @Nullable [] gatherNulls(
+      boolean @Nullable [] nulls, int[] rows, int count) {
+    return nulls == null ? null : gather(nulls, rows, count);
+  }
+
+  /** As gather, but a negative row gives NULL. */
+  public static Vector gatherOrNull(Vector vector, int[] rows, int count) {
+    VectorBuilder builder = new VectorBuilder(Form.of(vector), count);
+    for (int i = 0; i < count; i++) {
+      if (rows[i] < 0) {
+        builder.appendNull();
+      } else {
+        builder.append(vector, rows[i]);
+      }
+    }
+    return builder.build();
+  }
+
+  /** Consecutive rows. A slice from row 0 shares the vector's arrays. */
+  public static Vector slice(Vector vector, int start, int count) {
+    if (start > 0) {
+      VectorBuilder builder = new VectorBuilder(Form.of(vector), count);
+      builder.append(vector, start, count);
+      return builder.build();
+    }
+    return count == vector.size()
+        ? vector
+        : switch (vector) {
+          case Vector.Booleans v -> new Vector.Booleans(v.values(), v.nulls(), count);
+          case Vector.Longs v -> new Vector.Longs(v.values(), v.nulls(), count);
+          case Vector.Doubles v -> new Vector.Doubles(v.values(), v.nulls(), count);
+          case Vector.Decimals v -> new Vector.Decimals(v.unscaled(), v.scale(), v.nulls(), count);
+          case Vector.Boxed v -> new Vector.Boxed(v.values(), count);
+        };
+  }
+
+  /** One or more vectors of one type, end to end. */
+  public static Vector concat(List<Vector> parts) {
+    if (parts.size() == 1) {
+      return parts.getFirst();
+    }
+    int size = 0;
+    for (Vector part : parts) {
+      size += part.size();
+    }
+    VectorBuilder builder = new VectorBuilder(Form.of(parts.getFirst()), size);
+    for (Vector part : parts) {
+      builder.append(part, 0, part.size());
+    }
+    return builder.build();
+  }
+
+  /** A flag for each NULL row, or null if there is none. */
+  public static boolean @Nullable [] nulls(Vector vector) {
+    return switch (vector) {
+      case Vector.Booleans v -> v.nulls();
+      case Vector.Longs v -> v.nulls();
+      case Vector.Doubles v -> v.nulls();
+      case Vector.Decimals v -> v.nulls();
+      case Vector.Boxed v -> findNulls(v.values(), v.size());
+    };
+  }
+
+  private static boolean @Nullable [] findNulls(@Nullable Object[] values, int size) {
+    boolean[] nulls = null;
+    for (int row = 0; row < size; row++) {
+      if (values[row] == null) {
+        if (nulls == null) {
+          nulls = new boolean[size];
+        }
+        nulls[row] = true;
+      }
+    }
+    return nulls;
+  }
+
+  /**
+   * About how much heap the rows take. Boxed values are sampled, and counted as if none were
+   * shared.
+   */
+  public static long bytes(Vector vector) {
+    long size = vector.size();
+    return OBJECT_BYTES
+        + switch (vector) {
+          case Vector.Booleans _ -> 2 * size;
+          case Vector.Longs _, Vector.Doubles _, Vector.Decimals _ -> (Long.BYTES + 1) * size;
+          case Vector.Boxed v -> {
+            int step = v.size() / SIZE_SAMPLES + 1;
+            long sampled = 0;
+            for (int row = 0; row < size; row += step) {
+              sampled += valueBytes(v.values()[row]);
+            }
+            yield REFERENCE_BYTES * size + sampled * step;
+          }
+        };
+  }
+
+  private static long valueBytes(@Nullable Object value) {
+    return switch (value) {
+      case null -> 0;
+      case String text -> OBJECT_BYTES + text.length();
+      case byte[] bytes -> OBJECT_BYTES + bytes.length;
+      case List<?> list -> OBJECT_BYTES + list.stream().mapToLong(Vectors::valueBytes).sum();
+      default -> OBJECT_BYTES;
+    };
+  }
+}
