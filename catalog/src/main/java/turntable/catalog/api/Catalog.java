@@ -16,6 +16,9 @@ public interface Catalog {
   /** Every table's head, at a confirmed position. */
   CompletableFuture<ReadPoint> allTables(Deadline deadline);
 
+  /** The entry with this name, at a confirmed position. */
+  CompletableFuture<Optional<Entry>> entry(Entry.Name name, Deadline deadline);
+
   /** The changes after {@code definitionsAt}, up to at least {@code minPosition}. */
   CompletableFuture<EntryUpdates> entriesSince(
       long definitionsAt, long minPosition, Deadline deadline);

@@ -1,0 +1,72 @@
+package turntable.catalog;
+
+import java.util.concurrent.CompletableFuture;
+import turntable.catalog.api.Catalog;
+import turntable.catalog.api.Commit;
+import turntable.catalog.api.CommitId;
+import turntable.catalog.api.Engine;
+import turntable.catalog.api.Outcome;
+import turntable.catalog.state.Command;
+import turntable.catalog.state.Command.Result;
+import turntable.net.Deadline;
+
+/** The catalog's writes, as commands for its state machine. Every command is safe to send twice. */
+abstract class CommandCatalog implements Catalog {
+  abstract CompletableFuture<Result> submit(Command command, Deadline deadline);
+
+  @Override
+  public CompletableFuture<Outcome> commit(Commit commit, Deadline deadline) {
+    return outcomeOf(new Command.Write(commit), deadline);
+  }
+
+  @Override
+  public CompletableFuture<Outcome> resolve(CommitId id, Deadline deadline) {
+    return outcomeOf(new Command.Resolve(id), deadline);
+  }
+
+  @Override
+  public CompletableFuture<Outcome> flip(
+      CommitId id, long[] tableIds, Engine to, boolean distrust, Deadline deadline) {
+    return outcomeOf(new Command.Flip(id, tableIds, to, distrust), deadline);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> swapCheckpoint(
+      long tableId,
+      byte[] expected,
+      long version,
+      byte[] checkpoint,
+      long oldestFilePosition,
+      Deadline deadline) {
+    return submit(
+            new Command.SwapCheckpoint(tableId, expected, version, checkpoint, oldestFilePosition),
+            deadline)
+        .thenApply(result -> ((Result.Swapped) result).done());
+  }
+
+  @Override
+  public CompletableFuture<Long> reserve(long counter, long count, Deadline deadline) {
+    return valueOf(new Command.Reserve(counter, count), deadline);
+  }
+
+  @Override
+  public CompletableFuture<Long> advanceHorizon(long position, Deadline deadline) {
+    return valueOf(new Command.AdvanceHorizon(position), deadline);
+  }
+
+  private CompletableFuture<Outcome> outcomeOf(Command command, Deadline deadline) {
+    return submit(command, deadline)
+        .handle((result, _) ->
+            result instanceof Result.Ended(Outcome outcome) ? outcome : new Outcome.Unknown());
+  }
+
+  private CompletableFuture<Long> valueOf(Command command, Deadline deadline) {
+    return submit(command, deadline)
+        .thenApply(result -> {
+          if (result instanceof Result.Invalid(String why)) {
+            throw new IllegalArgumentException(why);
+          }
+          return ((Result.Value) result).value();
+        });
+  }
+}

@@ -1,0 +1,46 @@
+package turntable.catalog.api;
+
+import java.time.Duration;
+import turntable.net.Deadline;
+import turntable.net.Transport;
+
+/**
+ * Positive numbers that no other node, and no restart, ever repeats. Only the first call, and one
+ * in a billion after it, waits for the catalog; it throws RpcException if the catalog does not
+ * answer.
+ */
+public final class IdSource {
+  private static final long COUNTER = 0;
+  private static final long BLOCK = 1L << 30;
+  private static final Duration MAX_WAIT = Duration.ofSeconds(9);
+
+  private final Catalog catalog;
+  private long next;
+  private long end;
+
+  public IdSource(Catalog catalog) {
+    this.catalog = catalog;
+  }
+
+  public long next() {
+    return range(1);
+  }
+
+  /** The first of {@code count} consecutive ids. */
+  public long range(long count) {
+    if (count < 0) {
+      throw new IllegalArgumentException("a range of " + count + " ids");
+    }
+    return take(count, Deadline.after(MAX_WAIT));
+  }
+
+  private synchronized long take(long count, Deadline deadline) {
+    if (end - next < count) {
+      long size = Math.max(BLOCK, count);
+      next = Transport.await(catalog.reserve(COUNTER, size, deadline)) + 1;
+      end = next + size;
+    }
+    next += count;
+    return next - count;
+  }
+}

@@ -1,0 +1,312 @@
+package turntable.catalog.state;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Commit;
+import turntable.catalog.api.CommitId;
+import turntable.catalog.api.Engine;
+import turntable.catalog.api.Entry;
+import turntable.catalog.api.EntryChange;
+import turntable.catalog.api.EntryUpdates;
+import turntable.catalog.api.Outcome;
+import turntable.catalog.api.Outcome.Reason;
+import turntable.catalog.api.Outcome.Rejected;
+import turntable.catalog.api.Part;
+import turntable.catalog.api.ReadPoint;
+import turntable.catalog.api.TableHead;
+import turntable.catalog.api.TableLog;
+import turntable.catalog.state.Command.Result;
+
+/**
+ * The state machine. Its own lock guards everything, and is never held for longer than one command
+ * or query.
+ */
+public final class CatalogState {
+  /** Sizes at which a snapshot's chunk takes about a millisecond to encode. */
+  private static final int CHUNK_ELEMENTS = 4096;
+
+  private static final int CHUNK_TAIL_BYTES = 1 << 20;
+
+  /** Totals for operators. {@code rejections} counts since the cluster was made. */
+  public record Totals(
+      long position, long horizon, int tables, long tailBytes, Map<Reason, Long> rejections) {}
+
+  private final TableSet tables;
+  private final Entries entries;
+  private final IdMemory ids;
+  private final Map<Long, Long> counters;
+  private final Map<Reason, Long> rejections = new EnumMap<>(Reason.class);
+  private long position;
+  private long horizon;
+
+  public CatalogState(Limits limits) {
+    this(limits, List.of(new StateChunk.Header(0, 0, 0, Map.of(), Map.of())));
+  }
+
+  public CatalogState(Limits limits, List<StateChunk> snapshot) {
+    StateChunk.Header header = (StateChunk.Header) snapshot.getFirst();
+    tables = new TableSet(limits);
+    entries = new Entries(header.definitionsAt());
+    ids = new IdMemory(limits.idPositions());
+    counters = new TreeMap<>(header.counters());
+    rejections.putAll(header.rejections());
+    position = header.position();
+    horizon = header.horizon();
+    for (StateChunk chunk : snapshot) {
+      switch (chunk) {
+        case StateChunk.Header _ -> {}
+        case StateChunk.EntryRun run -> run.entries().forEach(entries::add);
+        case StateChunk.TableRun run -> run.tables().forEach(tables::put);
+        case StateChunk.KeyRun run -> run.writes().forEach(tables.recentKeys()::add);
+        case StateChunk.OutcomeRun run -> run.outcomes().forEach(ids::add);
+      }
+    }
+  }
+
+  /** {@code timeMillis} is only recorded, for history. */
+  public synchronized Result apply(Command command, long timeMillis) {
+    position++;
+    return switch (command) {
+      case Command.Write(Commit commit) -> new Result.Ended(write(commit, timeMillis));
+      case Command.Resolve(CommitId id) ->
+          new Result.Ended(once(id, () -> new Rejected(Reason.CANCELLED, 0)));
+      case Command.Flip flip -> new Result.Ended(once(flip.id(), () -> flip(flip, timeMillis)));
+      case Command.SwapCheckpoint swap -> new Result.Swapped(swap(swap));
+      case Command.Reserve(long counter, long count) -> reserve(counter, count);
+      case Command.AdvanceHorizon(long wanted) -> {
+        horizon = Math.clamp(wanted, horizon, position - 1);
+        yield new Result.Value(horizon);
+      }
+    };
+  }
+
+  private Outcome once(CommitId id, Supplier<Outcome> attempt) {
+    Outcome outcome = ids.find(id, position);
+    if (outcome == null) {
+      outcome = attempt.get();
+      ids.add(new IdMemory.Remembered(id.unique(), position, outcome));
+      if (outcome instanceof Rejected rejected) {
+        rejections.merge(rejected.reason(), 1L, Long::sum);
+      }
+    }
+    return outcome;
+  }
+
+  private Outcome write(Commit commit, long timeMillis) {
+    Outcome outcome = once(commit.id(), () -> attempt(commit, timeMillis));
+    if (outcome instanceof Rejected) {
+      for (Part part : commit.parts()) {
+        tables.updateIfPresent(part.tableId(), table -> table.withChainEnded(part.chain()));
+      }
+    }
+    return outcome;
+  }
+
+  private Outcome attempt(Commit commit, long timeMillis) {
+    Rejected rejected = checkParts(commit);
+    if (rejected == null) {
+      rejected = entries.apply(commit.changes(), position);
+    }
+    if (rejected != null) {
+      return rejected;
+    }
+    for (EntryChange change : commit.changes()) {
+      if (change instanceof EntryChange.Create(Entry entry, Engine engine)
+          && entry.kind() == Entry.Kind.TABLE) {
+        tables.put(TableState.created(entry.id(), engine, position));
+      }
+    }
+    long[] versions = new long[commit.parts().size()];
+    for (int i = 0; i < versions.length; i++) {
+      versions[i] = tables.commit(commit.parts().get(i), position, timeMillis);
+    }
+    for (EntryChange change : commit.changes()) {
+      switch (change) {
+        case EntryChange.Replace replace ->
+            tables.updateIfPresent(replace.entry().id(), table -> table.redefined(position));
+        case EntryChange.Drop drop -> tables.remove(drop.id());
+        case EntryChange.Create _, EntryChange.Require _ -> {}
+      }
+    }
+    return new Outcome.Committed(position, versions);
+  }
+
+  private @Nullable Rejected checkParts(Commit commit) {
+    Set<Long> seen = commit.parts().size() > 1 ? new HashSet<>() : null;
+    for (Part part : commit.parts()) {
+      TableState table = tables.get(part.tableId());
+      if (table == null) {
+        table = createdBy(commit, part.tableId());
+      }
+      if (table == null) {
+        return new Rejected(Reason.SCHEMA, part.tableId());
+      }
+      // Two parts for one table would not be checked against each other.
+      Reason reason =
+          seen == null || seen.add(part.tableId())
+              ? tables.check(part, table, horizon)
+              : Reason.ORDER;
+      if (reason != null) {
+        return new Rejected(reason, part.tableId());
+      }
+    }
+    return null;
+  }
+
+  private static @Nullable TableState createdBy(Commit commit, long tableId) {
+    for (EntryChange change : commit.changes()) {
+      if (change instanceof EntryChange.Create(Entry entry, Engine engine)
+          && entry.id() == tableId
+          && entry.kind() == Entry.Kind.TABLE) {
+        return TableState.created(tableId, engine, 0);
+      }
+    }
+    return null;
+  }
+
+  private Outcome flip(Command.Flip flip, long timeMillis) {
+    long[] versions = new long[flip.tableIds().length];
+    for (int i = 0; i < versions.length; i++) {
+      TableState table = tables.get(flip.tableIds()[i]);
+      if (table != null && table.head().route().engine() != flip.to()) {
+        table = table.flipped(flip.to(), flip.distrust(), position, timeMillis);
+        tables.put(table);
+      }
+      versions[i] = table == null ? 0 : table.head().version();
+    }
+    return new Outcome.Committed(position, versions);
+  }
+
+  private boolean swap(Command.SwapCheckpoint swap) {
+    TableState table = tables.get(swap.tableId());
+    if (table == null) {
+      return false;
+    }
+    if (Arrays.equals(table.checkpoint(), swap.expected())
+        && swap.oldestFilePosition() >= horizon
+        && swap.version() >= table.checkpointVersion()
+        && swap.version() <= table.head().version()) {
+      tables.put(table.withCheckpoint(swap.version(), swap.checkpoint()));
+      return true;
+    }
+    // A request that was sent twice finds its own checkpoint in place.
+    return table.checkpointVersion() == swap.version()
+        && Arrays.equals(table.checkpoint(), swap.checkpoint());
+  }
+
+  private Result reserve(long counter, long count) {
+    long before = counters.getOrDefault(counter, 0L);
+    if (count < 0 || count > Long.MAX_VALUE - before) {
+      return new Result.Invalid("counter " + counter + " cannot grow by " + count);
+    }
+    counters.put(counter, before + count);
+    return new Result.Value(before);
+  }
+
+  public synchronized long position() {
+    return position;
+  }
+
+  public synchronized ReadPoint readPoint(long[] tableIds) {
+    Map<Long, TableHead> heads = HashMap.newHashMap(tableIds.length);
+    for (long id : tableIds) {
+      TableState table = tables.get(id);
+      if (table != null) {
+        heads.put(id, table.head());
+      }
+    }
+    return new ReadPoint(position, entries.definitionsAt(), heads);
+  }
+
+  public synchronized ReadPoint allTables() {
+    return readPoint(tables.all().stream().mapToLong(table -> table.head().id()).toArray());
+  }
+
+  public synchronized Optional<Entry> entry(Entry.Name name) {
+    return entries.find(name);
+  }
+
+  public synchronized EntryUpdates entriesSince(long definitionsAt) {
+    return entries.since(definitionsAt);
+  }
+
+  public synchronized Optional<TableLog> tableLog(long tableId, long afterVersion) {
+    return Optional.ofNullable(tables.get(tableId))
+        .map(table ->
+            new TableLog(
+                table.head(),
+                position,
+                Objects.requireNonNull(entries.get(tableId)).definition(),
+                table.checkpointVersion(),
+                table.checkpoint(),
+                table.tailAfter(afterVersion),
+                table.tailBytes()));
+  }
+
+  public long[] largestTails(int limit) {
+    List<TableState> all;
+    synchronized (this) {
+      all = tables.all();
+    }
+    return all.stream()
+        .filter(table -> table.tailBytes() > 0)
+        .sorted(Comparator.comparingLong(TableState::tailBytes).reversed())
+        .limit(Math.max(0, limit))
+        .mapToLong(table -> table.head().id())
+        .toArray();
+  }
+
+  public synchronized Totals totals() {
+    return new Totals(
+        position, horizon, tables.size(), tables.tailBytes(), new EnumMap<>(rejections));
+  }
+
+  /** Copies only references, so it takes about a millisecond at 40,000 tables. */
+  public synchronized List<StateChunk> snapshot() {
+    List<StateChunk> chunks = new ArrayList<>();
+    chunks.add(
+        new StateChunk.Header(
+            position,
+            entries.definitionsAt(),
+            horizon,
+            new TreeMap<>(counters),
+            new EnumMap<>(rejections)));
+    split(entries.all(), run -> chunks.add(new StateChunk.EntryRun(run)));
+    split(tables.recentKeys().writes(), run -> chunks.add(new StateChunk.KeyRun(run)));
+    split(ids.inOrder(), run -> chunks.add(new StateChunk.OutcomeRun(run)));
+    split(
+        tables.all(),
+        run -> {
+          int from = 0;
+          long bytes = 0;
+          for (int to = 1; to <= run.size(); to++) {
+            bytes += run.get(to - 1).tailBytes();
+            if (bytes >= CHUNK_TAIL_BYTES || to == run.size()) {
+              chunks.add(new StateChunk.TableRun(run.subList(from, to)));
+              from = to;
+              bytes = 0;
+            }
+          }
+        });
+    return chunks;
+  }
+
+  private static <T> void split(List<T> all, Consumer<List<T>> runs) {
+    for (int from = 0; from < all.size(); from += CHUNK_ELEMENTS) {
+      runs.accept(all.subList(from, Math.min(all.size(), from + CHUNK_ELEMENTS)));
+    }
+  }
+}

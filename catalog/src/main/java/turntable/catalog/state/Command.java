@@ -1,0 +1,35 @@
+package turntable.catalog.state;
+
+import turntable.catalog.api.Commit;
+import turntable.catalog.api.CommitId;
+import turntable.catalog.api.Engine;
+import turntable.catalog.api.Outcome;
+
+/** A change to the catalog, as it is stored in the log. */
+public sealed interface Command {
+  record Write(Commit commit) implements Command {}
+
+  record Resolve(CommitId id) implements Command {}
+
+  record Flip(CommitId id, long[] tableIds, Engine to, boolean distrust) implements Command {}
+
+  record SwapCheckpoint(
+      long tableId, byte[] expected, long version, byte[] checkpoint, long oldestFilePosition)
+      implements Command {}
+
+  record Reserve(long counter, long count) implements Command {}
+
+  record AdvanceHorizon(long position) implements Command {}
+
+  /** What applying a command gave. */
+  sealed interface Result {
+    record Ended(Outcome outcome) implements Result {}
+
+    record Swapped(boolean done) implements Result {}
+
+    record Value(long value) implements Result {}
+
+    /** The command made no sense, and changed nothing. */
+    record Invalid(String why) implements Result {}
+  }
+}

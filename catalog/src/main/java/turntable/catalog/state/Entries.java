@@ -1,0 +1,172 @@
+package turntable.catalog.state;
+
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Entry;
+import turntable.catalog.api.EntryChange;
+import turntable.catalog.api.EntryUpdates;
+import turntable.catalog.api.Outcome.Reason;
+import turntable.catalog.api.Outcome.Rejected;
+
+/** The named things in the catalog, and which of them changed lately. */
+final class Entries {
+  /** A mirror that is further behind than this gets every entry again. */
+  private static final int MAX_REMEMBERED_CHANGES = 100_000;
+
+  private record Touched(long position, long id) {}
+
+  private final Long2ObjectLinkedOpenHashMap<Entry> byId = new Long2ObjectLinkedOpenHashMap<>();
+  private final Map<Entry.Name, Long> byName = new HashMap<>();
+  private final Long2IntOpenHashMap childCounts = new Long2IntOpenHashMap();
+  private final Deque<Touched> touched = new ArrayDeque<>();
+  private long touchedKnownAfter;
+  private long definitionsAt;
+
+  Entries(long definitionsAt) {
+    this.definitionsAt = definitionsAt;
+    this.touchedKnownAfter = definitionsAt;
+  }
+
+  long definitionsAt() {
+    return definitionsAt;
+  }
+
+  @Nullable Entry get(long id) {
+    return byId.get(id);
+  }
+
+  Optional<Entry> find(Entry.Name name) {
+    return Optional.ofNullable(byName.get(name)).map(this::get);
+  }
+
+  List<Entry> all() {
+    return new ArrayList<>(byId.values());
+  }
+
+  /** Applies all the changes, or none of them and says why. */
+  @Nullable Rejected apply(List<EntryChange> changes, long position) {
+    if (changes.isEmpty()) {
+      return null;
+    }
+    Map<Long, Optional<Entry>> before = new LinkedHashMap<>();
+    for (EntryChange change : changes) {
+      Rejected rejected = apply(change, position, before);
+      if (rejected != null) {
+        before.keySet().forEach(this::remove);
+        before.values().forEach(entry -> entry.ifPresent(this::add));
+        return rejected;
+      }
+    }
+    for (long id : before.keySet()) {
+      definitionsAt = position;
+      touched.add(new Touched(position, id));
+    }
+    while (touched.size() > MAX_REMEMBERED_CHANGES) {
+      touchedKnownAfter = touched.remove().position();
+    }
+    return null;
+  }
+
+  private @Nullable Rejected apply(
+      EntryChange change, long position, Map<Long, Optional<Entry>> before) {
+    return switch (change) {
+      case EntryChange.Create(Entry entry, var _) ->
+          entry.id() == 0 || byId.containsKey(entry.id()) || before.containsKey(entry.id())
+              ? new Rejected(Reason.NAME_TAKEN, entry.id())
+              : put(entry, position, before);
+      case EntryChange.Replace(Entry entry, long expected) ->
+          isAsSeen(entry.id(), expected, before)
+                  && Objects.requireNonNull(get(entry.id())).kind() == entry.kind()
+              ? put(entry, position, before)
+              : new Rejected(Reason.SCHEMA, entry.id());
+      case EntryChange.Drop(long id, long expected) ->
+          isAsSeen(id, expected, before) ? drop(id, before) : new Rejected(Reason.SCHEMA, id);
+      case EntryChange.Require(long id, long expected) ->
+          definedAtBefore(id, before) == expected ? null : new Rejected(Reason.SCHEMA, id);
+    };
+  }
+
+  private boolean isAsSeen(long id, long expectedDefinedAt, Map<Long, Optional<Entry>> before) {
+    return byId.containsKey(id) && definedAtBefore(id, before) == expectedDefinedAt;
+  }
+
+  /** Zero for an entry that did not exist before this commit. */
+  private long definedAtBefore(long id, Map<Long, Optional<Entry>> before) {
+    return before.getOrDefault(id, Optional.ofNullable(get(id))).map(Entry::definedAt).orElse(0L);
+  }
+
+  private @Nullable Rejected put(Entry entry, long position, Map<Long, Optional<Entry>> before) {
+    long holder = byName.getOrDefault(entry.name(), entry.id());
+    if (holder != entry.id()) {
+      return new Rejected(Reason.NAME_TAKEN, holder);
+    }
+    long parent = entry.name().parent();
+    if (parent != 0 && !byId.containsKey(parent)) {
+      return new Rejected(Reason.SCHEMA, parent);
+    }
+    before.putIfAbsent(entry.id(), Optional.ofNullable(remove(entry.id())));
+    add(new Entry(entry.name(), entry.id(), entry.kind(), position, entry.definition()));
+    return null;
+  }
+
+  private @Nullable Rejected drop(long id, Map<Long, Optional<Entry>> before) {
+    if (childCounts.get(id) > 0) {
+      return new Rejected(Reason.NOT_EMPTY, id);
+    }
+    before.putIfAbsent(id, Optional.ofNullable(remove(id)));
+    return null;
+  }
+
+  void add(Entry entry) {
+    byId.put(entry.id(), entry);
+    byName.put(entry.name(), entry.id());
+    childCounts.addTo(entry.name().parent(), 1);
+  }
+
+  private @Nullable Entry remove(long id) {
+    Entry entry = byId.remove(id);
+    if (entry != null) {
+      byName.remove(entry.name());
+      if (childCounts.addTo(entry.name().parent(), -1) == 1) {
+        childCounts.remove(entry.name().parent());
+      }
+    }
+    return entry;
+  }
+
+  EntryUpdates since(long position) {
+    if (position < touchedKnownAfter || position == 0) {
+      return new EntryUpdates(definitionsAt, true, all(), new long[0]);
+    }
+    LongLinkedOpenHashSet ids = new LongLinkedOpenHashSet();
+    for (Touched each : touched.reversed()) {
+      if (each.position() <= position) {
+        break;
+      }
+      ids.addAndMoveToFirst(each.id());
+    }
+    List<Entry> put = new ArrayList<>();
+    LongArrayList dropped = new LongArrayList();
+    for (long id : ids.toLongArray()) {
+      Entry entry = get(id);
+      if (entry == null) {
+        dropped.add(id);
+      } else {
+        put.add(entry);
+      }
+    }
+    return new EntryUpdates(definitionsAt, false, put, dropped.toLongArray());
+  }
+}

@@ -1,0 +1,47 @@
+package turntable.catalog.state;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.CommitId;
+import turntable.catalog.api.Outcome;
+
+/**
+ * The outcomes of recent commit ids. An outcome is forgotten only once its id is too old to be
+ * applied.
+ */
+final class IdMemory {
+  record Remembered(long unique, long position, Outcome outcome) {}
+
+  private final int positions;
+  private final Long2ObjectMap<Outcome> byUnique = new Long2ObjectOpenHashMap<>();
+  private AppendList<Remembered> inOrder = AppendList.of(List.of());
+
+  IdMemory(int positions) {
+    this.positions = positions;
+  }
+
+  /**
+   * The id's outcome, which is Unknown if it might have been forgotten, or null if it certainly has
+   * none.
+   */
+  @Nullable Outcome find(CommitId id, long position) {
+    Outcome known = byUnique.get(id.unique());
+    boolean usable = id.position() >= position - positions && id.position() < position;
+    return known != null || usable ? known : new Outcome.Unknown();
+  }
+
+  void add(Remembered remembered) {
+    byUnique.put(remembered.unique(), remembered.outcome());
+    inOrder = inOrder.plus(remembered);
+    while (inOrder.getFirst().position() < remembered.position() - positions) {
+      byUnique.remove(inOrder.getFirst().unique());
+      inOrder = inOrder.skip(1);
+    }
+  }
+
+  List<Remembered> inOrder() {
+    return inOrder;
+  }
+}

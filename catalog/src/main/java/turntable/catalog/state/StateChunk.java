@@ -1,0 +1,28 @@
+package turntable.catalog.state;
+
+import java.util.List;
+import java.util.Map;
+import turntable.catalog.api.Entry;
+import turntable.catalog.api.Outcome;
+
+/**
+ * One piece of a snapshot. Pieces are immutable and share their contents with the running state.
+ */
+public sealed interface StateChunk {
+  /** Always the first. */
+  record Header(
+      long position,
+      long definitionsAt,
+      long horizon,
+      Map<Long, Long> counters,
+      Map<Outcome.Reason, Long> rejections)
+      implements StateChunk {}
+
+  record EntryRun(List<Entry> entries) implements StateChunk {}
+
+  record TableRun(List<TableState> tables) implements StateChunk {}
+
+  record KeyRun(List<KeyWindow.Written> writes) implements StateChunk {}
+
+  record OutcomeRun(List<IdMemory.Remembered> outcomes) implements StateChunk {}
+}

@@ -1,0 +1,111 @@
+package turntable.catalog.state;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Outcome.Reason;
+import turntable.catalog.api.Part;
+import turntable.catalog.api.TableHead;
+
+/** Every table's state, and the checks that a part must pass. */
+final class TableSet {
+  private final Limits limits;
+  private final Long2ObjectLinkedOpenHashMap<TableState> byId =
+      new Long2ObjectLinkedOpenHashMap<>();
+  private final KeyWindow recentKeys = new KeyWindow();
+  private long tailBytes;
+
+  TableSet(Limits limits) {
+    this.limits = limits;
+  }
+
+  @Nullable TableState get(long id) {
+    return byId.get(id);
+  }
+
+  List<TableState> all() {
+    return new ArrayList<>(byId.values());
+  }
+
+  KeyWindow recentKeys() {
+    return recentKeys;
+  }
+
+  long tailBytes() {
+    return tailBytes;
+  }
+
+  int size() {
+    return byId.size();
+  }
+
+  void put(TableState table) {
+    TableState old = byId.put(table.head().id(), table);
+    tailBytes += table.tailBytes() - (old == null ? 0 : old.tailBytes());
+  }
+
+  void updateIfPresent(long id, UnaryOperator<TableState> change) {
+    TableState table = get(id);
+    if (table != null) {
+      put(change.apply(table));
+    }
+  }
+
+  void remove(long id) {
+    TableState old = byId.remove(id);
+    tailBytes -= old == null ? 0 : old.tailBytes();
+  }
+
+  /** Why the part may not commit to the table, or null if it may. */
+  @Nullable Reason check(Part part, TableState table, long horizon) {
+    TableHead head = table.head();
+    long[] keys = part.keys();
+    if (part.engine() != head.route().engine() || part.epoch() != head.route().epoch()) {
+      return Reason.FENCE;
+    }
+    if (part.computedEpoch() < head.route().trustedSince()) {
+      return Reason.DISTRUSTED;
+    }
+    if (part.definedAt() != head.definedAt()) {
+      return Reason.SCHEMA;
+    }
+    if (!table.expects(part)) {
+      return Reason.ORDER;
+    }
+    if (part.baseVersion() < table.floor() || part.baseVersion() > head.version()) {
+      return Reason.FLOOR;
+    }
+    if (keys == null
+        ? part.baseVersion() != head.version()
+        : recentKeys.writtenAfter(head.id(), part.baseVersion(), part.chain(), keys)) {
+      return Reason.ROWS;
+    }
+    if (part.oldestFilePosition() < horizon) {
+      return Reason.FILES;
+    }
+    if (table.tailBytes() >= limits.tableTailBytes() || tailBytes >= limits.totalTailBytes()) {
+      return Reason.TAIL_FULL;
+    }
+    return null;
+  }
+
+  /** Applies a part that has passed its checks, and returns the table's new version. */
+  long commit(Part part, long position, long timeMillis) {
+    TableState table =
+        Objects.requireNonNull(get(part.tableId())).committed(part, position, timeMillis);
+    put(table);
+    long[] keys = part.keys();
+    if (keys != null && keys.length > 0) {
+      recentKeys.add(
+          new KeyWindow.Written(part.tableId(), table.head().version(), part.chain(), keys));
+    }
+    while (recentKeys.keyCount() > limits.recentKeys()) {
+      KeyWindow.Written forgotten = recentKeys.forgetOldest();
+      updateIfPresent(forgotten.tableId(), each -> each.withFloorAtLeast(forgotten.version()));
+    }
+    return table.head().version();
+  }
+}
