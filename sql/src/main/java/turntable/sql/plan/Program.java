@@ -1,5 +1,6 @@
 package turntable.sql.plan;
 
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,6 +8,34 @@ import org.jspecify.annotations.Nullable;
  * dialect.
  */
 public sealed interface Program<Q> {
+  /** Converts each query, in the order of the fields. */
+  default <R> Program<R> map(Function<Q, R> convert) {
+    return switch (this) {
+      case Read<Q>(var query) -> new Read<>(convert.apply(query));
+      case Write<Q>(
+              var command,
+              int target,
+              var changes,
+              var onConflict,
+              var violations,
+              var returning) ->
+          new Write<R>(
+              command,
+              target,
+              convert.apply(changes),
+              onConflict == null
+                  ? null
+                  : new OnConflict<R>(
+                      onConflict.arbiter(), mapIfPresent(onConflict.update(), convert)),
+              mapIfPresent(violations, convert),
+              mapIfPresent(returning, convert));
+    };
+  }
+
+  private static <Q, R> @Nullable R mapIfPresent(@Nullable Q query, Function<Q, R> convert) {
+    return query == null ? null : convert.apply(query);
+  }
+
   record Read<Q>(Q query) implements Program<Q> {}
 
   /** What one row of a write does. Queries carry the ordinal as an int4. */

@@ -1,0 +1,201 @@
+package turntable.dialectb;
+
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.function.AggregateFunction;
+import turntable.sql.function.AggregateFunction.Accumulator;
+import turntable.sql.function.ScalarFunction;
+import turntable.sql.function.ScalarFunction.Intrinsic;
+import turntable.sql.function.TableFunction;
+import turntable.sql.pack.Directions;
+import turntable.sql.pack.FixedZone;
+import turntable.sql.pack.Signature;
+import turntable.sql.pack.SparkType;
+import turntable.sql.pack.SparkType.Simple;
+import turntable.sql.pack.TypeName;
+import turntable.sql.pack.WindowShape;
+import turntable.sql.plan.Expr;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.WindowCall;
+import turntable.sql.type.Environment;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.Types;
+
+/**
+ * The {@code pg_*} pack. Its first argument is a literal that names a PostgreSQL function or type.
+ * The stand-in keeps packed values decoded, so a call costs what it does on engine A.
+ */
+final class Pack {
+  private record ZonedBody(ScalarFunction.Body body, ZoneId zone) implements ScalarFunction.Body {
+    @Override
+    public @Nullable Object apply(@Nullable Object[] arguments, Environment environment) {
+      return body.apply(arguments, new FixedZone(environment, zone));
+    }
+  }
+
+  private record ZonedAccumulator(Accumulator inner, ZoneId zone) implements Accumulator {
+    @Override
+    public void add(@Nullable Object[] arguments, Environment environment) {
+      inner.add(arguments, new FixedZone(environment, zone));
+    }
+
+    @Override
+    public @Nullable Object result(Environment environment) {
+      return inner.result(new FixedZone(environment, zone));
+    }
+  }
+
+  private Pack() {}
+
+  static Typed scalar(String name, List<Typed> arguments) {
+    return switch (name) {
+      case "pg_call", "pg_volatile" ->
+          call(Signature.parse(arguments.getFirst().text()), rest(arguments, 1));
+      case "pg_value" -> value(TypeName.parse(arguments.getFirst().text()), arguments.get(1));
+      case "pg_as" -> carryAs(TypeName.parse(arguments.getFirst().text()), arguments.get(1));
+      case "pg_any", "pg_all" ->
+          Typed.condition(
+              new Expr.CompareArray(
+                  Expr.Comparison.valueOf(arguments.getFirst().text()),
+                  name.equals("pg_all"),
+                  arguments.get(1).expr(),
+                  arguments.get(2).expr()));
+      case "pg_limit" ->
+          count(
+              name,
+              arguments,
+              Integer.MAX_VALUE,
+              SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE,
+              "LIMIT");
+      case "pg_offset" ->
+          count(name, arguments, 0, SqlState.INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE, "OFFSET");
+      default -> throw Coercions.unknownFunction(name, arguments);
+    };
+  }
+
+  private static List<Expr> rest(List<Typed> arguments, int from) {
+    return Typed.exprs(arguments.subList(from, arguments.size()));
+  }
+
+  private static Typed call(Signature signature, List<Expr> arguments) {
+    ScalarFunction function = signature.scalar();
+    if (!signature.zone().equals(ZoneOffset.UTC)) {
+      function =
+          new ScalarFunction(
+              signature.text(),
+              function.parameters(),
+              function.result(),
+              function.volatility(),
+              function.strict(),
+              function.intrinsic(),
+              new ZonedBody(function.body(), signature.zone()));
+    }
+    return new Typed(new Expr.Call(function, arguments), SparkType.computed(function.result()));
+  }
+
+  private static Typed value(SqlType type, Typed text) {
+    return new Typed(
+        new Expr.Constant(
+            text.type() == Simple.VOID
+                ? null
+                : Types.codec(type).fromText(text.text(), FixedZone.UTC),
+            type),
+        SparkType.computed(type));
+  }
+
+  private static Typed carryAs(SqlType type, Typed value) {
+    SparkType carrier = SparkType.computed(type);
+    return value.type() instanceof SparkType.Decimal
+        ? new Typed(value.expr(), carrier)
+        : Calls.strict("pg_as", List.of(value.expr()), carrier, Intrinsic.IDENTITY, a -> a[0]);
+  }
+
+  private static Typed count(
+      String name, List<Typed> arguments, long ifNull, SqlState ifNegative, String clause) {
+    return Calls.of(
+        name,
+        Typed.exprs(arguments),
+        Simple.INT,
+        false,
+        Intrinsic.NONE,
+        (values, _) -> {
+          long count = values[0] instanceof Long given ? given : ifNull;
+          if (count < 0) {
+            throw new SqlException(ifNegative, clause + " must not be negative");
+          }
+          return Math.min(count, Integer.MAX_VALUE);
+        });
+  }
+
+  /** An ordered call has the directions as its second argument, and the sort keys last. */
+  static Aggregates.Bound aggregate(boolean ordered, List<Typed> arguments) {
+    AggregateFunction function = aggregate(Signature.parse(arguments.getFirst().text()));
+    String directions = ordered ? arguments.get(1).text() : "";
+    List<Expr> operands = rest(arguments, ordered ? 2 : 1);
+    int keys = operands.size() - Directions.count(directions);
+    return new Aggregates.Bound(
+        function,
+        operands.subList(0, keys),
+        Directions.apply(directions, operands.subList(keys, operands.size())),
+        SparkType.computed(function.result()));
+  }
+
+  private static AggregateFunction aggregate(Signature signature) {
+    AggregateFunction function = signature.aggregate();
+    return signature.zone().equals(ZoneOffset.UTC)
+        ? function
+        : new AggregateFunction(
+            signature.text(),
+            function.parameters(),
+            function.result(),
+            function.intrinsic(),
+            () -> new ZonedAccumulator(function.accumulator().get(), signature.zone()));
+  }
+
+  /** The second argument is the aggregate's signature, or any other function's result type. */
+  static WindowFunctions.Bound window(List<Typed> arguments, Compilation compilation) {
+    WindowShape shape = WindowShape.parse(arguments.getFirst().text());
+    AggregateFunction aggregate =
+        shape.kind() == WindowCall.Kind.AGGREGATE
+            ? aggregate(Signature.parse(arguments.get(1).text()))
+            : null;
+    SqlType type = aggregate != null ? aggregate.result() : TypeName.parse(arguments.get(1).text());
+    return new WindowFunctions.Bound(
+        shape.assemble(rest(arguments, 2), aggregate, compilation.newColumn(type)),
+        SparkType.computed(type));
+  }
+
+  static Rows rows(String name, List<Typed> arguments, Compilation compilation) {
+    boolean numbered = name.equals("pg_numbered_rows");
+    if (!numbered && !name.equals("pg_rows")) {
+      throw Coercions.unknownFunction(name, arguments);
+    }
+    Signature signature = Signature.parse(arguments.getFirst().text());
+    TableFunction own = signature.table();
+    TableFunction function =
+        new TableFunction(
+            own.name(),
+            own.parameters(),
+            own.columnNames(),
+            own.columnTypes(),
+            (values, environment) ->
+                own.body().rows(values, new FixedZone(environment, signature.zone())));
+    List<SparkType> types =
+        Stream.concat(
+                function.columnTypes().stream(),
+                numbered ? Stream.of(SqlType.INT8) : Stream.empty())
+            .map(SparkType::computed)
+            .toList();
+    return Rows.of(
+        new Plan.FunctionScan(
+            function, rest(arguments, 1), numbered, compilation.newColumns(types)),
+        IntStream.range(0, types.size()).mapToObj(i -> "c" + i).toList(),
+        types);
+  }
+}

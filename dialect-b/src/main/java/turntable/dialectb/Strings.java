@@ -1,0 +1,98 @@
+package turntable.dialectb;
+
+import java.util.List;
+import turntable.sql.SqlException;
+import turntable.sql.function.ScalarFunction.Intrinsic;
+import turntable.sql.pack.SparkType.Simple;
+import turntable.sql.plan.Expr;
+import turntable.sql.type.Texts;
+
+/** Spark's string functions. */
+final class Strings {
+  private Strings() {}
+
+  static Typed bind(String name, List<Typed> operands) {
+    List<Expr> arguments = Typed.exprs(Coercions.widen(operands, Simple.STRING));
+    return switch (name + "/" + arguments.size()) {
+      case "||/2" ->
+          Calls.strict(
+              name,
+              arguments,
+              Simple.STRING,
+              Intrinsic.NONE,
+              a -> {
+                Texts.checkLength((long) text(a, 0).length() + text(a, 1).length());
+                return text(a, 0).concat(text(a, 1));
+              });
+      case "length/1" ->
+          Calls.strict(
+              name, arguments, Simple.INT, Intrinsic.NONE, a -> (long) Texts.length(text(a, 0)));
+      case "replace/3" ->
+          Calls.strict(
+              name,
+              arguments,
+              Simple.STRING,
+              Intrinsic.NONE,
+              a -> replace(text(a, 0), text(a, 1), text(a, 2)));
+      case "startswith/2" ->
+          Calls.strict(
+              name,
+              arguments,
+              Simple.BOOLEAN,
+              Intrinsic.NONE,
+              a -> text(a, 0).startsWith(text(a, 1)));
+      case "like/2" -> {
+        if (operands.getLast().text().indexOf('\\') >= 0) {
+          throw SqlException.unsupported("an escape in a LIKE pattern on engine B");
+        }
+        yield Calls.strict(
+            name, arguments, Simple.BOOLEAN, Intrinsic.NONE, a -> like(text(a, 0), text(a, 1)));
+      }
+      default -> throw Coercions.unknownFunction(name, operands);
+    };
+  }
+
+  private static String text(Object[] arguments, int index) {
+    return (String) arguments[index];
+  }
+
+  private static String replace(String text, String search, String replacement) {
+    if (search.isEmpty()) {
+      return text;
+    }
+    long length = text.length();
+    for (int at = text.indexOf(search); at >= 0; at = text.indexOf(search, at + search.length())) {
+      length += replacement.length() - search.length();
+    }
+    Texts.checkLength(length);
+    return text.replace(search, replacement);
+  }
+
+  /** On a mismatch, only the last {@code %} needs to take one more character. */
+  private static boolean like(String text, String pattern) {
+    int at = 0;
+    int next = 0;
+    int afterWildcard = -1;
+    int resume = 0;
+    while (at < text.length()) {
+      int wanted = next < pattern.length() ? pattern.charAt(next) : -1;
+      if (wanted == '%') {
+        afterWildcard = ++next;
+        resume = at;
+      } else if (wanted == '_' || wanted == text.charAt(at)) {
+        at += wanted == '_' ? Character.charCount(text.codePointAt(at)) : 1;
+        next++;
+      } else if (afterWildcard < 0) {
+        return false;
+      } else {
+        resume += Character.charCount(text.codePointAt(resume));
+        at = resume;
+        next = afterWildcard;
+      }
+    }
+    while (next < pattern.length() && pattern.charAt(next) == '%') {
+      next++;
+    }
+    return next == pattern.length();
+  }
+}

@@ -1,0 +1,174 @@
+package turntable.rewrite;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringJoiner;
+import turntable.sql.function.ScalarFunction;
+import turntable.sql.pack.SparkType;
+import turntable.sql.pack.SparkType.Simple;
+import turntable.sql.plan.Expr;
+import turntable.sql.plan.Expr.Comparison;
+import turntable.sql.plan.Exprs;
+import turntable.sql.plan.SortKey;
+import turntable.sql.type.SqlType;
+
+/** Prints the expressions of one scope. */
+record ExprPrinter(Context context, Scope scope) {
+  Sql print(Expr expr) {
+    return switch (expr) {
+      case Expr.Reference(var column) -> scope.find(column);
+      case Expr.Constant(var value, var type) -> new Literals(context).print(value, type);
+      case Expr.Parameter(int index, var type) -> Sql.atom(":p" + index, SparkType.computed(type));
+      case Expr.Call call -> new Calls(this).print(call);
+      case Expr.Compare(var comparison, var left, var right) ->
+          compare(comparison, print(left), print(right));
+      case Expr.And(var terms) -> connect(terms, " AND ", "TRUE");
+      case Expr.Or(var terms) -> connect(terms, " OR ", "FALSE");
+      case Expr.Not(Expr.IsNull(var operand)) ->
+          Sql.condition(print(operand).operand() + " IS NOT NULL");
+      case Expr.Not(var operand) -> Sql.condition("NOT " + print(operand).operand());
+      case Expr.IsNull(var operand) -> Sql.condition(print(operand).operand() + " IS NULL");
+      case Expr.InList(var value, var candidates) -> inList(value, candidates);
+      case Expr.CompareArray compare -> compareArray(compare);
+      case Expr.Case choice -> choose(choice);
+      case Expr.Coalesce(var operands, var type) -> {
+        Merged merged = merge(operands, type);
+        yield Sql.call("coalesce", merged.values(), merged.type());
+      }
+      case Expr.ScalarSubquery(var query, _) -> {
+        Query printed = subqueries().query(query);
+        yield Sql.atom("(" + printed.text() + ")", printed.types().getFirst());
+      }
+      case Expr.Exists(var query) ->
+          Sql.condition("EXISTS (" + subqueries().query(query).text() + ")");
+      case Expr.CompareSubquery compare -> new Quantifiers(this).print(compare);
+    };
+  }
+
+  List<Sql> print(List<Expr> exprs) {
+    List<Sql> printed = new ArrayList<>(exprs.size());
+    for (Expr expr : exprs) {
+      printed.add(print(expr));
+    }
+    return printed;
+  }
+
+  Carriers carriers() {
+    return new Carriers(context);
+  }
+
+  PlanPrinter subqueries() {
+    return new PlanPrinter(context, scope);
+  }
+
+  Sql compare(Comparison comparison, Sql left, Sql right) {
+    List<Sql> sides = carriers().comparable(List.of(left, right));
+    return Sql.infix(sides.get(0), symbol(comparison), sides.get(1), Simple.BOOLEAN);
+  }
+
+  private static String symbol(Comparison comparison) {
+    return switch (comparison) {
+      case EQUAL -> "=";
+      case NOT_EQUAL -> "<>";
+      case LESS -> "<";
+      case LESS_OR_EQUAL -> "<=";
+      case GREATER -> ">";
+      case GREATER_OR_EQUAL -> ">=";
+      case DISTINCT -> "IS DISTINCT FROM";
+      case NOT_DISTINCT -> "<=>";
+    };
+  }
+
+  private Sql connect(List<Expr> terms, String operator, String whenEmpty) {
+    StringJoiner text = new StringJoiner(operator).setEmptyValue(whenEmpty);
+    for (Expr term : terms) {
+      text.add(term instanceof Expr.Or ? print(term).operand() : print(term).text());
+    }
+    return Sql.condition(text.toString());
+  }
+
+  private Sql inList(Expr value, List<Expr> candidates) {
+    if (candidates.isEmpty()) {
+      return print(Exprs.FALSE);
+    }
+    List<Sql> all = carriers().comparable(PackCalls.prepend(print(value), print(candidates)));
+    return Sql.condition(
+        all.getFirst().operand() + " IN (" + Sql.list(all.subList(1, all.size())) + ")");
+  }
+
+  private Sql compareArray(Expr.CompareArray compare) {
+    context.use(Rule.ARRAY_COMPARISON);
+    List<Sql> arguments =
+        List.of(
+            PackCalls.word(compare.comparison().name()),
+            print(compare.value()),
+            print(compare.array()));
+    return Sql.call(compare.all() ? "pg_all" : "pg_any", arguments, Simple.BOOLEAN);
+  }
+
+  private Sql choose(Expr.Case choice) {
+    if (choice.branches().isEmpty()) {
+      return print(choice.otherwise());
+    }
+    List<Expr> results = new ArrayList<>();
+    choice.branches().forEach(branch -> results.add(branch.result()));
+    results.add(choice.otherwise());
+    Merged merged = merge(results, choice.type());
+    StringBuilder text = new StringBuilder("CASE");
+    for (int i = 0; i < choice.branches().size(); i++) {
+      text.append(" WHEN ")
+          .append(print(choice.branches().get(i).condition()).text())
+          .append(" THEN ")
+          .append(merged.values().get(i).text());
+    }
+    if (!merged.values().getLast().equals(Literals.NULL)) {
+      text.append(" ELSE ").append(merged.values().getLast().text());
+    }
+    return Sql.atom(text.append(" END").toString(), merged.type());
+  }
+
+  /** Values that can flow into one result of this type. */
+  record Merged(List<Sql> values, SparkType type) {}
+
+  Merged merge(List<Expr> exprs, SqlType type) {
+    boolean typed = !exprs.stream().allMatch(ExprPrinter::isNull);
+    List<Sql> values = new ArrayList<>(exprs.size());
+    for (Expr expr : exprs) {
+      values.add(typed && isNull(expr) ? Literals.NULL : print(expr));
+    }
+    SparkType carrier = Carriers.merged(type, values);
+    return new Merged(carriers().convert(values, carrier), carrier);
+  }
+
+  private static boolean isNull(Expr expr) {
+    return expr instanceof Expr.Constant constant && constant.value() == null;
+  }
+
+  /** Prints sort keys. Constants order nothing, and Spark would take an integer for a position. */
+  List<Select.Key> keys(List<SortKey> keys) {
+    List<Select.Key> printed = new ArrayList<>();
+    for (SortKey key : keys) {
+      if (!(key.value() instanceof Expr.Constant)) {
+        context.use(Rule.NULL_ORDER);
+        printed.add(
+            new Select.Key(
+                print(key.value()),
+                (key.descending() ? " DESC" : "")
+                    + (key.nullsFirst() ? " NULLS FIRST" : " NULLS LAST")));
+      }
+    }
+    return printed;
+  }
+
+  /** Whether Spark can work the value out before it reads any row. */
+  static boolean isFoldable(Expr expr) {
+    return !Exprs.any(expr, part -> part instanceof Expr.Reference || !isRepeatable(part));
+  }
+
+  /** Whether printing this node twice changes nothing but the length. */
+  static boolean isRepeatable(Expr node) {
+    return Exprs.subquery(node) == null
+        && !(node instanceof Expr.Call call
+            && call.function().volatility() == ScalarFunction.Volatility.VOLATILE);
+  }
+}

@@ -1,0 +1,166 @@
+package turntable.rewrite;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import turntable.sql.SqlException;
+import turntable.sql.pack.SlotColumns;
+import turntable.sql.pack.SparkType;
+import turntable.sql.plan.Expr;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Plans;
+import turntable.sql.plan.SortKey;
+import turntable.sql.plan.Source;
+
+/** Prints plans, whose expressions may refer to the columns of {@code outer}. */
+record PlanPrinter(Context context, Scope outer) {
+  Query query(Plan plan) {
+    Select select = select(plan);
+    return select.query(plan.output().stream().map(select::column).toList());
+  }
+
+  Select select(Plan plan) {
+    return switch (plan) {
+      case Plan.Scan scan -> scan(scan);
+      case Plan.Values values -> new Unions(this).values(values);
+      case Plan.FunctionScan scan -> functionScan(scan);
+      case Plan.Filter(var input, var condition) -> {
+        Select select = select(input).open();
+        yield select.where(exprs(select).print(condition), condition instanceof Expr.Or);
+      }
+      case Plan.Project project -> project(project);
+      case Plan.Join join -> join(join);
+      case Plan.Aggregate aggregate -> new Aggregates(this).print(aggregate);
+      case Plan.Window window -> new Windows(this).print(window);
+      case Plan.Sort(var input, var keys) -> sort(select(input), keys);
+      case Plan.Limit limit -> new RowLimits(this).limit(limit);
+      case Plan.DistinctOn distinct -> new RowLimits(this).distinctOn(distinct);
+      case Plan.SetOperation operation -> new Unions(this).setOperation(operation);
+      case Plan.Recursive recursive -> new Unions(this).recursive(recursive);
+      case Plan.With with -> with(with);
+      case Plan.SharedScan(int id, var output) ->
+          Select.from(
+              context,
+              context.shared(id).name(),
+              Select.ids(output),
+              context.shared(id).types(),
+              false);
+    };
+  }
+
+  ExprPrinter exprs(Select select) {
+    return new ExprPrinter(context, outer.with(select.columns()));
+  }
+
+  ExprPrinter outerExprs() {
+    return new ExprPrinter(context, outer);
+  }
+
+  Select sort(Select input, List<SortKey> keys) {
+    Select select = input.sortable(keys.stream().allMatch(key -> isColumnOf(input, key.value())));
+    return select.orderBy(exprs(select).keys(keys));
+  }
+
+  private static boolean isColumnOf(Select select, Expr expr) {
+    return expr instanceof Expr.Reference(var column) && select.columns().containsKey(column.id());
+  }
+
+  private Select scan(Plan.Scan scan) {
+    Source source = context.source(scan.slot());
+    if (source.role() == Source.Role.SYSTEM) {
+      throw SqlException.unsupported("a system view on engine B");
+    }
+    String alias = context.newAlias();
+    Map<Integer, Sql> columns = new LinkedHashMap<>();
+    for (int i = 0; i < scan.fields().size(); i++) {
+      int field = scan.fields().get(i);
+      String name = SlotColumns.name(source, field);
+      columns.put(
+          scan.output().get(i).id(),
+          Sql.atom(
+              alias + "." + (SlotColumns.isPlain(name) ? name : "`" + name + "`"),
+              SparkType.stored(source.types().get(field))));
+    }
+    return new Select(context, "t" + scan.slot() + " " + alias, columns);
+  }
+
+  private Select functionScan(Plan.FunctionScan scan) {
+    context.use(Rule.PACK_ROWS);
+    List<Sql> arguments =
+        PackCalls.prepend(
+            new PackCalls(context).signature(scan.function()),
+            outerExprs().print(scan.arguments()));
+    String rows =
+        "inline("
+            + (scan.ordinality() ? "pg_numbered_rows(" : "pg_rows(")
+            + Sql.list(arguments)
+            + "))";
+    List<SparkType> types =
+        scan.output().stream().map(column -> SparkType.computed(column.type())).toList();
+    return Select.from(context, rows, Select.ids(scan.output()), types, true);
+  }
+
+  private Select project(Plan.Project project) {
+    Select input = select(project.input());
+    boolean renames =
+        project.assignments().stream()
+            .allMatch(assignment -> isColumnOf(input, assignment.value()));
+    if (renames
+        && Select.ids(project.output()).equals(List.copyOf(input.columns().keySet()))
+        && project.assignments().equals(Plans.passOn(project.output()))) {
+      return input;
+    }
+    Select select = renames ? input.renamable() : input.open();
+    Map<Integer, Sql> columns = assign(select, project.assignments());
+    return renames ? select.rename(columns) : select.compute(columns, "");
+  }
+
+  Map<Integer, Sql> assign(Select select, List<Plan.Assignment> assignments) {
+    ExprPrinter exprs = exprs(select);
+    Map<Integer, Sql> columns = new LinkedHashMap<>();
+    for (Plan.Assignment assignment : assignments) {
+      columns.put(assignment.column().id(), exprs.print(assignment.value()));
+    }
+    return columns;
+  }
+
+  private Select join(Plan.Join join) {
+    Select left = select(join.left()).bare();
+    Select right;
+    if (join.lateral()) {
+      right = new PlanPrinter(context, outer.with(left.columns())).select(join.right()).nest();
+    } else {
+      Select rows = select(join.right());
+      // Spark reads a join on the right side as part of the outer chain.
+      right = isJoin(join.right()) ? rows.nest() : rows.bare();
+    }
+    Map<Integer, Sql> columns = new LinkedHashMap<>(left.columns());
+    columns.putAll(right.columns());
+    Sql condition = new ExprPrinter(context, outer.with(columns)).print(join.condition());
+    String kind = join.kind() == Plan.JoinKind.INNER ? "" : " " + join.kind();
+    return new Select(
+        context,
+        left.fromClause()
+            + kind
+            + (join.lateral() ? " JOIN LATERAL " : " JOIN ")
+            + right.fromClause()
+            + " ON "
+            + condition.text(),
+        columns);
+  }
+
+  private static boolean isJoin(Plan plan) {
+    return plan instanceof Plan.Join
+        || (plan instanceof Plan.Project project && isJoin(project.input()));
+  }
+
+  private Select with(Plan.With with) {
+    Query definition = query(with.definition());
+    String name = context.share(with.id(), definition.types()).name();
+    Query body = query(with.input());
+    return Select.from(
+        context,
+        new Query("WITH " + name + " AS (" + definition.text() + ") " + body.text(), body.types()),
+        with.output());
+  }
+}

@@ -1,0 +1,38 @@
+package turntable.rewrite;
+
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import turntable.sql.plan.BoundStatement;
+import turntable.sql.plan.Plans;
+import turntable.sql.plan.Program;
+import turntable.sql.plan.Rewritten;
+import turntable.sql.type.SqlType;
+
+/** Turns a bound statement into engine B's dialect. */
+public final class Rewriter {
+  private Rewriter() {}
+
+  /**
+   * Rewrites for a session in the given zone.
+   *
+   * @throws SqlException 0A000, naming the blocker, if B has no exact form
+   */
+  public static Rewritten rewrite(BoundStatement statement, ZoneId sessionZone) {
+    Context context = new Context(statement.sources(), sessionZone.normalized());
+    List<List<SqlType>> outputs = new ArrayList<>();
+    Program<String> program =
+        statement
+            .program()
+            .map(plan -> {
+              outputs.add(Plans.types(plan.output()));
+              return new PlanPrinter(context, Scope.EMPTY).query(plan).text();
+            });
+    return new Rewritten(
+        program,
+        statement.sources(),
+        statement.parameters(),
+        List.copyOf(outputs),
+        context.rulesUsed());
+  }
+}

@@ -1,0 +1,142 @@
+package turntable.rewrite;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.pack.SparkType.Simple;
+import turntable.sql.plan.Column;
+import turntable.sql.plan.Expr;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.SortKey;
+import turntable.sql.type.SqlType;
+
+/** Prints the nodes that keep rows by their position: LIMIT, OFFSET and DISTINCT ON. */
+record RowLimits(PlanPrinter plans) {
+  /** Ids for the columns added here. A plan's own are never negative. */
+  private static final int NUMBER = -1;
+
+  private static final int RANK = -2;
+
+  /** Spark adds the limit to the offset as INTs. */
+  private static final int MAX_LITERAL = Integer.MAX_VALUE / 2;
+
+  Select limit(Plan.Limit limit) {
+    if (!limit.ties().isEmpty()
+        || !Stream.of(limit.count(), limit.offset())
+            .filter(Objects::nonNull)
+            .allMatch(ExprPrinter::isFoldable)) {
+      return numberedLimit(limit);
+    }
+    Select select = plans.select(limit.input()).limitable();
+    return select.limit(
+        clause(" LIMIT ", "pg_limit", limit.count())
+            + clause(" OFFSET ", "pg_offset", limit.offset()));
+  }
+
+  private String clause(String keyword, String function, @Nullable Expr count) {
+    return count == null || (count instanceof Expr.Constant constant && constant.value() == null)
+        ? ""
+        : keyword + count(function, count);
+  }
+
+  private String count(String function, Expr count) {
+    int constant = Windows.count(count);
+    if (constant >= 0 && constant <= MAX_LITERAL) {
+      return Integer.toString(constant);
+    }
+    plans.context().use(Rule.PACK_LIMIT);
+    return function + "(" + plans.outerExprs().print(count).text() + ")";
+  }
+
+  private Select numberedLimit(Plan.Limit limit) {
+    plans.context().use(Rule.NUMBERED_LIMIT);
+    Ordered input = ordered(limit.input());
+    Select select = input.select();
+    Map<Integer, Sql> columns = new LinkedHashMap<>(select.columns());
+    columns.put(
+        NUMBER,
+        Sql.atom(
+            "row_number()" + Windows.over(List.of(), plans.exprs(select).keys(input.keys())) + ")",
+            Simple.INT));
+    if (!limit.ties().isEmpty()) {
+      columns.put(
+          RANK,
+          Sql.atom(
+              "rank()" + Windows.over(List.of(), plans.exprs(select).keys(limit.ties())) + ")",
+              Simple.INT));
+    }
+    Select numbered = select.compute(columns, "").nest();
+    Sql number = requireNonNull(numbered.columns().get(NUMBER));
+    String offset = limit.offset() == null ? "0" : count("pg_offset", limit.offset());
+    numbered.where(Sql.condition(number.text() + " > " + offset), false);
+    if (limit.count() != null) {
+      String count = count("pg_limit", limit.count());
+      numbered.where(
+          Sql.condition(
+              count
+                  + " > 0 AND "
+                  + numbered.columns().getOrDefault(RANK, number).text()
+                  + " - "
+                  + offset
+                  + " <= "
+                  + count),
+          false);
+    }
+    return keep(numbered.orderBy(List.of(new Select.Key(number, ""))), limit.output());
+  }
+
+  Select distinctOn(Plan.DistinctOn distinct) {
+    plans.context().use(Rule.DISTINCT_ON);
+    Ordered input = ordered(distinct.input());
+    Select select = input.select();
+    ExprPrinter exprs = plans.exprs(select);
+    Map<Integer, Sql> columns = new LinkedHashMap<>(select.columns());
+    columns.put(
+        NUMBER,
+        Sql.atom(
+            "row_number()"
+                + Windows.over(exprs.print(distinct.keys()), exprs.keys(input.keys()))
+                + ")",
+            Simple.INT));
+    Select numbered = select.compute(columns, "").nest();
+    numbered.where(
+        Sql.condition(requireNonNull(numbered.columns().get(NUMBER)).text() + " = 1"), false);
+    return keep(plans.sort(numbered, input.keys()), distinct.output());
+  }
+
+  private static Select keep(Select select, List<Column> output) {
+    Map<Integer, Sql> columns = new LinkedHashMap<>();
+    output.forEach(column -> columns.put(column.id(), select.column(column)));
+    return select.rename(columns);
+  }
+
+  /** Rows, and the keys that give them in the plan's order. */
+  private record Ordered(Select select, List<SortKey> keys) {}
+
+  private Ordered ordered(Plan plan) {
+    if (plan instanceof Plan.Sort(var input, var keys)) {
+      return new Ordered(plans.select(input).open(), keys);
+    }
+    Select select = plans.select(plan).open();
+    if (!isSorted(plan)) {
+      return new Ordered(select, List.of());
+    }
+    Column position = new Column(-3, "position", SqlType.INT8);
+    Map<Integer, Sql> columns = new LinkedHashMap<>(select.columns());
+    columns.put(position.id(), Sql.atom("monotonically_increasing_id()", Simple.BIGINT));
+    return new Ordered(
+        select.compute(columns, "").nest(),
+        List.of(new SortKey(new Expr.Reference(position), false, false)));
+  }
+
+  private static boolean isSorted(Plan plan) {
+    return plan instanceof Plan.Sort
+        || (plan instanceof Plan.SameColumns node && isSorted(node.input()))
+        || (plan instanceof Plan.Project project && isSorted(project.input()));
+  }
+}

@@ -1,0 +1,143 @@
+package turntable.rewrite;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import turntable.sql.pack.SparkType;
+import turntable.sql.plan.Column;
+import turntable.sql.plan.Expr;
+import turntable.sql.plan.Exprs;
+import turntable.sql.plan.Plan;
+
+/**
+ * Prints the nodes whose rows come from several places, and so need one carrier for each column.
+ */
+record Unions(PlanPrinter plans) {
+  /** One source of rows, and its columns in order. */
+  record Branch(Select select, List<Sql> items) {
+    static Branch of(Select select, List<Column> output) {
+      return new Branch(select, output.stream().map(select::column).toList());
+    }
+  }
+
+  Select values(Plan.Values values) {
+    Context context = plans.context();
+    List<Column> output = values.output();
+    List<List<Expr>> rows = values.rows();
+    if (rows.isEmpty()) {
+      List<Expr> nulls =
+          output.stream().<Expr>map(column -> new Expr.Constant(null, column.type())).toList();
+      return plans.select(new Plan.Filter(new Plan.Values(List.of(nulls), output), Exprs.FALSE));
+    }
+    Select noTable = new Select(context, "", Map.of());
+    if (rows.size() == 1) {
+      List<Plan.Assignment> row =
+          IntStream.range(0, output.size())
+              .mapToObj(i -> new Plan.Assignment(output.get(i), rows.getFirst().get(i)))
+              .toList();
+      return row.isEmpty() ? noTable : noTable.compute(plans.assign(noTable, row), "");
+    }
+    List<ExprPrinter.Merged> columns =
+        IntStream.range(0, output.size())
+            .mapToObj(i ->
+                plans
+                    .outerExprs()
+                    .merge(rows.stream().map(row -> row.get(i)).toList(), output.get(i).type()))
+            .toList();
+    List<SparkType> types = columns.stream().map(ExprPrinter.Merged::type).toList();
+    Stream<List<Sql>> printed =
+        IntStream.range(0, rows.size())
+            .mapToObj(row -> columns.stream().map(column -> column.values().get(row)).toList());
+    if (!output.isEmpty()
+        && rows.stream().flatMap(List::stream).allMatch(ExprPrinter::isFoldable)) {
+      return Select.from(
+          context,
+          printed.map(Sql::list).collect(Collectors.joining("), (", "(VALUES (", "))")),
+          Select.ids(output),
+          types,
+          true);
+    }
+    return Select.from(
+        context,
+        new Query(printed.map(noTable::render).collect(Collectors.joining(" UNION ALL ")), types),
+        output);
+  }
+
+  Select setOperation(Plan.SetOperation operation) {
+    Deque<Plan> operands = new ArrayDeque<>();
+    Plan rest = operation;
+    while (rest instanceof Plan.SetOperation next
+        && next.kind() == operation.kind()
+        && next.all() == operation.all()) {
+      operands.addFirst(next.right());
+      rest = next.left();
+    }
+    operands.addFirst(rest);
+    List<Branch> branches = operands.stream().map(this::branch).toList();
+    return combine(
+        branches, operation.kind() + (operation.all() ? " ALL" : ""), operation.output());
+  }
+
+  private Branch branch(Plan plan) {
+    return Branch.of(plans.select(plan), plan.output());
+  }
+
+  Select combine(List<Branch> branches, String operator, List<Column> output) {
+    List<SparkType> types =
+        IntStream.range(0, output.size())
+            .mapToObj(i ->
+                Carriers.merged(
+                    output.get(i).type(),
+                    branches.stream().map(branch -> branch.items().get(i)).toList()))
+            .toList();
+    String text =
+        branches.stream()
+            .map(branch -> render(branch, types))
+            .collect(Collectors.joining(" " + operator + " "));
+    return Select.from(plans.context(), new Query(text, types), output);
+  }
+
+  private String render(Branch branch, List<SparkType> types) {
+    Query query = branch.select().query(branch.items());
+    if (IntStream.range(0, types.size())
+        .noneMatch(i -> Carriers.needsConversion(query.types().get(i), types.get(i)))) {
+      return "(" + query.text() + ")";
+    }
+    Select nested =
+        Select.from(
+            plans.context(),
+            "(" + query.text() + ")",
+            IntStream.range(0, types.size()).boxed().toList(),
+            query.types(),
+            false);
+    Carriers carriers = new Carriers(plans.context());
+    return "("
+        + nested.render(
+            IntStream.range(0, types.size())
+                .mapToObj(
+                    i -> carriers.convert(requireNonNull(nested.columns().get(i)), types.get(i)))
+                .toList())
+        + ")";
+  }
+
+  /** Numerics are packed here, because each round may widen them. */
+  Select recursive(Plan.Recursive recursive) {
+    Context context = plans.context();
+    context.use(Rule.DEEP_RECURSION);
+    List<SparkType> types =
+        recursive.output().stream().map(column -> SparkType.computed(column.type())).toList();
+    String seed = render(branch(recursive.seed()), types);
+    String name = context.share(recursive.id(), types).name();
+    String step = render(branch(recursive.step()), types);
+    String text =
+        "WITH RECURSIVE %1$s MAX RECURSION LEVEL 2147483647 AS (%2$s %3$s %4$s) SELECT * FROM %1$s"
+            .formatted(name, seed, recursive.all() ? "UNION ALL" : "UNION", step);
+    return Select.from(context, new Query(text, types), recursive.output());
+  }
+}

@@ -1,0 +1,53 @@
+package turntable.sql.pack;
+
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import turntable.sql.SqlException;
+import turntable.sql.type.Environment;
+
+/** An environment whose time zone is replaced. */
+public record FixedZone(Environment base, ZoneId timeZone) implements Environment {
+  /** For the text of constants, which depends on no session and no clock. */
+  public static final Environment UTC =
+      new Environment() {
+        @Override
+        public ZoneId timeZone() {
+          return ZoneOffset.UTC;
+        }
+
+        @Override
+        public long transactionTime() {
+          throw SqlException.unsupported("the current time in a constant");
+        }
+
+        @Override
+        public long statementTime() {
+          return transactionTime();
+        }
+      };
+
+  @Override
+  public long transactionTime() {
+    return base.transactionTime();
+  }
+
+  @Override
+  public long statementTime() {
+    return base.statementTime();
+  }
+
+  @Override
+  public void checkCancelled() {
+    base.checkCancelled();
+  }
+
+  @Override
+  public long takeFromSequence(long sequenceId, int count) {
+    return base.takeFromSequence(sequenceId, count);
+  }
+
+  @Override
+  public <T> T service(Class<T> type) {
+    return base.service(type);
+  }
+}

@@ -1,0 +1,44 @@
+package turntable.sql.pack;
+
+import java.util.Locale;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeKind;
+
+/**
+ * The names by which calls of the pack state a PostgreSQL type, such as {@code numeric(12,2)[]}.
+ */
+public final class TypeName {
+  private TypeName() {}
+
+  public static String of(SqlType type) {
+    String name = type.kind().name().toLowerCase(Locale.ROOT);
+    if (type.hasModifier()) {
+      name +=
+          switch (type.kind()) {
+            case NUMERIC -> "(" + type.precision() + "," + type.scale() + ")";
+            case VARCHAR, BPCHAR -> "(" + type.length() + ")";
+            default -> "(" + type.typmod() + ")";
+          };
+    }
+    return type.array() ? name + "[]" : name;
+  }
+
+  public static SqlType parse(String text) {
+    if (text.endsWith("[]")) {
+      return parse(text.substring(0, text.length() - 2)).asArray();
+    }
+    int open = text.indexOf('(');
+    TypeKind kind =
+        TypeKind.valueOf((open < 0 ? text : text.substring(0, open)).toUpperCase(Locale.ROOT));
+    if (open < 0) {
+      return SqlType.of(kind);
+    }
+    int comma = text.indexOf(',');
+    int last = Integer.parseInt(text.substring(Math.max(open, comma) + 1, text.length() - 1));
+    return switch (kind) {
+      case NUMERIC -> SqlType.numeric(Integer.parseInt(text.substring(open + 1, comma)), last);
+      case VARCHAR, BPCHAR -> SqlType.ofLength(kind, last);
+      default -> new SqlType(kind, last, false);
+    };
+  }
+}
