@@ -1,0 +1,149 @@
+package turntable.catalog;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import turntable.catalog.api.CatalogStatus;
+import turntable.catalog.api.Entry;
+import turntable.catalog.api.EntryUpdates;
+import turntable.catalog.api.Fleet;
+import turntable.catalog.api.Member;
+import turntable.catalog.api.ReadPoint;
+import turntable.catalog.api.TableLog;
+import turntable.catalog.client.Administration;
+import turntable.catalog.client.CommandStream;
+import turntable.catalog.client.Heartbeats;
+import turntable.catalog.client.LeaderLink;
+import turntable.catalog.client.ReadPoints;
+import turntable.catalog.host.Scheduler;
+import turntable.catalog.host.ThreadScheduler;
+import turntable.catalog.protocol.Reply;
+import turntable.catalog.protocol.Request;
+import turntable.catalog.state.Command;
+import turntable.net.Address;
+import turntable.net.Deadline;
+import turntable.net.Transport;
+
+/** The catalog over the network. A node needs one, for all its threads. No call blocks. */
+public final class CatalogClient extends CommandCatalog implements AutoCloseable {
+  private final Scheduler scheduler;
+  private final LeaderLink link;
+  private final CommandStream commands;
+  private final ReadPoints readPoints;
+  private final Heartbeats heartbeats;
+  private final Runnable onClose;
+
+  CatalogClient(Transport transport, List<Address> members, Scheduler scheduler, Runnable onClose) {
+    this.scheduler = scheduler;
+    this.onClose = onClose;
+    link = new LeaderLink(transport, scheduler, members);
+    commands = new CommandStream(link);
+    readPoints = new ReadPoints(link);
+    heartbeats = new Heartbeats(link);
+    scheduler.execute(this::tick);
+    scheduler.execute(heartbeats::beat);
+  }
+
+  /** Returns at once. One of {@code members} is enough to learn the others from. */
+  public static CatalogClient connect(Transport transport, List<Address> members) {
+    if (members.isEmpty()) {
+      throw new IllegalArgumentException("no catalog address was given");
+    }
+    ThreadScheduler scheduler = new ThreadScheduler("catalog-client");
+    return new CatalogClient(
+        transport,
+        members,
+        scheduler,
+        () ->
+            scheduler.schedule(() -> Thread.startVirtualThread(scheduler::close), LeaderLink.TICK));
+  }
+
+  private void tick() {
+    if (!link.isClosed()) {
+      scheduler.schedule(this::tick, LeaderLink.TICK);
+    }
+    link.tick();
+    commands.expire();
+    readPoints.expire();
+  }
+
+  @Override
+  CompletableFuture<Command.Result> submit(Command command, Deadline deadline) {
+    return commands.submit(command, deadline);
+  }
+
+  @Override
+  public CompletableFuture<ReadPoint> readPoint(long[] tableIds, Deadline deadline) {
+    return readPoints.of(tableIds, deadline);
+  }
+
+  @Override
+  public CompletableFuture<ReadPoint> allTables(Deadline deadline) {
+    return readPoints.ofAll(deadline);
+  }
+
+  @Override
+  public CompletableFuture<Optional<Entry>> entry(Entry.Name name, Deadline deadline) {
+    return readPoint(new long[0], deadline)
+        .thenCompose(point -> link.ask(new Request.FindEntry(name, point.position()), deadline))
+        .thenApply(reply -> Optional.ofNullable(((Reply.Found) reply).entry()));
+  }
+
+  @Override
+  public CompletableFuture<EntryUpdates> entriesSince(
+      long definitionsAt, long minPosition, Deadline deadline) {
+    return link.ask(
+            new Request.EntriesSince(definitionsAt, Math.max(definitionsAt, minPosition)), deadline)
+        .thenApply(reply -> ((Reply.Updates) reply).updates());
+  }
+
+  @Override
+  public CompletableFuture<Optional<TableLog>> tableLog(
+      long tableId, long afterVersion, long minPosition, Deadline deadline) {
+    return link.ask(new Request.ReadLog(tableId, afterVersion, minPosition), deadline)
+        .thenApply(reply -> Optional.ofNullable(((Reply.Log) reply).log()));
+  }
+
+  @Override
+  public CompletableFuture<long[]> largestTails(int limit, Deadline deadline) {
+    return link.ask(new Request.LargestTails(limit), deadline)
+        .thenApply(reply -> ((Reply.Tables) reply).ids());
+  }
+
+  @Override
+  public CompletableFuture<Long> advanceHorizon(long position, Deadline deadline) {
+    return link.ask(new Request.OldestOpen(), deadline)
+        .thenCompose(reply ->
+            super.advanceHorizon(
+                Math.min(position, ((Reply.Position) reply).position()), deadline));
+  }
+
+  @Override
+  public void join(Member self, LongSupplier oldestOpenPosition) {
+    heartbeats.join(self, oldestOpenPosition);
+  }
+
+  @Override
+  public Fleet fleet() {
+    return heartbeats.fleet();
+  }
+
+  /** Never fails: members that do not answer are shown as down. */
+  public CompletableFuture<CatalogStatus> status(Deadline deadline) {
+    return administration().status(deadline);
+  }
+
+  public Administration administration() {
+    return new Administration(link);
+  }
+
+  /** Calls under way fail; the client's thread ends once it has told them. */
+  @Override
+  public void close() {
+    link.close();
+    commands.expire();
+    readPoints.expire();
+    onClose.run();
+  }
+}

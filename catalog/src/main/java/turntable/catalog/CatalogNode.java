@@ -1,0 +1,111 @@
+package turntable.catalog;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import turntable.catalog.host.FileDisk;
+import turntable.catalog.host.ThreadScheduler;
+import turntable.catalog.raft.Machine;
+import turntable.catalog.raft.Startup;
+import turntable.catalog.raft.Tuning;
+import turntable.catalog.server.CatalogService;
+import turntable.net.Address;
+import turntable.net.Method;
+import turntable.net.Transport;
+
+/** One member of the catalog. */
+public final class CatalogNode implements AutoCloseable {
+  /**
+   * Where a member is, and where its data is.
+   *
+   * @param address where the other nodes reach this one; it is also the member's name in the group
+   * @param members the group's members, from which a member with an empty disk learns the group
+   */
+  public record Settings(Address address, List<Address> members, Path directory) {
+    public Settings {
+      members = List.copyOf(members);
+    }
+  }
+
+  private final FileDisk disk;
+  private final ThreadScheduler scheduler = new ThreadScheduler("catalog");
+  private final Startup startup;
+
+  CatalogNode(Transport transport, Settings settings, Tuning tuning) throws IOException {
+    disk = new FileDisk(settings.directory());
+    try {
+      startup =
+          new Startup(
+              new Machine(
+                  settings.address(),
+                  settings.members(),
+                  transport,
+                  scheduler,
+                  disk,
+                  new SecureRandom(),
+                  tuning),
+              replica -> CatalogService.serve(replica, transport, scheduler));
+    } catch (IOException | RuntimeException e) {
+      disk.close();
+      throw e;
+    }
+  }
+
+  /**
+   * Prepares the directory of one member of a new cluster. Every first member needs it, with the
+   * same list.
+   */
+  public static void create(Path directory, List<Address> members) {
+    if (members.isEmpty() || Set.copyOf(members).size() != members.size()) {
+      throw new IllegalArgumentException("a catalog needs distinct members, not " + members);
+    }
+    try (FileDisk disk = new FileDisk(directory)) {
+      Startup.create(disk, members);
+    } catch (IOException e) {
+      throw new UncheckedIOException(
+          "cannot create a catalog in " + directory + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Returns once the disk has been read, without waiting for the other members. */
+  public static CatalogNode start(Transport transport, Settings settings) {
+    try {
+      return new CatalogNode(transport, settings, Tuning.DEFAULT);
+    } catch (IOException e) {
+      throw new UncheckedIOException(
+          "cannot start the catalog in " + settings.directory() + ": " + e.getMessage(), e);
+    }
+  }
+
+  /**
+   * Completes once this member counts toward a majority. Until then, stopping another may halt the
+   * catalog.
+   */
+  public CompletableFuture<Method.Nothing> ready() {
+    return startup.ready();
+  }
+
+  /**
+   * Completes when the member is closed or removed, and fails if a full disk or another failure
+   * stopped it.
+   */
+  public CompletableFuture<Method.Nothing> stopped() {
+    return startup.stopped();
+  }
+
+  /** Writes nothing, so it leaves the disk as a crash would. */
+  @Override
+  public void close() {
+    startup.stop();
+    scheduler.close();
+    try (disk) {
+      startup.closeFiles();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,66 @@
+package turntable.catalog.client;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import turntable.catalog.api.Commit;
+import turntable.catalog.api.Part;
+import turntable.catalog.protocol.Reply;
+import turntable.catalog.protocol.Request;
+import turntable.catalog.state.Command;
+import turntable.net.Deadline;
+
+/** Carries commands to the leader in the order in which they were submitted. */
+public final class CommandStream {
+  /** One being replicated, one behind it, and two on the wire. */
+  private static final int MAX_IN_FLIGHT = 4;
+
+  private static final long COMMAND_BYTES = 128;
+
+  /** A batch outlives any one caller's deadline; the link bounds each attempt. */
+  private static final Duration MAX_WAIT = Duration.ofSeconds(10);
+
+  private final Batcher<Command, Command.Result> batcher;
+
+  public CommandStream(LeaderLink link) {
+    batcher =
+        new Batcher<>(
+            link,
+            MAX_IN_FLIGHT,
+            new Batcher.Exchange<>() {
+              @Override
+              public CompletableFuture<Reply> send(List<Command> batch) {
+                LeaderLink.View view = link.view();
+                return link.attempt(
+                    view,
+                    new Request.Submit(view.term(), new Request.Commands(batch)),
+                    link.scheduler().after(MAX_WAIT));
+              }
+
+              @Override
+              public Command.Result result(Reply reply, int index) {
+                return ((Reply.Results) reply).results().get(index);
+              }
+
+              @Override
+              public long weight(Command command) {
+                long bytes = COMMAND_BYTES;
+                if (command instanceof Command.Write(Commit commit)) {
+                  bytes += COMMAND_BYTES * commit.changes().size();
+                  for (Part part : commit.parts()) {
+                    bytes += part.change().length;
+                  }
+                }
+                return bytes;
+              }
+            });
+  }
+
+  public CompletableFuture<Command.Result> submit(Command command, Deadline deadline) {
+    return batcher.add(command, deadline);
+  }
+
+  public void expire() {
+    batcher.expire();
+  }
+}

@@ -1,0 +1,33 @@
+package turntable.catalog.host;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+
+/**
+ * A directory of files. Only appended bytes can be lost in a crash; every other change is durable
+ * when it returns.
+ */
+public interface Disk {
+  interface Output extends Closeable {
+    void append(byte[] bytes) throws IOException;
+
+    void sync() throws IOException;
+  }
+
+  /** The names that start with the prefix, sorted. */
+  List<String> list(String prefix) throws IOException;
+
+  InputStream open(String name) throws IOException;
+
+  /** Makes the file, or empties it. */
+  Output create(String name) throws IOException;
+
+  /** Cuts the file to a length, and makes what is left durable. */
+  void truncate(String name, long length) throws IOException;
+
+  void rename(String from, String to) throws IOException;
+
+  void delete(String name) throws IOException;
+}

@@ -1,0 +1,110 @@
+package turntable.catalog.host;
+
+import java.io.BufferedInputStream;
+import java.io.Closeable;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** A real directory, locked against other users while it is open. */
+public final class FileDisk implements Disk, Closeable {
+  private final Path directory;
+  private final FileChannel lock;
+
+  public FileDisk(Path directory) throws IOException {
+    this.directory = Files.createDirectories(directory).toAbsolutePath();
+    syncDirectory(Objects.requireNonNullElse(this.directory.getParent(), this.directory));
+    lock =
+        FileChannel.open(
+            directory.resolve("catalog.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    if (!tryLock(lock)) {
+      lock.close();
+      throw new IOException(directory + " is in use by another catalog member");
+    }
+  }
+
+  private static boolean tryLock(FileChannel file) throws IOException {
+    try {
+      return file.tryLock() != null;
+    } catch (OverlappingFileLockException _) {
+      return false;
+    }
+  }
+
+  @Override
+  public List<String> list(String prefix) throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files
+          .map(file -> String.valueOf(file.getFileName()))
+          .filter(name -> name.startsWith(prefix))
+          .sorted()
+          .toList();
+    }
+  }
+
+  @Override
+  public InputStream open(String name) throws IOException {
+    return new BufferedInputStream(Files.newInputStream(directory.resolve(name)), 1 << 16);
+  }
+
+  @Override
+  public Output create(String name) throws IOException {
+    FileOutputStream file = new FileOutputStream(directory.resolve(name).toFile());
+    syncDirectory(directory);
+    return new Output() {
+      @Override
+      public void append(byte[] bytes) throws IOException {
+        file.write(bytes);
+      }
+
+      @Override
+      public void sync() throws IOException {
+        file.getChannel().force(false);
+      }
+
+      @Override
+      public void close() throws IOException {
+        file.close();
+      }
+    };
+  }
+
+  @Override
+  public void truncate(String name, long length) throws IOException {
+    try (FileChannel file = FileChannel.open(directory.resolve(name), StandardOpenOption.WRITE)) {
+      file.truncate(length).force(true);
+    }
+  }
+
+  @Override
+  public void rename(String from, String to) throws IOException {
+    Files.move(directory.resolve(from), directory.resolve(to), StandardCopyOption.ATOMIC_MOVE);
+    syncDirectory(directory);
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    Files.deleteIfExists(directory.resolve(name));
+    syncDirectory(directory);
+  }
+
+  private static void syncDirectory(Path path) throws IOException {
+    try (FileChannel entries = FileChannel.open(path)) {
+      entries.force(true);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    lock.close();
+  }
+}

@@ -1,0 +1,37 @@
+package turntable.catalog.protocol;
+
+import java.util.concurrent.CompletionException;
+import turntable.net.Method;
+import turntable.net.Method.Nothing;
+import turntable.net.RpcException;
+
+/** The methods that members and clients serve. */
+public final class Protocol {
+  /** {@code trusted} is false while the member is suspect, and then its term proves nothing. */
+  public record Term(int term, boolean trusted) {}
+
+  public static final Method<Request, Reply> ASK =
+      Method.of("catalog.ask", Request.class, Reply.class);
+  public static final Method<Nothing, Term> TERM =
+      Method.of("catalog.term", Nothing.class, Term.class);
+  public static final Method<Nothing, Standing> STANDING =
+      Method.of("catalog.standing", Nothing.class, Standing.class);
+
+  /** Served by every node in the fleet, so that the leader can tell a dead one from a slow one. */
+  public static final Method<Nothing, Nothing> PING =
+      Method.of("catalog.ping", Nothing.class, Nothing.class);
+
+  private Protocol() {}
+
+  public static int majorityOf(int members) {
+    return members / 2 + 1;
+  }
+
+  /** Whether a call failed because nothing is listening, as opposed to being slow. */
+  public static boolean isGone(Throwable failure) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    return cause instanceof RpcException rpc
+        && (rpc.reason() == RpcException.Reason.NOT_SENT
+            || rpc.reason() == RpcException.Reason.DISCONNECTED);
+  }
+}

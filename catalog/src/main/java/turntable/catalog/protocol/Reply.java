@@ -1,0 +1,40 @@
+package turntable.catalog.protocol;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Entry;
+import turntable.catalog.api.EntryUpdates;
+import turntable.catalog.api.Fleet;
+import turntable.catalog.api.ReadPoint;
+import turntable.catalog.api.TableLog;
+import turntable.catalog.state.CatalogState;
+import turntable.catalog.state.Command;
+import turntable.net.Address;
+
+/** What a member answers. */
+public sealed interface Reply {
+  /** Not the leader, not caught up or too busy. A Submit may have been applied all the same. */
+  record Unavailable() implements Reply {}
+
+  record Confirmable(int term, List<Address> members, ReadPoint point) implements Reply {}
+
+  record Updates(EntryUpdates updates) implements Reply {}
+
+  record Found(@Nullable Entry entry) implements Reply {}
+
+  record Log(@Nullable TableLog log) implements Reply {}
+
+  record Tables(long[] ids) implements Reply {}
+
+  record Position(long position) implements Reply {}
+
+  record Results(List<Command.Result> results) implements Reply {}
+
+  /** {@code fleet} is null if the sender's is current. */
+  record Alive(@Nullable Fleet fleet, int nextHeartbeatMillis) implements Reply {}
+
+  record Description(Standing standing, CatalogState.Totals totals) implements Reply {}
+
+  /** An operator's request was carried out, unless there is a refusal. */
+  record Done(@Nullable String refusal) implements Reply {}
+}

@@ -1,0 +1,51 @@
+package turntable.catalog.protocol;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Entry;
+import turntable.catalog.api.Member;
+import turntable.catalog.state.Command;
+import turntable.net.Address;
+import turntable.net.Codec;
+
+/** What a client asks of a member. */
+public sealed interface Request {
+  /** Answered by Confirmable, once a majority's terms agree. */
+  record Heads(long[] tableIds) implements Request {}
+
+  record AllHeads() implements Request {}
+
+  /** Any member answers these three, if it has applied {@code minPosition}. */
+  record EntriesSince(long definitionsAt, long minPosition) implements Request {}
+
+  record FindEntry(Entry.Name name, long minPosition) implements Request {}
+
+  record ReadLog(long tableId, long afterVersion, long minPosition) implements Request {}
+
+  record LargestTails(int limit) implements Request {}
+
+  record OldestOpen() implements Request {}
+
+  /**
+   * Only the leader of {@code term} takes it, so a later batch cannot pass one that was turned
+   * away.
+   */
+  record Submit(int term, Commands commands) implements Request {}
+
+  /** {@code known} is the sender's fleet, which it includes until this leader has answered. */
+  record Heartbeat(
+      @Nullable Member self, long oldestOpenPosition, long fleetVersion, List<Member> known)
+      implements Request {}
+
+  record Describe() implements Request {}
+
+  record ChangeMembers(Address subject, boolean add) implements Request {}
+
+  /** Lets the next recovery go on without these members, and whatever disks were lost. */
+  record AcceptLoss(List<Address> absent) implements Request {}
+
+  /** Stored in the log as it is. */
+  record Commands(List<Command> list) {
+    public static final Codec<Commands> CODEC = Codec.of(Commands.class);
+  }
+}

@@ -1,0 +1,36 @@
+package turntable.catalog.protocol;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import turntable.net.Address;
+
+/**
+ * What a member says of itself.
+ *
+ * @param whole false if its disk is known to have lost data
+ * @param lastTerm with {@code lastIndex}, the end of its log a moment ago
+ */
+public record Standing(
+    Address address,
+    long incarnation,
+    Trust trust,
+    boolean whole,
+    int term,
+    @Nullable Address leader,
+    int lastTerm,
+    long lastIndex,
+    List<Address> members) {
+  public enum Trust {
+    /** Restarted, and perhaps with less than it promised. It neither votes nor counts. */
+    SUSPECT,
+    /**
+     * Follows a leader that every member elected. Its acknowledgements count, but it does not vote.
+     */
+    VOUCHED,
+    TRUSTED
+  }
+
+  public boolean leads() {
+    return address.equals(leader);
+  }
+}

@@ -1,0 +1,137 @@
+package turntable.catalog.raft;
+
+import io.microraft.RaftEndpoint;
+import io.microraft.model.log.*;
+import io.microraft.model.persistence.*;
+import io.microraft.persistence.RaftStore;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.state.StateChunk;
+import turntable.catalog.store.LogRecord;
+import turntable.catalog.store.SegmentedLog;
+import turntable.catalog.store.Snapshot;
+import turntable.catalog.store.SnapshotFiles;
+
+/** The library's store, on our files. */
+final class DurableLog implements RaftStore {
+  private final RaftThread thread;
+  private final SegmentedLog log;
+  private final SnapshotFiles snapshots;
+  private final Map<Integer, StateChunk> received = new TreeMap<>();
+  private long receivingIndex;
+  private boolean writingSnapshot;
+  private @Nullable Snapshot waitingSnapshot;
+
+  DurableLog(RaftThread thread, SegmentedLog log, SnapshotFiles snapshots) {
+    this.thread = thread;
+    this.log = log;
+    this.snapshots = snapshots;
+  }
+
+  /**
+   * Saves a snapshot of this member's own state, off its thread. The log's files stay until that is
+   * done.
+   */
+  void saveInBackground(Snapshot snapshot) {
+    if (writingSnapshot) {
+      waitingSnapshot = snapshot;
+      return;
+    }
+    writingSnapshot = true;
+    waitingSnapshot = null;
+    // A leader can apply entries that only its followers have synced.
+    flush();
+    thread.background(() -> {
+      snapshots.write(snapshot);
+      snapshots.deleteBefore(snapshot.header().index());
+      thread.post(() -> {
+        log.deleteThrough(snapshot.header().index());
+        writingSnapshot = false;
+        if (waitingSnapshot != null) {
+          saveInBackground(waitingSnapshot);
+        }
+      });
+    });
+  }
+
+  /**
+   * Only ever a chunk from the leader. The whole snapshot must be durable before it is
+   * acknowledged.
+   */
+  @Override
+  public void persistSnapshotChunk(SnapshotChunk chunk) {
+    if (receivingIndex != chunk.getIndex()) {
+      received.clear();
+      receivingIndex = chunk.getIndex();
+    }
+    received.put(chunk.getSnapshotChunkIndex(), (StateChunk) chunk.getOperation());
+    if (received.size() == chunk.getSnapshotChunkCount()) {
+      thread.runOrThrow(() -> {
+        log.flush();
+        snapshots.write(
+            new Snapshot(
+                LibraryModel.header(
+                    chunk.getIndex(),
+                    chunk.getTerm(),
+                    chunk.getGroupMembersView(),
+                    received.size()),
+                List.copyOf(received.values())));
+        snapshots.deleteBefore(chunk.getIndex());
+        log.deleteThrough(chunk.getIndex());
+      });
+      received.clear();
+    }
+  }
+
+  @Override
+  public void deleteSnapshotChunks(long index, int count) {
+    received.clear();
+  }
+
+  @Override
+  public void persistAndFlushTerm(RaftTermPersistentState state) {
+    RaftEndpoint candidate = state.getVotedFor();
+    log.add(
+        new LogRecord.Vote(state.getTerm(), candidate == null ? null : Seat.addressOf(candidate)));
+    flush();
+  }
+
+  @Override
+  public void persistLogEntries(List<LogEntry> entries) {
+    for (LogEntry entry : entries) {
+      log.add(LibraryModel.toItem(entry));
+    }
+  }
+
+  @Override
+  public void truncateLogEntriesFrom(long index) {
+    log.add(new LogRecord.Truncate(index));
+  }
+
+  @Override
+  public void flush() {
+    thread.runOrThrow(log::flush);
+  }
+
+  @Override
+  public void truncateLogEntriesUntil(long index) {
+    // Files go once the snapshot that covers them is durable.
+  }
+
+  @Override
+  public void persistAndFlushLocalEndpoint(RaftEndpointPersistentState state) {
+    // It follows from the settings and the group.
+  }
+
+  @Override
+  public void persistAndFlushInitialGroupMembers(RaftGroupMembersView members) {
+    // The identity file has them.
+  }
+
+  void close() throws IOException {
+    log.close();
+  }
+}

@@ -1,0 +1,176 @@
+package turntable.catalog.raft;
+
+import io.microraft.RaftRole;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.RaftState;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import turntable.catalog.protocol.Protocol;
+import turntable.catalog.protocol.Standing;
+import turntable.catalog.protocol.Standing.Trust;
+import turntable.net.Address;
+
+/**
+ * Decides when to send heartbeats, stand for election or call a recovery. Timing here affects only
+ * progress.
+ */
+final class Elections {
+  private static final Logger LOG = LoggerFactory.getLogger(Elections.class);
+  private static final int HEARTBEAT_TICKS = 2;
+
+  /**
+   * A candidate waits twice as long after each failure, so that slow disks can still vote in time.
+   */
+  private static final int CANDIDATE_TICKS = 3;
+
+  private static final int MAX_DOUBLINGS = 4;
+
+  /**
+   * How long a majority must stay under suspicion, so that stale reports of it have been replaced.
+   */
+  private static final int RECOVERY_TICKS = 4;
+
+  /** An operator's consent to lose data lapses after 30 s. */
+  private static final int CONSENT_TICKS = 600;
+
+  private static final Comparator<Standing> NEWEST_LOG =
+      Comparator.comparingInt(Standing::lastTerm)
+          .thenComparingLong(Standing::lastIndex)
+          .thenComparing(each -> each.address().toString());
+
+  private final RaftNodeImpl node;
+  private final RaftState state;
+  private final TickClock clock;
+  private final Suspicion suspicion;
+  private final RandomGenerator random;
+  private long ticks;
+  private long nextAttemptTick;
+  private int candidateTerm;
+  private int failures;
+  private long suspectTicks;
+  private int suspectTerm;
+  private List<Address> absent = List.of();
+  private long consentUntilTick;
+
+  Elections(RaftNodeImpl node, TickClock clock, Suspicion suspicion, RandomGenerator random) {
+    this.node = node;
+    this.state = node.state();
+    this.clock = clock;
+    this.suspicion = suspicion;
+    this.random = random;
+  }
+
+  /** {@code others} holds the other members that answer. */
+  void tick(Standing self, List<Standing> others) {
+    ticks++;
+    clock.advance(1);
+    if (state.role() == RaftRole.LEADER) {
+      failures = 0;
+      if (!node.demoteToFollowerIfQuorumHeartbeatTimeoutElapsed() && ticks % HEARTBEAT_TICKS == 0) {
+        node.broadcastAppendEntriesRequest();
+      }
+    } else if (state.leader() != null && !node.isLeaderHeartbeatTimeoutElapsed()) {
+      failures = 0;
+    } else if (state.role() == RaftRole.CANDIDATE && candidateTerm != state.term()) {
+      candidateTerm = state.term();
+      int wait = CANDIDATE_TICKS << Math.min(failures++, MAX_DOUBLINGS);
+      nextAttemptTick = ticks + random.nextInt(wait / 2 + 1, wait + 1);
+    } else if (ticks >= nextAttemptTick) {
+      stand(self, others);
+    }
+    considerRecovery(self, others);
+  }
+
+  /**
+   * A closed port is better evidence than silence, so the wait is skipped. The others must still
+   * agree.
+   */
+  void gone(Address member) {
+    if (new Seat(member).equals(state.leader())) {
+      clock.advance(TickClock.SILENCE_TICKS);
+      node.leader(null);
+    }
+  }
+
+  private void stand(Standing self, List<Standing> others) {
+    // A refused pre-vote does not pass on its higher term, so the newest log could otherwise be
+    // passed over for ever.
+    int term = highestTerm(others);
+    if (term > state.term() || state.leader() != null || state.role() == RaftRole.CANDIDATE) {
+      node.toFollower(term);
+    }
+    nextAttemptTick = ticks + random.nextInt(1, 3);
+    if (self.members().equals(List.of(self.address())) && suspicion.trusted()) {
+      node.toSingletonLeader();
+    } else if (suspicion.trusted() && state.isVotingMember(state.localEndpoint())) {
+      node.runPreVote();
+    }
+  }
+
+  void acceptLoss(List<Address> members) {
+    absent = members;
+    consentUntilTick = ticks + CONSENT_TICKS;
+  }
+
+  private void considerRecovery(Standing self, List<Standing> others) {
+    List<Standing> present = Stream.concat(Stream.of(self), others.stream()).toList();
+    int majority = Protocol.majorityOf(self.members().size());
+    if (present.stream().filter(each -> each.trust() != Trust.SUSPECT).count() >= majority) {
+      consentUntilTick = 0;
+      suspectTicks = 0;
+      return;
+    }
+    boolean consented = ticks < consentUntilTick;
+    List<Address> answering = present.stream().map(Standing::address).toList();
+    List<Address> missing =
+        self.members().stream()
+            .filter(
+                member -> !answering.contains(member) && !(consented && absent.contains(member)))
+            .toList();
+    // With a majority of disks lost, no remaining log need hold the last commits.
+    boolean tooManyLost =
+        !consented
+            && present.stream().filter(each -> !each.whole()).count()
+                >= copiesOfACommit(self.members().size());
+    if (ticks % CONSENT_TICKS == CONSENT_TICKS / 10 && !suspicion.trusted()) {
+      LOG.warn(
+          tooManyLost
+              ? "most catalog members lost their disks; only an explicit recovery can go on"
+              : "the catalog is waiting for all its members; missing: " + missing);
+    }
+    if (!missing.isEmpty()
+        || tooManyLost
+        || suspectTerm != state.term()
+        || state.role() == RaftRole.CANDIDATE) {
+      suspectTerm = state.term();
+      suspectTicks = 0;
+    } else if (++suspectTicks >= RECOVERY_TICKS
+        && state.role() != RaftRole.LEARNER
+        && self.members().contains(self.address())
+        && Collections.max(present, NEWEST_LOG).equals(self)) {
+      node.toFollower(highestTerm(others));
+      if (others.isEmpty() && majority == 1) {
+        node.toSingletonLeader();
+      } else {
+        suspicion.openBallot(others);
+        node.toCandidate(false);
+      }
+    }
+  }
+
+  /**
+   * In an even group of four or more, the library commits on half, and elects on more than half.
+   */
+  private static int copiesOfACommit(int members) {
+    return members == 2 ? 2 : (members + 1) / 2;
+  }
+
+  private int highestTerm(List<Standing> others) {
+    return others.stream().mapToInt(Standing::term).reduce(state.term(), Math::max);
+  }
+}

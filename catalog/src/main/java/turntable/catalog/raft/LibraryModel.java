@@ -1,0 +1,289 @@
+package turntable.catalog.raft;
+
+import io.microraft.MembershipChangeMode;
+import io.microraft.model.RaftModelFactory;
+import io.microraft.model.groupop.UpdateRaftGroupMembersOp;
+import io.microraft.model.impl.DefaultRaftModelFactory;
+import io.microraft.model.log.*;
+import io.microraft.model.message.*;
+import io.microraft.persistence.RestoredRaftState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import turntable.catalog.raft.Message.Envelope;
+import turntable.catalog.state.StateChunk;
+import turntable.catalog.store.LogRecord;
+import turntable.catalog.store.Operation;
+import turntable.catalog.store.Snapshot;
+import turntable.catalog.store.StoredState;
+import turntable.net.Address;
+
+/** Converts between our records and the library's objects. */
+final class LibraryModel {
+  static final String GROUP = "catalog";
+
+  /**
+   * The library counts only entries. This keeps a member that is catching up from holding the
+   * leader's thread for long.
+   */
+  private static final long MAX_APPEND_BYTES = 2 << 20;
+
+  private static final RaftModelFactory MODEL = new DefaultRaftModelFactory();
+
+  private LibraryModel() {}
+
+  /** {@code lastIndex} and {@code commitIndex} are the sender's. */
+  static Message toMessage(RaftMessage message, long lastIndex, long commitIndex) {
+    return switch (message) {
+      case AppendEntriesRequest m ->
+          new Message.Append(
+              m.getPreviousLogIndex(),
+              m.getPreviousLogTerm(),
+              firstItems(m.getLogEntries()),
+              m.getCommitIndex(),
+              lastIndex,
+              m.getFlowControlSequenceNumber());
+      case AppendEntriesSuccessResponse m ->
+          new Message.Appended(m.getLastLogIndex(), m.getFlowControlSequenceNumber());
+      case AppendEntriesFailureResponse m ->
+          new Message.Refused(
+              m.getExpectedNextIndex(),
+              lastIndex < m.getExpectedNextIndex() - 1 ? lastIndex : commitIndex,
+              m.getFlowControlSequenceNumber());
+      case PreVoteRequest m -> new Message.PreVote(m.getLastLogTerm(), m.getLastLogIndex());
+      case PreVoteResponse m -> new Message.PreVoted(m.isGranted());
+      case VoteRequest m -> new Message.Vote(m.getLastLogTerm(), m.getLastLogIndex(), List.of());
+      case VoteResponse m -> new Message.Voted(m.isGranted());
+      case InstallSnapshotRequest m -> {
+        SnapshotChunk chunk = m.getSnapshotChunk();
+        yield new Message.Offer(
+            header(
+                m.getSnapshotIndex(),
+                m.getSnapshotTerm(),
+                m.getGroupMembersView(),
+                m.getTotalSnapshotChunkCount()),
+            chunk == null ? 0 : chunk.getSnapshotChunkIndex(),
+            chunk == null ? null : (StateChunk) chunk.getOperation(),
+            m.isSenderLeader(),
+            m.getFlowControlSequenceNumber());
+      }
+      case InstallSnapshotResponse m ->
+          new Message.Want(m.getSnapshotIndex(), m.getRequestedSnapshotChunkIndex());
+      default -> throw new IllegalArgumentException("never sent: " + message);
+    };
+  }
+
+  static RaftMessage toLibrary(Envelope envelope) {
+    Seat from = new Seat(envelope.from());
+    int term = envelope.term();
+    return switch (envelope.message()) {
+      case Message.Append m ->
+          MODEL
+              .createAppendEntriesRequestBuilder()
+              .setGroupId(GROUP)
+              .setSender(from)
+              .setTerm(term)
+              .setPreviousLogIndex(m.previousIndex())
+              .setPreviousLogTerm(m.previousTerm())
+              .setLogEntries(toEntries(m.entries()))
+              .setCommitIndex(m.commitIndex())
+              .setFlowControlSequenceNumber(m.flow())
+              .build();
+      case Message.Appended m ->
+          MODEL
+              .createAppendEntriesSuccessResponseBuilder()
+              .setGroupId(GROUP)
+              .setSender(from)
+              .setTerm(term)
+              .setLastLogIndex(m.lastIndex())
+              .setFlowControlSequenceNumber(m.flow())
+              .build();
+      case Message.Refused m ->
+          MODEL
+              .createAppendEntriesFailureResponseBuilder()
+              .setGroupId(GROUP)
+              .setSender(from)
+              .setTerm(term)
+              .setExpectedNextIndex(m.nextIndex())
+              .setFlowControlSequenceNumber(m.flow())
+              .build();
+      case Message.PreVote m ->
+          MODEL
+              .createPreVoteRequestBuilder()
+              .setGroupId(GROUP)
+              .setSender(from)
+              .setTerm(term)
+              .setLastLogTerm(m.lastTerm())
+              .setLastLogIndex(m.lastIndex())
+              .build();
+      case Message.PreVoted m ->
+          MODEL
+              .createPreVoteResponseBuilder()
+              .setGroupId(GROUP)
+              .setSender(from)
+              .setTerm(term)
+              .setGranted(m.granted())
+              .build();
+      // A recovery must unseat a leader that has too few trusted followers to commit.
+      case Message.Vote m ->
+          MODEL
+              .createVoteRequestBuilder()
+              .setGroupId(GROUP)
+              .setSender(from)
+              .setTerm(term)
+              .setLastLogTerm(m.lastTerm())
+              .setLastLogIndex(m.lastIndex())
+              .setSticky(m.roster().isEmpty())
+              .build();
+      case Message.Voted m ->
+          MODEL
+              .createVoteResponseBuilder()
+              .setGroupId(GROUP)
+              .setSender(from)
+              .setTerm(term)
+              .setGranted(m.granted())
+              .build();
+      case Message.Offer(
+              Snapshot.Header header,
+              int index,
+              var chunk,
+              boolean fromLeader,
+              long flow) ->
+          MODEL
+              .createInstallSnapshotRequestBuilder()
+              .setGroupId(GROUP)
+              .setSender(from)
+              .setTerm(term)
+              .setSenderLeader(fromLeader)
+              .setSnapshotIndex(header.index())
+              .setSnapshotTerm(header.term())
+              .setTotalSnapshotChunkCount(header.chunkCount())
+              .setSnapshotChunk(chunk == null ? null : toChunk(header, index, chunk))
+              .setSnapshottedMembers(List.of(from))
+              .setGroupMembersView(view(header.membersIndex(), header.members()))
+              .setFlowControlSequenceNumber(flow)
+              .build();
+      // With no flow number the leader answers even if it has grown impatient, so a slow transfer
+      // still ends.
+      case Message.Want m ->
+          MODEL
+              .createInstallSnapshotResponseBuilder()
+              .setGroupId(GROUP)
+              .setSender(from)
+              .setTerm(term)
+              .setSnapshotIndex(m.snapshotIndex())
+              .setRequestedSnapshotChunkIndex(m.chunkIndex())
+              .build();
+    };
+  }
+
+  private static List<LogRecord.Item> firstItems(List<LogEntry> entries) {
+    List<LogRecord.Item> items = new ArrayList<>();
+    for (long bytes = 0;
+        items.size() < entries.size() && bytes < MAX_APPEND_BYTES;
+        bytes += items.getLast().operation().weight()) {
+      items.add(toItem(entries.get(items.size())));
+    }
+    return items;
+  }
+
+  static LogRecord.Item toItem(LogEntry entry) {
+    Operation operation =
+        entry.getOperation() instanceof UpdateRaftGroupMembersOp change
+            ? new Operation.ChangeMembers(
+                Seat.addressesOf(change.getMembers()), Seat.addressOf(change.getEndpoint()))
+            : (Operation) entry.getOperation();
+    return new LogRecord.Item(entry.getIndex(), entry.getTerm(), operation);
+  }
+
+  private static List<LogEntry> toEntries(List<LogRecord.Item> items) {
+    List<LogEntry> entries = new ArrayList<>(items.size());
+    for (LogRecord.Item item : items) {
+      Object operation =
+          item.operation()
+                  instanceof Operation.ChangeMembers(List<Address> members, Address subject)
+              ? MODEL
+                  .createUpdateRaftGroupMembersOpBuilder()
+                  .setMembers(Seat.allOf(members))
+                  .setVotingMembers(Seat.allOf(members))
+                  .setEndpoint(new Seat(subject))
+                  .setMode(mode(members.contains(subject)))
+                  .build()
+              : item.operation();
+      entries.add(
+          MODEL
+              .createLogEntryBuilder()
+              .setIndex(item.index())
+              .setTerm(item.term())
+              .setOperation(operation)
+              .build());
+    }
+    return entries;
+  }
+
+  static MembershipChangeMode mode(boolean add) {
+    return add
+        ? MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER
+        : MembershipChangeMode.REMOVE_MEMBER;
+  }
+
+  static Snapshot.Header header(
+      long index, int term, RaftGroupMembersView members, int chunkCount) {
+    return new Snapshot.Header(
+        index, term, members.getLogIndex(), Seat.addressesOf(members.getMembers()), chunkCount);
+  }
+
+  static SnapshotEntry toEntry(Snapshot snapshot) {
+    Snapshot.Header header = snapshot.header();
+    return MODEL
+        .createSnapshotEntryBuilder()
+        .setIndex(header.index())
+        .setTerm(header.term())
+        .setGroupMembersView(view(header.membersIndex(), header.members()))
+        .setSnapshotChunks(
+            IntStream.range(0, header.chunkCount())
+                .mapToObj(i -> toChunk(header, i, snapshot.chunks().get(i)))
+                .toList())
+        .build();
+  }
+
+  private static SnapshotChunk toChunk(Snapshot.Header header, int index, StateChunk chunk) {
+    return MODEL
+        .createSnapshotChunkBuilder()
+        .setIndex(header.index())
+        .setTerm(header.term())
+        .setOperation(chunk)
+        .setSnapshotChunkIndex(index)
+        .setSnapshotChunkCount(header.chunkCount())
+        .setGroupMembersView(view(header.membersIndex(), header.members()))
+        .build();
+  }
+
+  private static RaftGroupMembersView view(long index, List<Address> members) {
+    return MODEL
+        .createRaftGroupMembersViewBuilder()
+        .setLogIndex(index)
+        .setMembers(Seat.allOf(members))
+        .setVotingMembers(Seat.allOf(members))
+        .build();
+  }
+
+  static RestoredRaftState restored(Address self, List<Address> firstMembers, StoredState stored) {
+    Snapshot snapshot = stored.snapshot();
+    Address candidate = stored.vote().candidate();
+    return new RestoredRaftState(
+        MODEL
+            .createRaftEndpointPersistentStateBuilder()
+            .setLocalEndpoint(new Seat(self))
+            .setVoting(firstMembers.contains(self))
+            .build(),
+        view(0, firstMembers),
+        MODEL
+            .createRaftTermPersistentStateBuilder()
+            .setTerm(stored.vote().term())
+            .setVotedFor(candidate == null ? null : new Seat(candidate))
+            .build(),
+        snapshot == null ? null : toEntry(snapshot),
+        toEntries(stored.entries()));
+  }
+}

@@ -1,0 +1,58 @@
+package turntable.catalog.raft;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.state.StateChunk;
+import turntable.catalog.store.LogRecord;
+import turntable.catalog.store.Snapshot;
+import turntable.net.Address;
+import turntable.net.Method;
+
+/** Raft's messages as they travel. {@code flow} pairs an answer with its request. */
+sealed interface Message {
+  record Envelope(Address from, int term, Message message) {
+    static final Method<Envelope, Method.Nothing> METHOD =
+        Method.of("catalog.raft", Envelope.class, Method.Nothing.class);
+
+    Envelope with(Message other) {
+      return new Envelope(from, term, other);
+    }
+  }
+
+  record Append(
+      long previousIndex,
+      int previousTerm,
+      List<LogRecord.Item> entries,
+      long commitIndex,
+      long leaderLastIndex,
+      long flow)
+      implements Message {}
+
+  record Appended(long lastIndex, long flow) implements Message {}
+
+  /** {@code retryAfter} is an index at which the logs probably agree. */
+  record Refused(long nextIndex, long retryAfter, long flow) implements Message {}
+
+  record PreVote(int lastTerm, long lastIndex) implements Message {}
+
+  record PreVoted(boolean granted) implements Message {}
+
+  /**
+   * {@code roster} holds the voters' incarnations in a recovery, and is empty in an ordinary
+   * election.
+   */
+  record Vote(int lastTerm, long lastIndex, List<Long> roster) implements Message {}
+
+  record Voted(boolean granted) implements Message {}
+
+  /** A snapshot on offer, with one of its chunks if that was asked for. */
+  record Offer(
+      Snapshot.Header header,
+      int chunkIndex,
+      @Nullable StateChunk chunk,
+      boolean fromLeader,
+      long flow)
+      implements Message {}
+
+  record Want(long snapshotIndex, int chunkIndex) implements Message {}
+}

@@ -1,0 +1,70 @@
+package turntable.catalog.raft;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.protocol.Protocol;
+import turntable.catalog.protocol.Standing;
+import turntable.net.Address;
+import turntable.net.Method;
+import turntable.net.Transport;
+
+/**
+ * What the other members last said of themselves. It guides elections and recovery, and proves
+ * nothing.
+ */
+final class Peers {
+  private static final Duration MAX_WAIT = Duration.ofSeconds(2);
+
+  private final Transport transport;
+  private final RaftThread thread;
+  private final Consumer<Address> gone;
+  private final Map<Address, Standing> standings = new HashMap<>();
+  private final Set<Address> asked = new HashSet<>();
+
+  /** {@code gone} hears of each member at whose address nothing listens. */
+  Peers(Transport transport, RaftThread thread, Consumer<Address> gone) {
+    this.transport = transport;
+    this.thread = thread;
+    this.gone = gone;
+  }
+
+  @Nullable Standing of(Address member) {
+    return standings.get(member);
+  }
+
+  /** The standings of those of these members that answer. */
+  List<Standing> of(List<Address> members) {
+    return members.stream().map(standings::get).filter(Objects::nonNull).toList();
+  }
+
+  void ask(List<Address> members) {
+    for (Address member : members) {
+      if (asked.add(member)) {
+        var _ =
+            transport
+                .call(member, Protocol.STANDING, Method.NOTHING, thread.scheduler().after(MAX_WAIT))
+                .whenComplete(
+                    (standing, failure) -> thread.post(() -> heard(member, standing, failure)));
+      }
+    }
+  }
+
+  private void heard(Address member, Standing standing, @Nullable Throwable failure) {
+    asked.remove(member);
+    if (failure == null) {
+      standings.put(member, standing);
+    } else {
+      standings.remove(member);
+      if (Protocol.isGone(failure)) {
+        gone.accept(member);
+      }
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package turntable.catalog.raft;
+
+import io.microraft.Ordered;
+import io.microraft.RaftNode;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.protocol.Reply;
+import turntable.catalog.state.Command;
+import turntable.catalog.store.Operation;
+
+/**
+ * Gathers the batches that arrive while earlier entries are being replicated, and makes them one
+ * entry.
+ */
+final class Proposals {
+  /**
+   * The library sends one request at a time to each follower; more entries would only be smaller.
+   */
+  private static final int MAX_OPEN_ENTRIES = 2;
+
+  private static final long MAX_ENTRY_BYTES = 1 << 20;
+
+  /** About a second of work. Beyond it clients are told to try again. */
+  private static final long MAX_WAITING_BYTES = 64 << 20;
+
+  private record Proposal(int term, byte[] batch, CompletableFuture<Reply> reply) {}
+
+  private final RaftNode node;
+  private final RaftThread thread;
+
+  // Guarded by this, since network threads add.
+  private final Queue<Proposal> waiting = new ArrayDeque<>();
+  private long waitingBytes;
+  private int openEntries;
+  private boolean posted;
+
+  Proposals(RaftNode node, RaftThread thread) {
+    this.node = node;
+    this.thread = thread;
+  }
+
+  synchronized CompletableFuture<Reply> add(int term, byte[] batch) {
+    if (waitingBytes >= MAX_WAITING_BYTES) {
+      return CompletableFuture.completedFuture(new Reply.Unavailable());
+    }
+    Proposal proposal = new Proposal(term, batch, new CompletableFuture<>());
+    waiting.add(proposal);
+    waitingBytes += batch.length;
+    postIfDue();
+    return proposal.reply();
+  }
+
+  private synchronized void postIfDue() {
+    if (!posted && !waiting.isEmpty() && openEntries < MAX_OPEN_ENTRIES) {
+      posted = true;
+      thread.post(this::propose);
+    }
+  }
+
+  private synchronized List<Proposal> take() {
+    List<Proposal> taken = new ArrayList<>();
+    for (long bytes = 0;
+        bytes < MAX_ENTRY_BYTES
+            && !waiting.isEmpty()
+            && (taken.isEmpty() || waiting.element().term() == taken.getFirst().term()); ) {
+      taken.add(waiting.remove());
+      bytes += taken.getLast().batch().length;
+      waitingBytes -= taken.getLast().batch().length;
+    }
+    posted = false;
+    openEntries++;
+    postIfDue();
+    return taken;
+  }
+
+  private void propose() {
+    List<Proposal> taken = take();
+    if (taken.getFirst().term() != node.getTerm().getTerm()) {
+      answer(taken, null);
+      return;
+    }
+    Operation entry =
+        new Operation.Commands(
+            thread.scheduler().wallClockMillis(), taken.stream().map(Proposal::batch).toList());
+    var _ =
+        node.<List<List<Command.Result>>>replicate(entry)
+            .whenComplete((results, _) -> answer(taken, results));
+  }
+
+  private void answer(List<Proposal> taken, @Nullable Ordered<List<List<Command.Result>>> results) {
+    for (int i = 0; i < taken.size(); i++) {
+      taken
+          .get(i)
+          .reply()
+          .complete(
+              results == null
+                  ? new Reply.Unavailable()
+                  : new Reply.Results(results.getResult().get(i)));
+    }
+    synchronized (this) {
+      openEntries--;
+    }
+    postIfDue();
+  }
+}

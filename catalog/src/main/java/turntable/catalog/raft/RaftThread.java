@@ -1,0 +1,98 @@
+package turntable.catalog.raft;
+
+import io.microraft.executor.RaftNodeExecutor;
+import io.microraft.impl.task.LeaderBackoffResetTask;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import turntable.catalog.host.Scheduler;
+import turntable.net.Method;
+
+/**
+ * The member's thread. The first failure stops it for good: after a failed write or sync, nothing
+ * on disk can be promised.
+ */
+final class RaftThread implements RaftNodeExecutor {
+  /** The library sends again after 4 to 8 of these rounds, and sends no heartbeat meanwhile. */
+  private static final Duration RESEND_ROUND = Duration.ofMillis(40);
+
+  interface Task {
+    void run() throws IOException;
+  }
+
+  private final Scheduler scheduler;
+  private final CompletableFuture<Method.Nothing> stopped = new CompletableFuture<>();
+
+  RaftThread(Scheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  Scheduler scheduler() {
+    return scheduler;
+  }
+
+  CompletableFuture<Method.Nothing> stopped() {
+    return stopped;
+  }
+
+  boolean isStopped() {
+    return stopped.isDone();
+  }
+
+  void stop() {
+    stopped.complete(Method.NOTHING);
+  }
+
+  void post(Task task) {
+    scheduler.execute(() -> run(task));
+  }
+
+  void post(Task task, Duration delay) {
+    scheduler.schedule(() -> run(task), delay);
+  }
+
+  void background(Task task) {
+    scheduler.background(() -> run(task));
+  }
+
+  private void run(Task task) {
+    try {
+      if (!isStopped()) {
+        task.run();
+      }
+    } catch (IOException | RuntimeException | Error e) {
+      stopped.completeExceptionally(e);
+    }
+  }
+
+  /** For work that the library calls, since it would log a failure and carry on. */
+  void runOrThrow(Task task) {
+    run(task);
+    if (isStopped()) {
+      throw new IllegalStateException("this catalog member has stopped");
+    }
+  }
+
+  /**
+   * We call the library only from this thread, so what we check beforehand still holds when it
+   * acts.
+   */
+  @Override
+  public void execute(Runnable task) {
+    task.run();
+  }
+
+  @Override
+  public void submit(Runnable task) {
+    post(task::run);
+  }
+
+  /** The library's other timers count whole seconds; {@link Elections} does their work. */
+  @Override
+  public void schedule(Runnable task, long delay, TimeUnit unit) {
+    if (task instanceof LeaderBackoffResetTask) {
+      post(task::run, RESEND_ROUND);
+    }
+  }
+}

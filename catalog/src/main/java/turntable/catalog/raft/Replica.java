@@ -1,0 +1,315 @@
+package turntable.catalog.raft;
+
+import io.microraft.RaftConfig;
+import io.microraft.RaftEndpoint;
+import io.microraft.RaftNode;
+import io.microraft.RaftNodeStatus;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.RaftState;
+import io.microraft.model.log.BaseLogEntry;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.report.RaftTerm;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import turntable.catalog.host.Disk;
+import turntable.catalog.protocol.Protocol;
+import turntable.catalog.protocol.Reply;
+import turntable.catalog.protocol.Standing;
+import turntable.catalog.protocol.Standing.Trust;
+import turntable.catalog.raft.Message.Envelope;
+import turntable.catalog.state.CatalogState;
+import turntable.catalog.store.Identity;
+import turntable.catalog.store.Operation;
+import turntable.catalog.store.Snapshot;
+import turntable.catalog.store.SnapshotFiles;
+import turntable.catalog.store.StoredState;
+import turntable.net.Address;
+import turntable.net.Method;
+import turntable.net.Transport;
+
+/**
+ * A running member: the library's node, wired to our parts. Its public methods are for any thread,
+ * and never block.
+ */
+public final class Replica {
+  private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+
+  private record Group(Object source, List<Address> members) {}
+
+  private final Address self;
+  private final long incarnation;
+  private final Transport transport;
+  private final Disk disk;
+  private final RaftThread thread;
+  private final RaftNodeImpl node;
+  private final RaftState state;
+  private final DurableLog store;
+  private final Applier applier;
+  private final LogGuard guard;
+  private final Suspicion suspicion;
+  private final Elections elections;
+  private final Peers peers;
+  private final Proposals proposals;
+  private final CompletableFuture<Method.Nothing> ready = new CompletableFuture<>();
+  private final Set<Long> rejoining = new HashSet<>();
+  private int announcedTerm;
+  private volatile Identity identity;
+  private volatile BaseLogEntry logEnd;
+  private volatile Group group = new Group(this, List.of());
+
+  Replica(Machine machine, RaftThread thread, Identity identity, StoredState stored)
+      throws IOException {
+    this.self = machine.address();
+    this.transport = machine.transport();
+    this.disk = machine.disk();
+    this.thread = thread;
+    this.identity = identity;
+    incarnation = machine.random().nextLong();
+    Tuning tuning = machine.tuning();
+    // This also sizes the library's ring of entries, which must hold whatever was on disk.
+    int period = 4 * Math.max(tuning.snapshotEntries(), stored.entries().size());
+    TickClock clock = new TickClock();
+    store = new DurableLog(thread, stored.openLog(tuning.segmentBytes()), new SnapshotFiles(disk));
+    applier = new Applier(tuning, period, thread, store, this::raftState, this::rejoined);
+    Snapshot snapshot = stored.snapshot();
+    node =
+        (RaftNodeImpl)
+            RaftNode.newBuilder()
+                .setGroupId(LibraryModel.GROUP)
+                .setRestoredState(
+                    LibraryModel.restored(
+                        self,
+                        snapshot == null ? identity.members() : snapshot.header().members(),
+                        stored))
+                .setConfig(
+                    RaftConfig.newBuilder()
+                        .setLeaderHeartbeatTimeoutSecs(TickClock.SILENCE_TICKS)
+                        .setCommitCountToTakeSnapshot(period)
+                        .setMaxPendingLogEntryCount(period)
+                        .setTransferSnapshotsFromFollowersEnabled(false)
+                        .build())
+                .setExecutor(thread)
+                .setTransport(new Outbound())
+                .setStateMachine(applier)
+                .setStore(store)
+                .setClock(clock)
+                .build();
+    state = node.state();
+    logEnd = state.log().lastLogOrSnapshotEntry();
+    guard = new LogGuard(state);
+    suspicion = new Suspicion(incarnation, state);
+    elections = new Elections(node, clock, suspicion, machine.random());
+    peers = new Peers(transport, thread, elections::gone);
+    proposals = new Proposals(node, thread);
+  }
+
+  private RaftState raftState() {
+    return state;
+  }
+
+  private void rejoined(long named) {
+    suspicion.rejoined(named);
+  }
+
+  void start() throws IOException {
+    Transport.await(node.start());
+    transport.serve(
+        Envelope.METHOD,
+        envelope -> {
+          thread.post(() -> receive(envelope));
+          return CompletableFuture.completedFuture(Method.NOTHING);
+        });
+    tick();
+  }
+
+  private void receive(Envelope arrived) throws IOException {
+    for (Envelope envelope : suspicion.admit(arrived)) {
+      Message message = guard.admit(envelope);
+      if (message != null) {
+        node.handle(LibraryModel.toLibrary(envelope.with(message)));
+      }
+    }
+    review();
+  }
+
+  private final class Outbound implements io.microraft.transport.Transport {
+    @Override
+    public void send(RaftEndpoint target, RaftMessage message) {
+      Address to = Seat.addressOf(target);
+      Message released =
+          suspicion.release(
+              to,
+              LibraryModel.toMessage(
+                  message, state.log().lastLogOrSnapshotIndex(), state.commitIndex()));
+      if (released != null && !thread.isStopped()) {
+        transport.send(to, Envelope.METHOD, new Envelope(self, message.getTerm(), released));
+      }
+    }
+
+    @Override
+    public boolean isReachable(RaftEndpoint endpoint) {
+      return true;
+    }
+  }
+
+  private void tick() throws IOException {
+    logEnd = state.log().lastLogOrSnapshotEntry();
+    List<Address> others = members().stream().filter(member -> !member.equals(self)).toList();
+    List<Standing> answering = peers.of(others);
+    elections.tick(standing(), answering);
+    if (servingTerm().isPresent()) {
+      answering.stream().filter(each -> each.trust() == Trust.SUSPECT).forEach(this::offerRejoin);
+    }
+    peers.ask(others);
+    review();
+    thread.post(this::tick, TickClock.TICK);
+  }
+
+  /**
+   * Offered again for as long as the member is suspect, since it may pass the entry by in a
+   * snapshot.
+   */
+  private void offerRejoin(Standing suspect) {
+    if (rejoining.add(suspect.incarnation())) {
+      var _ =
+          node.replicate(new Operation.Rejoin(suspect.incarnation()))
+              .whenComplete((_, _) -> rejoining.remove(suspect.incarnation()));
+    }
+  }
+
+  private void review() throws IOException {
+    suspicion.review();
+    if (suspicion.trusted() && !identity.whole()) {
+      identity = new Identity(identity.members(), true);
+      identity.write(disk);
+    }
+    if (suspicion.trusted()) {
+      ready.complete(Method.NOTHING);
+    }
+    if (state.leader() != null && announcedTerm != state.term()) {
+      announcedTerm = state.term();
+      LOG.info("{} leads the catalog in term {}", Seat.addressOf(state.leader()), announcedTerm);
+    }
+    if (node.getStatus() == RaftNodeStatus.TERMINATED) {
+      LOG.info("{} is no longer a member of the catalog", self);
+      thread.stop();
+    }
+  }
+
+  /** Completes once this member is above suspicion. */
+  CompletableFuture<Method.Nothing> ready() {
+    return ready;
+  }
+
+  void closeFiles() throws IOException {
+    store.close();
+  }
+
+  public boolean isStopped() {
+    return thread.isStopped();
+  }
+
+  /** Holds only committed changes, but may be behind. */
+  public CatalogState state() {
+    return applier.state();
+  }
+
+  /**
+   * The term, if this member leads in it and has applied every commit of earlier terms. Others may
+   * know a later one.
+   */
+  public OptionalInt servingTerm() {
+    RaftTerm term = node.getTerm();
+    boolean serving =
+        node.getLocalEndpoint().equals(term.getLeaderEndpoint())
+            && applier.appliedTerm() == term.getTerm();
+    return serving ? OptionalInt.of(term.getTerm()) : OptionalInt.empty();
+  }
+
+  public Protocol.Term term() {
+    // Trust is read first, so that it covers the term that is reported.
+    boolean trusted = suspicion.trusted();
+    return new Protocol.Term(node.getTerm().getTerm(), trusted);
+  }
+
+  public List<Address> members() {
+    var effective = node.getEffectiveMembers();
+    Group known = group;
+    if (!known.source().equals(effective)) {
+      known = new Group(effective, Seat.addressesOf(effective.getMembers()));
+      group = known;
+    }
+    return known.members();
+  }
+
+  public Standing standing() {
+    RaftTerm term = node.getTerm();
+    RaftEndpoint leader = term.getLeaderEndpoint();
+    BaseLogEntry end = logEnd;
+    return new Standing(
+        self,
+        incarnation,
+        suspicion.trust(),
+        identity.whole(),
+        term.getTerm(),
+        leader == null ? null : Seat.addressOf(leader),
+        end.getTerm(),
+        end.getIndex(),
+        members());
+  }
+
+  public CompletableFuture<Reply> submit(int term, byte[] batch) {
+    return proposals.add(term, batch);
+  }
+
+  public void acceptLoss(List<Address> absent) {
+    thread.post(() -> elections.acceptLoss(absent));
+  }
+
+  public CompletableFuture<Reply> changeMembers(Address subject, boolean add) {
+    CompletableFuture<Reply> reply = new CompletableFuture<>();
+    thread.post(() -> {
+      List<Address> after =
+          Stream.concat(
+                  members().stream().filter(member -> !member.equals(subject)),
+                  add ? Stream.of(subject) : Stream.of())
+              .toList();
+      long healthy =
+          after.stream()
+              .map(member -> member.equals(self) ? standing() : peers.of(member))
+              .filter(each -> each != null && each.trust() == Trust.TRUSTED)
+              .count();
+      if (servingTerm().isEmpty() || node.getStatus() != RaftNodeStatus.ACTIVE) {
+        reply.complete(new Reply.Unavailable());
+      } else if (after.size() == members().size()) {
+        reply.complete(new Reply.Done(null));
+      } else if (healthy < Protocol.majorityOf(after.size())
+          && !(add && healthy == members().size())) {
+        reply.complete(
+            new Reply.Done(
+                "only "
+                    + healthy
+                    + " of the "
+                    + after.size()
+                    + " members would be up and caught up, which is no majority"));
+      } else {
+        var _ =
+            node.changeMembership(
+                    new Seat(subject),
+                    LibraryModel.mode(add),
+                    state.committedGroupMembers().getLogIndex())
+                .whenComplete((_, failure) ->
+                    reply.complete(
+                        failure == null ? new Reply.Done(null) : new Reply.Unavailable()));
+      }
+    });
+    return reply;
+  }
+}

@@ -1,0 +1,16 @@
+package turntable.catalog.raft;
+
+import turntable.catalog.state.Limits;
+
+/**
+ * Sizes that affect speed and memory, never outcomes.
+ *
+ * @param snapshotEntries a snapshot is taken after this many entries
+ * @param snapshotBytes or after this many bytes of them, or as many as the tails hold if that is
+ *     more
+ * @param segmentBytes the size at which the log starts a new file
+ */
+public record Tuning(Limits limits, int snapshotEntries, long snapshotBytes, long segmentBytes) {
+  /** A restart then replays a second or two of work. */
+  public static final Tuning DEFAULT = new Tuning(Limits.DEFAULT, 100_000, 64L << 20, 16L << 20);
+}

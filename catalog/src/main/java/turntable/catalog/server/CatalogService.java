@@ -1,0 +1,115 @@
+package turntable.catalog.server;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import turntable.catalog.api.ReadPoint;
+import turntable.catalog.host.Scheduler;
+import turntable.catalog.protocol.Protocol;
+import turntable.catalog.protocol.Reply;
+import turntable.catalog.protocol.Request;
+import turntable.catalog.raft.Replica;
+import turntable.catalog.state.CatalogState;
+import turntable.net.RpcException;
+import turntable.net.Transport;
+
+/** Answers clients from a replica. */
+public final class CatalogService {
+  private static final Reply UNAVAILABLE = new Reply.Unavailable();
+
+  private final Replica replica;
+  private final Scheduler scheduler;
+  private final FleetTracker fleet;
+
+  private CatalogService(Replica replica, Transport transport, Scheduler scheduler) {
+    this.replica = replica;
+    this.scheduler = scheduler;
+    fleet = new FleetTracker(transport, scheduler);
+  }
+
+  public static void serve(Replica replica, Transport transport, Scheduler scheduler) {
+    CatalogService service = new CatalogService(replica, transport, scheduler);
+    transport.serve(Protocol.ASK, request -> service.whileRunning(() -> service.answer(request)));
+    transport.serve(
+        Protocol.TERM, _ -> service.whileRunning(() -> completedFuture(replica.term())));
+    transport.serve(
+        Protocol.STANDING, _ -> service.whileRunning(() -> completedFuture(replica.standing())));
+    service.tick();
+  }
+
+  private <T> CompletableFuture<T> whileRunning(Supplier<CompletableFuture<T>> answer) {
+    return replica.isStopped()
+        ? CompletableFuture.failedFuture(
+            new RpcException(RpcException.Reason.NOT_SENT, "this member has stopped"))
+        : answer.get();
+  }
+
+  private void tick() {
+    if (!replica.isStopped()) {
+      replica.servingTerm().ifPresent(fleet::tick);
+      scheduler.schedule(this::tick, FleetTracker.TICK);
+    }
+  }
+
+  private CompletableFuture<Reply> answer(Request request) {
+    return switch (request) {
+      case Request.Heads(long[] ids) -> completedFuture(confirmable(state -> state.readPoint(ids)));
+      case Request.AllHeads _ -> slowly(() -> confirmable(CatalogState::allTables));
+      case Request.EntriesSince(long since, long min) -> {
+        Supplier<Reply> updates =
+            () -> from(min, state -> new Reply.Updates(state.entriesSince(since)));
+        yield since == 0 ? slowly(updates) : completedFuture(updates.get());
+      }
+      case Request.FindEntry find ->
+          completedFuture(
+              from(
+                  find.minPosition(),
+                  state -> new Reply.Found(state.entry(find.name()).orElse(null))));
+      case Request.ReadLog(long id, long after, long min) ->
+          completedFuture(
+              from(min, state -> new Reply.Log(state.tableLog(id, after).orElse(null))));
+      case Request.LargestTails(int limit) ->
+          slowly(() -> asLeader(_ -> new Reply.Tables(replica.state().largestTails(limit))));
+      case Request.OldestOpen _ ->
+          completedFuture(asLeader(term -> new Reply.Position(fleet.oldestOpenPosition(term))));
+      case Request.Submit(int term, Request.Commands commands) ->
+          replica.submit(term, Request.Commands.CODEC.toBytes(commands));
+      case Request.Heartbeat heartbeat ->
+          completedFuture(asLeader(term -> fleet.heard(term, heartbeat)));
+      case Request.Describe _ ->
+          completedFuture(new Reply.Description(replica.standing(), replica.state().totals()));
+      case Request.ChangeMembers change -> replica.changeMembers(change.subject(), change.add());
+      case Request.AcceptLoss accept -> {
+        replica.acceptLoss(accept.absent());
+        yield completedFuture(new Reply.Done(null));
+      }
+    };
+  }
+
+  /**
+   * The term is read before the state, so the state holds every commit acknowledged in that term or
+   * an earlier one.
+   */
+  private Reply confirmable(Function<CatalogState, ReadPoint> read) {
+    return asLeader(
+        term -> new Reply.Confirmable(term, replica.members(), read.apply(replica.state())));
+  }
+
+  private Reply asLeader(IntFunction<Reply> answer) {
+    OptionalInt term = replica.servingTerm();
+    return term.isPresent() ? answer.apply(term.getAsInt()) : UNAVAILABLE;
+  }
+
+  private Reply from(long minPosition, Function<CatalogState, Reply> answer) {
+    CatalogState state = replica.state();
+    return state.position() >= minPosition ? answer.apply(state) : UNAVAILABLE;
+  }
+
+  private CompletableFuture<Reply> slowly(Supplier<Reply> answer) {
+    return CompletableFuture.supplyAsync(answer, scheduler::background);
+  }
+}

@@ -1,0 +1,150 @@
+package turntable.catalog.server;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import turntable.catalog.api.Fleet;
+import turntable.catalog.api.Member;
+import turntable.catalog.host.Scheduler;
+import turntable.catalog.protocol.Protocol;
+import turntable.catalog.protocol.Reply;
+import turntable.catalog.protocol.Request;
+import turntable.net.Method;
+import turntable.net.Transport;
+
+/**
+ * The leader's view of who is alive. It counts its own ticks, not time, so its own pause evicts
+ * nobody. Its lock guards every field.
+ */
+final class FleetTracker {
+  static final Duration TICK = Duration.ofMillis(50);
+
+  private static final Logger LOG = LoggerFactory.getLogger(FleetTracker.class);
+
+  /** Longer than a cut-off leader takes to step down, so that it evicts nobody first. */
+  private static final int SILENCE_TICKS = 26;
+
+  /** Heartbeats slow down by a tick for each this many nodes, to bound the leader's work. */
+  private static final int NODES_PER_TICK = 250;
+
+  private static final int MIN_HEARTBEAT_TICKS = 2;
+  private static final int MAX_HEARTBEAT_TICKS = 8;
+
+  /** How long a silent node still holds clean-up back, since it may only be paused: 30 s. */
+  private static final int READER_TICKS = 600;
+
+  private record Heard(Member member, long tick, long oldestOpenPosition) {}
+
+  private final Transport transport;
+  private final Scheduler scheduler;
+  private final Map<String, Heard> alive = new TreeMap<>();
+  private final Map<String, Heard> silent = new HashMap<>();
+  private int term;
+  private long ticks;
+  private long changes;
+  private @Nullable Fleet published;
+
+  FleetTracker(Transport transport, Scheduler scheduler) {
+    this.transport = transport;
+    this.scheduler = scheduler;
+  }
+
+  synchronized Reply heard(int leaderTerm, Request.Heartbeat heartbeat) {
+    enter(leaderTerm);
+    // A new leader starts from the fleet that its clients know, before it tells them of any other.
+    if (ticks < SILENCE_TICKS) {
+      for (Member member : heartbeat.known()) {
+        if (!silent.containsKey(member.name())
+            && alive.putIfAbsent(member.name(), new Heard(member, ticks, 0)) == null) {
+          published = null;
+        }
+      }
+    }
+    Member self = heartbeat.self();
+    if (self != null) {
+      Heard before = alive.put(self.name(), new Heard(self, ticks, heartbeat.oldestOpenPosition()));
+      silent.remove(self.name());
+      if (before == null || !before.member().equals(self)) {
+        published = null;
+      }
+    }
+    if (published == null) {
+      published =
+          new Fleet(
+              (long) term << Integer.SIZE | ++changes,
+              alive.values().stream().map(Heard::member).toList());
+    }
+    return new Reply.Alive(
+        published.version() == heartbeat.fleetVersion() ? null : published,
+        (int) TICK.multipliedBy(heartbeatTicks()).toMillis());
+  }
+
+  /** Zero until a new leader has had time to hear from everyone. */
+  synchronized long oldestOpenPosition(int leaderTerm) {
+    enter(leaderTerm);
+    return ticks < SILENCE_TICKS
+        ? 0
+        : Stream.concat(alive.values().stream(), silent.values().stream())
+            .mapToLong(Heard::oldestOpenPosition)
+            .min()
+            .orElse(Long.MAX_VALUE);
+  }
+
+  synchronized void tick(int leaderTerm) {
+    enter(leaderTerm);
+    ticks++;
+    silent.values().removeIf(heard -> ticks - heard.tick() > READER_TICKS);
+    for (Heard heard : List.copyOf(alive.values())) {
+      long quiet = ticks - heard.tick();
+      if (quiet >= SILENCE_TICKS) {
+        evict(heard, heard, "is silent");
+      } else if (quiet >= heartbeatTicks() + 2) {
+        var _ =
+            transport
+                .call(
+                    heard.member().address(),
+                    Protocol.PING,
+                    Method.NOTHING,
+                    scheduler.after(TICK.multipliedBy(SILENCE_TICKS)))
+                .whenComplete((_, failure) -> {
+                  if (failure != null && Protocol.isGone(failure)) {
+                    evict(
+                        heard,
+                        new Heard(heard.member(), heard.tick(), Long.MAX_VALUE),
+                        "is not listening");
+                  }
+                });
+      }
+    }
+  }
+
+  /** Does nothing if the node has been heard from since. */
+  private synchronized void evict(Heard last, Heard remembered, String why) {
+    if (alive.remove(last.member().name(), last)) {
+      LOG.info("{} {}, and leaves the fleet", last.member().name(), why);
+      silent.put(last.member().name(), remembered);
+      published = null;
+    }
+  }
+
+  private int heartbeatTicks() {
+    return Math.min(MIN_HEARTBEAT_TICKS + alive.size() / NODES_PER_TICK, MAX_HEARTBEAT_TICKS);
+  }
+
+  private void enter(int leaderTerm) {
+    if (leaderTerm > term) {
+      term = leaderTerm;
+      ticks = 0;
+      changes = 0;
+      alive.clear();
+      silent.clear();
+      published = null;
+    }
+  }
+}

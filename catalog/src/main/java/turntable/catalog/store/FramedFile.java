@@ -1,0 +1,126 @@
+package turntable.catalog.store;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.Iterator;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+import turntable.catalog.host.Disk;
+
+/** A file of checksummed frames, the first of which holds the format's version. */
+final class FramedFile {
+  static final String UNFINISHED = "unfinished-";
+
+  private static final int MAGIC = 0x5454_4341;
+  private static final int VERSION = 1;
+  private static final int HEADER_BYTES = 3 * Integer.BYTES;
+
+  /**
+   * A large file is synced as it is written, so that the log's own syncs never queue behind much.
+   */
+  private static final int SYNC_BYTES = 2 << 20;
+
+  /** TORN is what a crash in the middle of the last write leaves; DAMAGED is anything worse. */
+  enum Ending {
+    CLEAN,
+    TORN,
+    DAMAGED
+  }
+
+  record Extent(long goodBytes, Ending ending) {}
+
+  private FramedFile() {}
+
+  static Disk.Output create(Disk disk, String name) throws IOException {
+    Disk.Output output = disk.create(name);
+    output.append(
+        frame(ByteBuffer.allocate(2 * Integer.BYTES).putInt(MAGIC).putInt(VERSION).array()));
+    return output;
+  }
+
+  /** Writes a whole file, which appears under its name complete or not at all. */
+  static void publish(Disk disk, String name, Iterator<byte[]> bodies) throws IOException {
+    try (Disk.Output output = create(disk, UNFINISHED + name)) {
+      long unsynced = 0;
+      while (bodies.hasNext()) {
+        byte[] body = bodies.next();
+        output.append(frame(body));
+        unsynced += body.length;
+        if (unsynced >= SYNC_BYTES) {
+          output.sync();
+          unsynced = 0;
+        }
+      }
+      output.sync();
+    }
+    disk.rename(UNFINISHED + name, name);
+  }
+
+  static byte[] frame(byte[] body) {
+    ByteBuffer frame =
+        ByteBuffer.allocate(HEADER_BYTES + body.length)
+            .putInt(body.length)
+            .putInt(checksum(body, 0, body.length));
+    return frame.putInt(checksum(frame.array(), 0, 2 * Integer.BYTES)).put(body).array();
+  }
+
+  /** Passes on each frame, up to the first that is bad or that {@code bodies} refuses. */
+  static Extent read(Disk disk, String name, Predicate<byte[]> bodies) throws IOException {
+    try (InputStream in = disk.open(name)) {
+      for (long good = 0; ; ) {
+        byte[] header = in.readNBytes(HEADER_BYTES);
+        if (header.length == 0) {
+          return new Extent(good, Ending.CLEAN);
+        }
+        byte[] body = isHeader(header, 0) ? in.readNBytes(ByteBuffer.wrap(header).getInt()) : null;
+        if (body == null
+            || body.length != ByteBuffer.wrap(header).getInt()
+            || checksum(body, 0, body.length) != ByteBuffer.wrap(header).getInt(Integer.BYTES)) {
+          return new Extent(good, holdsHeader(in.readAllBytes()) ? Ending.DAMAGED : Ending.TORN);
+        }
+        if (good == 0) {
+          checkVersion(name, body);
+        } else if (!bodies.test(body)) {
+          return new Extent(good, Ending.DAMAGED);
+        }
+        good += HEADER_BYTES + body.length;
+      }
+    }
+  }
+
+  private static void checkVersion(String name, byte[] body) throws IOException {
+    ByteBuffer fields = ByteBuffer.wrap(body);
+    if (body.length < 2 * Integer.BYTES || fields.getInt() != MAGIC) {
+      throw new IOException(name + " is not a catalog file");
+    }
+    int version = fields.getInt();
+    if (version != VERSION) {
+      throw new IOException(
+          name
+              + " has format version "
+              + version
+              + ", and this build reads only version "
+              + VERSION
+              + "; use a newer build");
+    }
+  }
+
+  private static boolean holdsHeader(byte[] bytes) {
+    return IntStream.range(0, bytes.length).anyMatch(at -> isHeader(bytes, at));
+  }
+
+  private static boolean isHeader(byte[] bytes, int at) {
+    ByteBuffer fields = ByteBuffer.wrap(bytes);
+    return at + HEADER_BYTES <= bytes.length
+        && fields.getInt(at) >= 0
+        && fields.getInt(at + 2 * Integer.BYTES) == checksum(bytes, at, 2 * Integer.BYTES);
+  }
+
+  private static int checksum(byte[] bytes, int from, int length) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes, from, length);
+    return (int) crc.getValue();
+  }
+}

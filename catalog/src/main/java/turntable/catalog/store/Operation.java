@@ -1,0 +1,30 @@
+package turntable.catalog.store;
+
+import java.util.List;
+import turntable.net.Address;
+
+/** What a log entry holds. */
+public sealed interface Operation {
+  /** Each batch is the bytes of one client's commands. */
+  record Commands(long timeMillis, List<byte[]> batches) implements Operation {}
+
+  /** A leader's first entry. Once it is applied, the leader's state holds every earlier commit. */
+  record NewTerm() implements Operation {}
+
+  /** Proof for the member with this incarnation that the log has grown since it started. */
+  record Rejoin(long incarnation) implements Operation {}
+
+  /** {@code members} is the group after {@code subject} was added or removed. */
+  record ChangeMembers(List<Address> members, Address subject) implements Operation {}
+
+  /** About how much room it takes, in memory or on the wire. */
+  default long weight() {
+    long bytes = 64;
+    if (this instanceof Commands commands) {
+      for (byte[] batch : commands.batches()) {
+        bytes += batch.length;
+      }
+    }
+    return bytes;
+  }
+}

@@ -1,0 +1,237 @@
+package turntable.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static turntable.catalog.TestGroup.soon;
+import static turntable.net.Transport.await;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import turntable.catalog.api.CatalogStatus.Health;
+import turntable.catalog.api.CommitId;
+import turntable.catalog.api.Member;
+import turntable.catalog.api.Outcome;
+import turntable.catalog.api.ReadPoint;
+import turntable.catalog.api.TableHead;
+import turntable.net.Address;
+import turntable.net.Deadline;
+import turntable.net.Network;
+import turntable.net.RpcException;
+
+class CatalogNodeTest {
+  private static final long TABLE = 7;
+  private static final long[] TABLES = {TABLE};
+
+  @TempDir Path root;
+  private TestGroup group;
+  private CatalogClient client;
+  private long unique;
+  private long written;
+
+  private void startGroup(int size) throws IOException {
+    group = new TestGroup(root, size);
+    client = group.client(group.network());
+    assertThat(await(client.commit(Commits.create(new CommitId(0, ++unique), TABLE), soon())))
+        .isInstanceOf(Outcome.Committed.class);
+  }
+
+  @AfterEach
+  void stopGroup() {
+    group.close();
+  }
+
+  /** Checks that every earlier write is there, then adds a chain of them one entry at a time. */
+  private void write(int count) {
+    ReadPoint point = await(client.readPoint(TABLES, soon()));
+    TableHead head = point.tables().get(TABLE);
+    assertThat(head.version()).isEqualTo(written);
+    long chain = ++unique;
+    for (int link = 0; link < count; link++) {
+      Outcome outcome =
+          await(
+              client.commit(
+                  Commits.write(
+                      new CommitId(point.position(), ++unique), Commits.link(head, chain, link, 1)),
+                  soon()));
+      assertThat(((Outcome.Committed) outcome).versions()).containsExactly(++written);
+    }
+    assertThat(
+            await(client.tableLog(TABLE, 0, point.position() + count, soon())).orElseThrow().tail())
+        .hasSize((int) written);
+  }
+
+  private Address leader() {
+    await(client.readPoint(TABLES, soon()));
+    return await(client.status(soon())).leader();
+  }
+
+  private static void eventually(BooleanSupplier condition) {
+    for (Deadline deadline = soon(); !condition.getAsBoolean(); LockSupport.parkNanos(5_000_000)) {
+      assertThat(deadline.passed()).isFalse();
+    }
+  }
+
+  @Test
+  void aPipelinedChainStaysInOrderThroughTheLeadersDeath() throws IOException {
+    startGroup(3);
+    Address leader = leader();
+    TableHead head = await(client.allTables(soon())).tables().get(TABLE);
+    List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
+    for (int link = 0; link < 20_000; link++) {
+      outcomes.add(
+          client.commit(
+              Commits.write(new CommitId(1, ++unique), Commits.link(head, 9, link, 1)), soon()));
+      if (link == 10_000) {
+        group.stop(leader);
+      }
+    }
+    for (CompletableFuture<Outcome> outcome : outcomes) {
+      assertThat(((Outcome.Committed) await(outcome)).versions()).containsExactly(++written);
+    }
+  }
+
+  @Test
+  void membersReturnOneAtATimeWithIntactEmptyAndDamagedDisks() throws IOException {
+    startGroup(3);
+    for (int round = 0; round < 3; round++) {
+      write(100);
+      Address victim = leader();
+      group.stop(victim);
+      write(100);
+      if (round == 1) {
+        group.wipe(victim);
+      }
+      if (round == 2) {
+        Files.write(group.files(victim, "snapshot-").getLast(), new byte[100]);
+      }
+      group.start(victim);
+      group.awaitReady(victim);
+    }
+    write(1);
+  }
+
+  @Test
+  void aRestartOfAllWaitsForAll() throws IOException {
+    startGroup(3);
+    write(100);
+    group.members.forEach(group::stop);
+    group.start(group.members.get(0));
+    group.start(group.members.get(1));
+    assertThatThrownBy(
+            () -> await(client.readPoint(TABLES, Deadline.after(Duration.ofMillis(700)))))
+        .isInstanceOf(RpcException.class);
+    group.start(group.members.get(2));
+    write(1);
+  }
+
+  @Test
+  void anOperatorCanGoOnWithoutAMember() throws IOException {
+    startGroup(3);
+    Address absent = leader();
+    write(10);
+    group.members.forEach(group::stop);
+    for (Address member : group.members) {
+      if (!member.equals(absent)) {
+        group.start(member);
+      }
+    }
+    eventually(() -> await(client.status(soon())).with(Health.SUSPECT).size() == 2);
+    assertThatThrownBy(() -> await(client.administration().recoverWithout(List.of(), soon())))
+        .hasMessageContaining(absent.toString());
+    await(client.administration().recoverWithout(List.of(absent), soon()));
+    write(1);
+  }
+
+  @Test
+  void losingMostDisksNeedsAnOperator() throws IOException {
+    startGroup(3);
+    Address survivor = leader();
+    write(10);
+    List<Address> lost = group.members.stream().filter(member -> !member.equals(survivor)).toList();
+    lost.forEach(group::stop);
+    for (Address member : lost) {
+      group.wipe(member);
+      group.start(member);
+    }
+    assertThatThrownBy(
+            () -> await(client.readPoint(TABLES, Deadline.after(Duration.ofMillis(700)))))
+        .isInstanceOf(RpcException.class);
+    eventually(() -> await(client.status(soon())).with(Health.LOST_DISK).equals(lost));
+    await(client.administration().recoverWithout(List.of(), soon()));
+    write(1);
+  }
+
+  @Test
+  void aGroupGrowsFromOneAndOutlivesItsFounder() throws IOException {
+    startGroup(1);
+    Address founder = group.members.getFirst();
+    for (int i = 0; i < 3; i++) {
+      write(30);
+      Address added = group.freeAddress();
+      assertThatThrownBy(() -> await(client.administration().addMember(added, soon())))
+          .hasMessageContaining("start it first");
+      group.members.add(added);
+      group.start(added);
+      eventually(() ->
+          client
+              .administration()
+              .addMember(added, soon())
+              .handle((_, failure) -> failure == null)
+              .join());
+      group.awaitReady(added);
+    }
+    eventually(() ->
+        client
+            .administration()
+            .removeMember(founder, soon())
+            .handle((_, failure) -> failure == null)
+            .join());
+    group.stop(founder);
+    write(1);
+    assertThat(await(client.status(soon())).with(Health.UP)).hasSize(3).doesNotContain(founder);
+  }
+
+  @Test
+  void aLoneMemberRestartsButRefusesADamagedOrEmptyDisk() throws IOException {
+    startGroup(1);
+    Address only = group.members.getFirst();
+    write(100);
+    group.stop(only);
+    assertThatThrownBy(() -> CatalogNode.create(group.directory(only), group.members))
+        .hasMessageContaining("already holds");
+    group.start(only);
+    write(100);
+    group.stop(only);
+    Files.write(group.files(only, "snapshot-").getLast(), new byte[100]);
+    assertThatThrownBy(() -> group.start(only)).hasMessageContaining("is damaged");
+    group.wipe(only);
+    assertThatThrownBy(() -> group.start(only)).hasMessageContaining("holds no catalog");
+  }
+
+  @Test
+  void theFleetSurvivesANewLeaderAndDropsADeadNode() throws IOException {
+    startGroup(3);
+    write(10);
+    Network network = group.network();
+    Member engine = new Member("engine", Member.Role.ENGINE_A, network.address(), "z", 1);
+    group.client(network).join(engine, () -> 5);
+    eventually(() -> client.fleet().members().contains(engine));
+    long version = client.fleet().version();
+    group.stop(leader());
+    eventually(() -> client.fleet().version() != version);
+    assertThat(client.fleet().members()).containsExactly(engine);
+    eventually(() -> await(client.advanceHorizon(9, soon())) == 5);
+    network.close();
+    eventually(() -> client.fleet().members().isEmpty());
+  }
+}
