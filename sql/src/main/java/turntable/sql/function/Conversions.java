@@ -71,7 +71,7 @@ final class Conversions {
     return toPlainType(from.kind(), to);
   }
 
-  private static String asText(Object value, SqlType from, SqlType to, Environment environment) {
+  static String asText(Object value, SqlType from, SqlType to, Environment environment) {
     if (from.equals(SqlType.BOOL) && to.kind() != TypeKind.NAME) {
       return value.toString();
     }

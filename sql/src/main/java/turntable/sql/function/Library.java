@@ -5,7 +5,22 @@ final class Library {
   private Library() {}
 
   static Registry build() {
-    return new Registry();
+    Registry registry = new Registry();
+    IntegerFunctions.register(registry);
+    FloatFunctions.register(registry);
+    NumericFunctions.register(registry);
+    TextFunctions.register(registry);
+    LikePatterns.register(registry);
+    BinaryFunctions.register(registry);
+    DateTimeFunctions.register(registry);
+    DateTimeFields.register(registry);
+    ArrayFunctions.register(registry);
+    GeneralFunctions.register(registry);
+    Series.register(registry);
+    Aggregates.register(registry);
+    Statistics.register(registry);
+    ListAggregates.register(registry);
+    return registry;
   }
 
   static boolean isMissing(String name) {

@@ -261,10 +261,10 @@ public final class Types {
       case NUMERIC -> new NumericCodec(type);
       case TEXT, VARCHAR, BPCHAR, NAME, CHAR, UNKNOWN, VOID -> new TextCodec(type);
       case BYTEA -> new ByteaCodec();
-      case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> new IntegerCodec(TypeKind.INT8);
-      case INTERVAL -> new TextCodec(type);
+      case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> new DateTimeCodec(type);
+      case INTERVAL -> new IntervalCodec(type);
       case UUID -> new UuidCodec();
-      case JSON, JSONB -> new TextCodec(type);
+      case JSON, JSONB -> new JsonCodec(type.kind());
       case OID, REGCLASS, REGTYPE, REGPROC, REGNAMESPACE -> new ObjectIdCodec(type.kind());
       case RECORD -> new RecordCodec();
     };

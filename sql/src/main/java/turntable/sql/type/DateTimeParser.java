@@ -1,0 +1,362 @@
+package turntable.sql.type;
+
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.type.DateTimeTokens.Token;
+
+/** Reads dates, times and timestamps in every form that PostgreSQL does with DateStyle ISO, MDY. */
+final class DateTimeParser {
+  private static final int UNSET = Integer.MIN_VALUE;
+  private static final int MAX_OFFSET_HOURS = 15;
+
+  private final String text;
+  private final TypeKind kind;
+  private final Environment environment;
+  private int year = UNSET;
+  private int month = UNSET;
+  private int day = UNSET;
+  private long time = UNSET;
+  private @Nullable ZoneId zone;
+  private @Nullable Long special;
+  private boolean shortYear;
+  private boolean namedMonth;
+  private boolean dayIsOfYear;
+  private boolean beforeChrist;
+  private String meridiem = "";
+  private String previousWord = "";
+
+  private DateTimeParser(String text, TypeKind kind, Environment environment) {
+    this.text = text;
+    this.kind = kind;
+    this.environment = environment;
+  }
+
+  static long parse(String text, TypeKind kind, Environment environment) {
+    DateTimeParser parser = new DateTimeParser(text, kind, environment);
+    for (Token token : DateTimeTokens.split(text, kind)) {
+      parser.read(token);
+    }
+    return parser.result();
+  }
+
+  private void read(Token token) {
+    switch (token.shape()) {
+      case CLOCK -> clock(token.text());
+      case SIGNED -> offset(token.text());
+      case JOINED -> joined(token.text());
+      case NUMBER -> number(token.text());
+      case WORD -> word(token.text());
+    }
+    previousWord = token.text();
+  }
+
+  private void joined(String field) {
+    if ((month == UNSET || day == UNSET)
+        && !(kind == TypeKind.TIME && (time != UNSET || previousWord.equals("t")))) {
+      date(field);
+    } else if (!Texts.isDigit(field.charAt(0))) {
+      setZone(Zones.parse(field));
+    } else {
+      int sign = field.indexOf('-');
+      require(sign > 0);
+      offset(field.substring(sign));
+      runTogether(field.substring(0, sign));
+    }
+  }
+
+  private void date(String field) {
+    List<String> numbers = new ArrayList<>();
+    int start = 0;
+    while (start < field.length()) {
+      boolean digits = Texts.isDigit(field.charAt(start));
+      int end = start;
+      while (end < field.length()
+          && (digits ? Texts.isDigit(field.charAt(end)) : Texts.isLetter(field.charAt(end)))) {
+        end++;
+      }
+      if (digits) {
+        numbers.add(field.substring(start, end));
+      } else if (end > start) {
+        require(month == UNSET);
+        month = CalendarNames.month(field.substring(start, end));
+        require(month > 0);
+        namedMonth = true;
+      }
+      start = Math.max(end, start + 1);
+    }
+    numbers.forEach(this::datePart);
+    require(hasDate() && time == UNSET);
+  }
+
+  private void number(String field) {
+    int point = field.indexOf('.');
+    if (previousWord.equals("j") || previousWord.equals("julian")) {
+      setDate(integer(point < 0 ? field : field.substring(0, point)) - DateTimes.JULIAN_EPOCH);
+      if (point >= 0) {
+        setTime((long) (Double.parseDouble("0" + field.substring(point)) * DateTimes.DAY));
+      }
+    } else if (kind == TypeKind.TIME
+        || (point > 2 && hasDate())
+        || (point < 0 && field.length() >= 6 && (time == UNSET || year == UNSET))) {
+      runTogether(field);
+    } else if (point >= 0) {
+      date(field);
+    } else {
+      datePart(field);
+    }
+  }
+
+  /** Gives a number to the first field that it can be, month before day. */
+  private void datePart(String digits) {
+    int value = integer(digits);
+    if (hasDate()) {
+      runTogether(digits);
+    } else if (year == UNSET
+        && (day != UNSET || (digits.length() > 2 && (month == UNSET || namedMonth)))) {
+      year = value;
+      shortYear = digits.length() <= 2;
+    } else if (digits.length() == 3 && month == UNSET && value >= 1 && value <= 366) {
+      month = 1;
+      day = value;
+      dayIsOfYear = true;
+    } else if (month == UNSET) {
+      month = value;
+    } else {
+      day = value;
+    }
+  }
+
+  /** A date such as 20240229, or a time such as 1530 or 153059.5. */
+  private void runTogether(String field) {
+    int length = field.contains(".") ? field.indexOf('.') : field.length();
+    if (kind != TypeKind.TIME && !hasDate() && length >= 6 && length == field.length()) {
+      require(year == UNSET && month == UNSET);
+      year = integer(field.substring(0, length - 4));
+      month = integer(field.substring(length - 4, length - 2));
+      day = integer(field.substring(length - 2));
+      shortYear = length == 6;
+    } else {
+      require(length == 4 || length == 6);
+      clock(
+          field.substring(0, 2)
+              + ":"
+              + field.substring(2, 4)
+              + ":"
+              + (length == 4 ? "0" : "")
+              + field.substring(4));
+    }
+  }
+
+  private void clock(String field) {
+    long micros = clockMicros(field, this::badFormat, this::overflow);
+    checkRange(micros <= DateTimes.DAY);
+    setTime(micros);
+  }
+
+  /** Reads h:m, h:m:s or m:s.f, for intervals too. */
+  static long clockMicros(
+      String field, Supplier<SqlException> badFormat, Supplier<SqlException> overflow) {
+    int point = field.indexOf('.');
+    String[] parts = (point < 0 ? field : field.substring(0, point)).split(":", -1);
+    if (parts.length < 2
+        || parts.length > 3
+        || field.indexOf('-') >= 0
+        || (point >= 0 && !Numerics.isDecimal("0" + field.substring(point)))) {
+      throw badFormat.get();
+    }
+    try {
+      long[] values = new long[3];
+      for (int i = 0; i < parts.length; i++) {
+        values[point >= 0 ? 3 - parts.length + i : i] =
+            parts[i].isEmpty() ? 0 : Long.parseLong(parts[i]);
+      }
+      if (values[1] > 59 || values[2] > 60) {
+        throw overflow.get();
+      }
+      long fraction =
+          point < 0
+              ? 0
+              : (long)
+                  Math.rint(Double.parseDouble("0" + field.substring(point)) * DateTimes.SECOND);
+      return Math.addExact(
+          Math.multiplyExact(values[0], DateTimes.HOUR),
+          values[1] * DateTimes.MINUTE + values[2] * DateTimes.SECOND + fraction);
+    } catch (ArithmeticException | NumberFormatException e) {
+      throw overflow.get();
+    }
+  }
+
+  private void offset(String field) {
+    String[] parts = field.substring(1).split(":", -1);
+    int hours = integer(parts[0]);
+    int minutes = parts.length > 1 ? integer(parts[1]) : 0;
+    int seconds = parts.length > 2 ? integer(parts[2]) : 0;
+    if (parts.length == 1 && field.length() > 3) {
+      minutes = hours % 100;
+      hours /= 100;
+    }
+    if (hours > MAX_OFFSET_HOURS || minutes > 59 || seconds > 59) {
+      throw new SqlException(
+          SqlState.INVALID_TIME_ZONE_DISPLACEMENT_VALUE,
+          "time zone displacement out of range: \"" + text + "\"");
+    }
+    require(parts.length <= 3);
+    setZone(
+        Zones.fixed(
+            (field.startsWith("-") ? -1L : 1L) * (hours * 3600L + minutes * 60L + seconds)));
+  }
+
+  private void word(String word) {
+    switch (word) {
+      case "at", "on", "t", "j", "julian", "ad" -> {}
+      case "bc" -> beforeChrist = true;
+      case "am", "pm" -> meridiem = word;
+      case "infinity" -> special = DateTimes.INFINITY;
+      case "-infinity" -> special = DateTimes.NEGATIVE_INFINITY;
+      case "epoch" -> special = 0L;
+      case "allballs" -> {
+        setTime(0);
+        setZone(ZoneOffset.UTC);
+      }
+      case "today" -> setDate(DateTimes.date(now()));
+      case "tomorrow" -> setDate(DateTimes.date(now()) + 1);
+      case "yesterday" -> setDate(DateTimes.date(now()) - 1);
+      case "now" -> {
+        setDate(DateTimes.date(now()));
+        setTime(DateTimes.timeOfDay(now()));
+        setZone(
+            Zones.fixed(DateTimes.offsetAt(environment.transactionTime(), environment.timeZone())));
+      }
+      default -> name(word);
+    }
+  }
+
+  private void name(String word) {
+    int named = CalendarNames.month(word);
+    if (named == 0) {
+      if (!CalendarNames.isWeekday(word)) {
+        setZone(Zones.find(word));
+      }
+      return;
+    }
+    if (month != UNSET) {
+      // The number that was taken for the month, as in "8 January 1999", was the day.
+      require(!namedMonth && day == UNSET && month >= 1 && month <= 31);
+      day = month;
+    }
+    month = named;
+    namedMonth = true;
+  }
+
+  private long now() {
+    return DateTimes.toLocal(environment.transactionTime(), environment.timeZone());
+  }
+
+  private long result() {
+    if (special != null && kind != TypeKind.TIME) {
+      return special;
+    }
+    long clock = timeOfDay();
+    if (kind == TypeKind.TIME) {
+      require(time != UNSET);
+      if (hasDate()) {
+        epochDay();
+      }
+      return clock;
+    }
+    long date = epochDay();
+    if (kind == TypeKind.DATE) {
+      return DateTimes.checkDate(date);
+    }
+    long local = DateTimes.midnight(date) + clock;
+    return kind == TypeKind.TIMESTAMP
+        ? DateTimes.checkTimestamp(local)
+        : DateTimes.toInstant(local, zone == null ? environment.timeZone() : zone);
+  }
+
+  private long timeOfDay() {
+    long clock = time == UNSET ? 0 : time;
+    if (meridiem.isEmpty()) {
+      return clock;
+    }
+    checkRange(clock < 13 * DateTimes.HOUR);
+    return clock % (12 * DateTimes.HOUR) + (meridiem.equals("pm") ? 12 * DateTimes.HOUR : 0);
+  }
+
+  private long epochDay() {
+    checkRange(year != 0 || (shortYear && !beforeChrist));
+    checkRange(
+        (month == UNSET || (month >= 1 && month <= 12))
+            && (day == UNSET || dayIsOfYear || (day >= 1 && day <= 31)));
+    require(hasDate());
+    int fullYear = beforeChrist ? 1 - year : shortYear ? year + (year < 70 ? 2000 : 1900) : year;
+    try {
+      return dayIsOfYear
+          ? LocalDate.of(fullYear, 1, 1).toEpochDay() + day - 1
+          : LocalDate.of(fullYear, month, day).toEpochDay();
+    } catch (DateTimeException e) {
+      throw overflow();
+    }
+  }
+
+  private boolean hasDate() {
+    return year != UNSET && month != UNSET && day != UNSET;
+  }
+
+  private void setDate(long epochDay) {
+    require(year == UNSET && month == UNSET);
+    LocalDate date = LocalDate.ofEpochDay(epochDay);
+    beforeChrist = date.getYear() <= 0;
+    year = beforeChrist ? 1 - date.getYear() : date.getYear();
+    month = date.getMonthValue();
+    day = date.getDayOfMonth();
+  }
+
+  private void setTime(long micros) {
+    require(time == UNSET);
+    time = micros;
+  }
+
+  private void setZone(@Nullable ZoneId found) {
+    require(zone == null && found != null);
+    zone = found;
+  }
+
+  private int integer(String digits) {
+    require(!digits.isEmpty() && digits.chars().allMatch(Texts::isDigit));
+    try {
+      return Integer.parseInt(digits);
+    } catch (NumberFormatException e) {
+      throw overflow();
+    }
+  }
+
+  private void require(boolean wellFormed) {
+    if (!wellFormed) {
+      throw badFormat();
+    }
+  }
+
+  private void checkRange(boolean inRange) {
+    if (!inRange) {
+      throw overflow();
+    }
+  }
+
+  private SqlException badFormat() {
+    return DateTimeTokens.badFormat(text, kind);
+  }
+
+  private SqlException overflow() {
+    return new SqlException(
+        SqlState.DATETIME_FIELD_OVERFLOW, "date/time field value out of range: \"" + text + "\"");
+  }
+}
