@@ -2,15 +2,23 @@ package turntable.blob;
 
 /** The store could not serve a request. */
 public final class BlobException extends RuntimeException {
-  private final boolean missing;
-
-  public BlobException(String message, boolean missing) {
-    super(message);
-    this.missing = missing;
+  public enum Reason {
+    /** Every replica answered that it has no such object. */
+    MISSING,
+    /** Too few nodes answered. Trying again may help. */
+    UNAVAILABLE,
+    /** Too few nodes have room. */
+    FULL
   }
 
-  /** Whether every replica answered that it has no such object; otherwise trying again may help. */
-  public boolean missing() {
-    return missing;
+  private final Reason reason;
+
+  public BlobException(Reason reason, String message) {
+    super(message);
+    this.reason = reason;
+  }
+
+  public Reason reason() {
+    return reason;
   }
 }

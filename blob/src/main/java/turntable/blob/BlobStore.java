@@ -7,7 +7,12 @@ public interface BlobStore {
   /** Returns once the object is durable. A name is never used for two contents. */
   void put(String name, byte[] contents);
 
-  byte[] get(String name, long offset, int length);
+  /** Several ranges of one object, end to end, for the price of one request. */
+  byte[] get(String name, int[] offsets, int[] lengths);
+
+  default byte[] get(String name, int offset, int length) {
+    return get(name, new int[] {offset}, new int[] {length});
+  }
 
   /** Up to {@code limit} names after {@code after}, in order. */
   List<String> list(String after, int limit);

@@ -19,8 +19,12 @@ public interface Tables {
   /** A table that is not committed yet. */
   Snapshot empty(long tableId, Definition.Table definition);
 
-  /** Tells the cache of a commit that this node has seen succeed, which saves fetching it. */
-  void committed(long tableId, long version, long position, Change change);
+  /**
+   * Tells the cache of a commit that this node has seen succeed, which saves fetching it, and
+   * starts upkeep in the background if that is due. Never blocks.
+   */
+  void committed(
+      long tableId, long version, long position, Change change, Definition.Table definition);
 
   /** The changes after one version through another, oldest first. */
   List<Change> changesBetween(

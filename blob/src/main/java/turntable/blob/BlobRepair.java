@@ -1,0 +1,261 @@
+package turntable.blob;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import turntable.catalog.api.Catalog;
+import turntable.catalog.api.Member;
+import turntable.net.Transport;
+
+/**
+ * Brings every object back to its full number of copies, and moves groups when nodes come and go.
+ * Each step is safe to repeat, so it keeps no state and two may run at once.
+ */
+public final class BlobRepair {
+  /**
+   * What a round found.
+   *
+   * @param objects counted once each, among the nodes that answered
+   * @param copied copies made
+   * @param shortGroups groups that still have a member that is down, full or lacks an object
+   * @param movingGroups groups that are changing nodes
+   */
+  public record Report(
+      long objects, long copied, int shortGroups, int movingGroups, List<String> nodesDown) {
+    public boolean healthy() {
+      return shortGroups == 0 && movingGroups == 0;
+    }
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(BlobRepair.class);
+  private static final Duration WAIT = Duration.ofSeconds(10);
+  private static final Duration SCRUB_WAIT = Duration.ofMinutes(30);
+
+  /** Each holds one object in memory. */
+  private static final int GROUPS_AT_ONCE = 8;
+
+  public static final int GROUPS = Placement.GROUPS;
+
+  private final Catalog catalog;
+  private final Nodes nodes;
+  private final PlacementEntry entry;
+
+  public BlobRepair(Transport transport, Catalog catalog) {
+    this.catalog = catalog;
+    nodes = new Nodes(transport, catalog);
+    entry = new PlacementEntry(catalog);
+  }
+
+  /** One round. When all is well it costs one small request to each node. */
+  public Report repair() {
+    PlacementEntry.Found found = entry.require();
+    Placement map = found.placement();
+    List<String> all = map.nodes().stream().map(Placement.Node::name).toList();
+    Map<String, BlobProtocol.Digests> digests =
+        nodes.ask(
+            map,
+            nodes.preferAlive(all, 1),
+            BlobProtocol.DIGESTS,
+            new BlobProtocol.Fence(map.version()),
+            WAIT);
+    LongAdder copied = new LongAdder();
+    List<Boolean> whole =
+        IntStream.range(0, GROUPS)
+            .boxed()
+            .gather(
+                java.util.stream.Gatherers.mapConcurrent(
+                    GROUPS_AT_ONCE, group -> repairGroup(map, group, digests, copied)))
+            .toList();
+    Placement next =
+        map.advance(whole::get).filter(changed -> entry.replace(found, changed)).orElse(map);
+    long objects =
+        IntStream.range(0, GROUPS)
+            .mapToLong(group ->
+                digests.values().stream().mapToInt(node -> node.counts()[group]).max().orElse(0))
+            .sum();
+    return new Report(
+        objects,
+        copied.sum(),
+        Collections.frequency(whole, false),
+        (int) next.groups().stream().filter(Placement.Group::isMoving).count(),
+        all.stream().filter(node -> !digests.containsKey(node)).toList());
+  }
+
+  /** Returns whether every member now holds everything that was acknowledged before the round. */
+  private boolean repairGroup(
+      Placement map, int number, Map<String, BlobProtocol.Digests> digests, LongAdder copied) {
+    Placement.Group group = map.groups().get(number);
+    List<String> sources =
+        digests.entrySet().stream()
+            .filter(node ->
+                group.holders().contains(node.getKey()) || node.getValue().counts()[number] > 0)
+            .map(Map.Entry::getKey)
+            .toList();
+    List<String> strays = sources.stream().filter(node -> !group.holders().contains(node)).toList();
+    // Two members that stay meet every pair that acknowledged a put. A lone copy has no such cover.
+    boolean heardEnough =
+        sources.containsAll(group.members())
+            && (group.draining() == null
+                || sources.contains(group.draining())
+                || group.members().stream().anyMatch(node -> !node.equals(group.joining())));
+    BlobProtocol.InGroup request = new BlobProtocol.InGroup(map.version(), number);
+    if (sources.stream()
+            .map(node -> requireNonNull(digests.get(node)).hashes()[number])
+            .distinct()
+            .count()
+        > 1) {
+      Map<String, BlobProtocol.Names> inventories =
+          nodes.ask(map, sources, BlobProtocol.INVENTORY, request, WAIT);
+      if (!copyMissing(map, group, inventories, copied) || inventories.size() < sources.size()) {
+        return false;
+      }
+    }
+    if (heardEnough) {
+      nodes.ask(map, strays, BlobProtocol.RELEASE, request, WAIT);
+    }
+    return heardEnough;
+  }
+
+  private boolean copyMissing(
+      Placement map,
+      Placement.Group group,
+      Map<String, BlobProtocol.Names> inventories,
+      LongAdder copied) {
+    Map<String, List<String>> holders = new TreeMap<>();
+    inventories.forEach((node, held) ->
+        held.names()
+            .forEach(name -> holders.computeIfAbsent(name, _ -> new ArrayList<>()).add(node)));
+    List<String> willing =
+        new ArrayList<>(group.members().stream().filter(inventories::containsKey).toList());
+    boolean complete = true;
+    for (Map.Entry<String, List<String>> object : holders.entrySet()) {
+      List<String> lacking =
+          willing.stream().filter(node -> !object.getValue().contains(node)).toList();
+      if (lacking.isEmpty()) {
+        continue;
+      }
+      byte[] contents = fetch(map, object.getKey(), object.getValue());
+      // Clean-up may have just deleted it. The next round will tell.
+      if (contents == null) {
+        complete = false;
+        continue;
+      }
+      Map<String, BlobProtocol.Stored> replies =
+          nodes.ask(
+              map,
+              lacking,
+              BlobProtocol.PUT,
+              new BlobProtocol.Put(
+                  map.version(), object.getKey(), contents, BlobProtocol.checksum(contents)),
+              WAIT);
+      for (String node : lacking) {
+        if (replies.get(node) == BlobProtocol.Stored.YES) {
+          copied.increment();
+        } else {
+          willing.remove(node);
+          complete = false;
+        }
+      }
+    }
+    return complete;
+  }
+
+  private byte @Nullable [] fetch(Placement map, String name, List<String> holders) {
+    for (String node : holders) {
+      BlobProtocol.Got got =
+          nodes
+              .ask(
+                  map,
+                  List.of(node),
+                  BlobProtocol.GET,
+                  new BlobProtocol.Get(name, new int[0], new int[0]),
+                  WAIT)
+              .get(node);
+      if (got != null && got.bytes() != null) {
+        return got.bytes();
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Has a group's nodes read all their copies, and returns how many were damaged. The next round
+   * replaces those.
+   */
+  public int scrub(int group) {
+    Placement map = entry.require().placement();
+    return nodes
+        .ask(
+            map,
+            nodes.preferAlive(map.groups().get(group).holders(), 1),
+            BlobProtocol.SCRUB,
+            new BlobProtocol.InGroup(map.version(), group),
+            SCRUB_WAIT)
+        .values()
+        .stream()
+        .mapToInt(damaged -> damaged.names().size())
+        .sum();
+  }
+
+  /** Gives a running blob node its share of the groups, over the next rounds. */
+  public void add(String name) {
+    Member member =
+        catalog.fleet().withRole(Member.Role.BLOB).stream()
+            .filter(node -> node.name().equals(name))
+            .findFirst()
+            .orElseThrow(() ->
+                new IllegalArgumentException(
+                    "no blob node named \"" + name + "\" is running; start it first"));
+    change(entry.require(), Placement.Node.of(member));
+  }
+
+  /** Moves a node's groups away, over the next rounds. The node may be dead. */
+  public void remove(String name) {
+    PlacementEntry.Found found = entry.require();
+    Placement.Node node =
+        found
+            .placement()
+            .node(name)
+            .orElseThrow(() ->
+                new IllegalArgumentException("no blob node named \"" + name + "\" holds data"));
+    long staying =
+        found.placement().nodes().stream()
+            .filter(other -> !other.leaving() && !other.equals(node))
+            .count();
+    if (staying < Placement.COPIES) {
+      throw new IllegalArgumentException(
+          "removing \""
+              + name
+              + "\" would leave fewer than "
+              + Placement.COPIES
+              + " blob nodes; add another first");
+    }
+    change(found, new Placement.Node(name, node.zone(), node.address(), true));
+  }
+
+  /**
+   * The nodes that hold data, or are about to. One that is being removed is listed until it may be
+   * stopped.
+   */
+  public List<String> nodes() {
+    return entry.require().placement().nodes().stream().map(Placement.Node::name).sorted().toList();
+  }
+
+  private void change(PlacementEntry.Found found, Placement.Node node) {
+    if (!entry.replace(found, found.placement().with(node))) {
+      throw new BlobException(
+          BlobException.Reason.UNAVAILABLE, "the placement changed meanwhile; try again");
+    }
+    LOG.info("Blob node {} is being {}", node.name(), node.leaving() ? "removed" : "added");
+  }
+}

@@ -1,0 +1,99 @@
+package turntable.blob;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import turntable.catalog.api.Catalog;
+import turntable.catalog.api.Fleet;
+import turntable.catalog.api.Member;
+import turntable.net.Address;
+import turntable.net.Deadline;
+import turntable.net.Method;
+import turntable.net.Transport;
+
+/** Calls blob nodes by name, and remembers which have been slow. It guides progress only. */
+final class Nodes {
+  /** A node that was slow or failed is asked last for this long. */
+  private static final Duration SUSPICION = Duration.ofSeconds(3);
+
+  private final Transport transport;
+  private final Catalog catalog;
+  private final Map<String, Deadline> suspects = new ConcurrentHashMap<>();
+  private volatile Alive alive = new Alive(new Fleet(-1, List.of()), Map.of());
+
+  private record Alive(Fleet fleet, Map<String, Address> addresses) {}
+
+  Nodes(Transport transport, Catalog catalog) {
+    this.transport = transport;
+    this.catalog = catalog;
+  }
+
+  <Q, R> CompletableFuture<R> call(
+      Placement placement, String node, Method<Q, R> method, Q request, Deadline deadline) {
+    Address now = alive().get(node);
+    return transport.call(
+        now != null ? now : placement.node(node).orElseThrow().address(),
+        method,
+        request,
+        deadline);
+  }
+
+  /** Asks several nodes at once, and gives the replies of those that answered. */
+  <Q, R> Map<String, R> ask(
+      Placement placement,
+      Collection<String> names,
+      Method<Q, R> method,
+      Q request,
+      Duration wait) {
+    Map<String, CompletableFuture<Optional<R>>> calls = new LinkedHashMap<>();
+    for (String node : names) {
+      calls.put(
+          node,
+          call(placement, node, method, request, Deadline.after(wait))
+              .handle((reply, _) -> Optional.ofNullable(reply)));
+    }
+    Map<String, R> replies = new LinkedHashMap<>();
+    calls.forEach((node, call) -> call.join().ifPresent(reply -> replies.put(node, reply)));
+    return replies;
+  }
+
+  boolean isAlive(String node) {
+    return alive().containsKey(node);
+  }
+
+  /** Those that the catalog holds to be alive, or all of them if that leaves too few. */
+  List<String> preferAlive(List<String> names, int needed) {
+    List<String> up = names.stream().filter(this::isAlive).toList();
+    return up.size() < needed ? names : up;
+  }
+
+  void suspect(String node) {
+    suspects.put(node, Deadline.after(SUSPICION));
+  }
+
+  boolean isSuspect(String node) {
+    Deadline until = suspects.get(node);
+    return (until != null && !until.passed()) || !isAlive(node);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A fleet is replaced whole.
+  private Map<String, Address> alive() {
+    Fleet fleet = catalog.fleet();
+    Alive known = alive;
+    if (known.fleet() != fleet) {
+      known =
+          new Alive(
+              fleet,
+              fleet.withRole(Member.Role.BLOB).stream()
+                  .collect(Collectors.toMap(Member::name, Member::address, (_, later) -> later)));
+      alive = known;
+    }
+    return known.addresses();
+  }
+}

@@ -1,0 +1,204 @@
+package turntable.blob;
+
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's objects: a file each, in a directory for each group. A name is listed only once its file
+ * is durable.
+ */
+final class ObjectDirectory {
+  private static final Logger LOG = LoggerFactory.getLogger(ObjectDirectory.class);
+
+  /** Names become file names, with a plus for each slash. */
+  private static final Pattern NAME = Pattern.compile("[a-z0-9][a-z0-9._/-]{0,199}");
+
+  private final Path objects;
+  private final Path incoming;
+  private final Path damaged;
+  private final List<NavigableSet<String>> names = new ArrayList<>();
+  private final AtomicLongArray hashes = new AtomicLongArray(Placement.GROUPS);
+  private final AtomicLong uploads = new AtomicLong();
+
+  ObjectDirectory(Path root) throws IOException {
+    objects = Files.createDirectories(root.resolve("objects"));
+    incoming = Files.createDirectories(root.resolve("incoming"));
+    damaged = Files.createDirectories(root.resolve("damaged"));
+    for (Path unfinished : filesIn(incoming)) {
+      Files.delete(unfinished);
+    }
+    for (int group = 0; group < Placement.GROUPS; group++) {
+      names.add(new ConcurrentSkipListSet<>());
+      List<Path> files = filesIn(Files.createDirectories(directory(group)));
+      for (Path file : files) {
+        String name = file.getFileName().toString().replace('+', '/');
+        if (isValid(name) && Placement.groupOf(name) == group) {
+          remember(name);
+        }
+      }
+      // A crash may have come between a rename and its sync.
+      if (!files.isEmpty()) {
+        sync(directory(group));
+      }
+    }
+    sync(objects);
+    sync(root);
+    sync(requireNonNull(root.toAbsolutePath().getParent()));
+  }
+
+  static boolean isValid(String name) {
+    return NAME.matcher(name).matches();
+  }
+
+  long usableBytes() {
+    return objects.toFile().getUsableSpace();
+  }
+
+  boolean contains(String name) {
+    return names.get(Placement.groupOf(name)).contains(name);
+  }
+
+  /** A failed write or sync leaves nothing listed, so it is never taken for a copy. */
+  void put(String name, byte[] contents) throws IOException {
+    Path upload = incoming.resolve(Long.toString(uploads.incrementAndGet()));
+    try {
+      ObjectFile.write(upload, name, contents);
+      Files.move(upload, path(name), StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException e) {
+      Files.deleteIfExists(upload);
+      throw e;
+    }
+    sync(directory(Placement.groupOf(name)));
+    remember(name);
+  }
+
+  /** Null if there is no sound copy. A damaged one is set aside, so that repair replaces it. */
+  byte @Nullable [] get(String name, int[] offsets, int[] lengths) {
+    if (!contains(name)) {
+      return null;
+    }
+    try {
+      return ObjectFile.read(path(name), name, offsets, lengths);
+    } catch (NoSuchFileException e) {
+      forget(name);
+    } catch (ObjectFile.DamagedException e) {
+      setAside(name, e);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return null;
+  }
+
+  private void setAside(String name, IOException damage) {
+    LOG.warn(
+        "{} is damaged ({}); it goes to {}, and repair will fetch a sound copy",
+        name,
+        damage.getMessage(),
+        damaged);
+    try {
+      Files.move(
+          path(name), damaged.resolve(path(name).getFileName()), StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException e) {
+      LOG.warn("Could not move {}: {}", name, e.toString());
+    }
+    forget(name);
+  }
+
+  void delete(String name) {
+    try {
+      if (forget(name)) {
+        Files.deleteIfExists(path(name));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  List<String> inGroup(int group) {
+    return List.copyOf(names.get(group));
+  }
+
+  List<String> list(String after, int limit) {
+    TreeSet<String> first = new TreeSet<>();
+    for (NavigableSet<String> group : names) {
+      for (String name : group.tailSet(after, false)) {
+        first.add(name);
+        if (first.size() > limit && name.equals(first.pollLast())) {
+          break;
+        }
+      }
+    }
+    return List.copyOf(first);
+  }
+
+  BlobProtocol.Digests digests() {
+    return new BlobProtocol.Digests(
+        IntStream.range(0, Placement.GROUPS).mapToLong(hashes::get).toArray(),
+        names.stream().mapToInt(Set::size).toArray());
+  }
+
+  private void remember(String name) {
+    int group = Placement.groupOf(name);
+    if (names.get(group).add(name)) {
+      hashes.addAndGet(group, hash(name));
+    }
+  }
+
+  private boolean forget(String name) {
+    int group = Placement.groupOf(name);
+    boolean known = names.get(group).remove(name);
+    if (known) {
+      hashes.addAndGet(group, -hash(name));
+    }
+    return known;
+  }
+
+  private static long hash(String name) {
+    return name.chars()
+        .asLongStream()
+        .reduce(0, (hash, letter) -> HashCommon.murmurHash3(hash + letter));
+  }
+
+  private Path directory(int group) {
+    return objects.resolve(HexFormat.of().toHexDigits((byte) group));
+  }
+
+  private Path path(String name) {
+    return directory(Placement.groupOf(name)).resolve(name.replace('/', '+'));
+  }
+
+  private static List<Path> filesIn(Path directory) throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.toList();
+    }
+  }
+
+  private static void sync(Path directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory)) {
+      channel.force(true);
+    }
+  }
+}

@@ -1,0 +1,305 @@
+package turntable.blob;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import turntable.blob.BlobException.Reason;
+import turntable.blob.BlobProtocol.Stored;
+import turntable.catalog.api.Catalog;
+import turntable.net.Deadline;
+import turntable.net.RpcException;
+import turntable.net.Transport;
+
+/** The blob nodes as one store. A put waits for two copies; a get takes the first sound one. */
+public final class ReplicatedStore implements BlobStore {
+  /** Leaves a statement time to fail before its ten seconds are up. */
+  private static final Duration PATIENCE = Duration.ofSeconds(6);
+
+  private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
+
+  /** A replica that has not answered by then gets a rival. Large reads get longer. */
+  private static final Duration HEDGE = Duration.ofMillis(25);
+
+  private static final int HEDGE_NANOS_PER_BYTE = 20;
+
+  /**
+   * Once two replicas lack an object it has almost surely been deleted, so the third gets only this
+   * long.
+   */
+  private static final Duration LAST_CHANCE = Duration.ofMillis(300);
+
+  /** A node this far behind with its third copies is skipped, and repair makes them later. */
+  private static final long MAX_UNANSWERED_BYTES = 64 << 20;
+
+  private final Nodes nodes;
+  private final PlacementEntry entry;
+  private final Map<String, AtomicLong> unanswered = new ConcurrentHashMap<>();
+  private volatile @Nullable Placement placement;
+
+  public ReplicatedStore(Transport transport, Catalog catalog) {
+    nodes = new Nodes(transport, catalog);
+    entry = new PlacementEntry(catalog);
+  }
+
+  @Override
+  public void put(String name, byte[] contents) {
+    if (!ObjectDirectory.isValid(name)) {
+      throw new IllegalArgumentException("\"" + name + "\" is not a valid object name");
+    }
+    int checksum = BlobProtocol.checksum(contents);
+    retry(
+        "store " + name,
+        (map, deadline, first) ->
+            tryPut(
+                map,
+                new BlobProtocol.Put(map.version(), name, contents, checksum),
+                deadline,
+                first));
+  }
+
+  private Attempt<Stored> tryPut(
+      Placement map, BlobProtocol.Put put, Deadline deadline, boolean first) {
+    Placement.Group group = map.groupFor(put.name());
+    int needed = group.acknowledgements();
+    List<String> ready =
+        group.members().stream()
+            .filter(node -> nodes.isAlive(node) && unansweredBy(node).get() < MAX_UNANSWERED_BYTES)
+            .toList();
+    List<String> targets = first && ready.size() >= needed ? ready : group.members();
+    BlockingQueue<Stored> replies = new LinkedBlockingQueue<>();
+    for (String node : targets) {
+      unansweredBy(node).addAndGet(put.contents().length);
+      var _ =
+          nodes
+              .call(map, node, BlobProtocol.PUT, put, deadline)
+              .whenComplete((reply, _) -> {
+                unansweredBy(node).addAndGet(-put.contents().length);
+                replies.add(reply == null ? Stored.FAILED : reply);
+              });
+    }
+    int stored = 0;
+    int full = 0;
+    for (int left = targets.size(); left > 0 && stored < needed; left--) {
+      Stored reply = poll(replies, deadline.remainingNanos());
+      if (reply == null || reply == Stored.STALE_MAP) {
+        break;
+      }
+      stored += reply == Stored.YES ? 1 : 0;
+      full += reply == Stored.FULL ? 1 : 0;
+    }
+    if (stored >= needed) {
+      return new Done<>(Stored.YES);
+    }
+    return group.members().size() - full < needed
+        ? new Failed<>(Reason.FULL, true)
+        : new Failed<>(Reason.UNAVAILABLE, false);
+  }
+
+  private AtomicLong unansweredBy(String node) {
+    return unanswered.computeIfAbsent(node, _ -> new AtomicLong());
+  }
+
+  @Override
+  public byte[] get(String name, int[] offsets, int[] lengths) {
+    return offsets.length == 0
+        ? new byte[0]
+        : retry(
+            "read " + name,
+            (map, deadline, _) ->
+                tryGet(map, new BlobProtocol.Get(name, offsets, lengths), deadline));
+  }
+
+  private Attempt<byte[]> tryGet(Placement map, BlobProtocol.Get get, Deadline deadline) {
+    List<String> replicas = inOrderOfPromise(map.groupFor(get.name()), get.name());
+    long hedgeNanos =
+        HEDGE.toNanos() + HEDGE_NANOS_PER_BYTE * Arrays.stream(get.lengths()).asLongStream().sum();
+    BlockingQueue<Optional<BlobProtocol.Got>> replies = new LinkedBlockingQueue<>();
+    int asked = 0;
+    int lacking = 0;
+    for (int answered = 0; answered < replicas.size(); ) {
+      if (asked < replicas.size()) {
+        String node = replicas.get(asked++);
+        var _ =
+            nodes
+                .call(map, node, BlobProtocol.GET, get, deadline)
+                .whenComplete((reply, _) -> {
+                  if (reply == null) {
+                    nodes.suspect(node);
+                  }
+                  replies.add(Optional.ofNullable(reply));
+                });
+      }
+      boolean last = asked == replicas.size();
+      Optional<BlobProtocol.Got> reply =
+          poll(
+              replies,
+              last
+                  ? (lacking < 2 ? deadline : deadline.atMost(LAST_CHANCE)).remainingNanos()
+                  : hedgeNanos);
+      if (reply == null) {
+        nodes.suspect(replicas.get(asked - 1));
+        if (last) {
+          break;
+        }
+        continue;
+      }
+      answered++;
+      if (reply.isPresent()) {
+        byte[] bytes = reply.get().bytes();
+        if (bytes != null) {
+          return new Done<>(bytes);
+        }
+        lacking++;
+      }
+    }
+    return lacking == replicas.size()
+        ? new Failed<>(Reason.MISSING, true)
+        : new Failed<>(Reason.UNAVAILABLE, lacking >= 2);
+  }
+
+  /** Each object prefers one replica, so that only one node's page cache holds it. */
+  private List<String> inOrderOfPromise(Placement.Group group, String name) {
+    List<String> replicas = new ArrayList<>(group.holders());
+    Collections.rotate(replicas, name.hashCode());
+    Map<Boolean, List<String>> doubtful =
+        replicas.stream()
+            .collect(
+                Collectors.partitioningBy(
+                    node -> nodes.isSuspect(node) || node.equals(group.joining())));
+    return Stream.of(false, true)
+        .flatMap(kind -> requireNonNull(doubtful.get(kind)).stream())
+        .toList();
+  }
+
+  /** What a node that is down holds alone is left out. */
+  @Override
+  public List<String> list(String after, int limit) {
+    return retry(
+        "list objects",
+        (map, _, _) -> {
+          List<String> all =
+              nodes.preferAlive(map.nodes().stream().map(Placement.Node::name).toList(), 1);
+          Collection<BlobProtocol.Names> replies =
+              nodes
+                  .ask(
+                      map, all, BlobProtocol.LIST, new BlobProtocol.Listing(after, limit), PATIENCE)
+                  .values();
+          return replies.isEmpty()
+              ? new Failed<>(Reason.UNAVAILABLE, false)
+              : new Done<>(
+                  replies.stream()
+                      .flatMap(reply -> reply.names().stream())
+                      .distinct()
+                      .sorted()
+                      .limit(limit)
+                      .toList());
+        });
+  }
+
+  /** A copy on a node that is down is listed again when the node returns, and deleted then. */
+  @Override
+  public void delete(String name) {
+    retry(
+        "delete " + name,
+        (map, _, _) ->
+            nodes
+                    .ask(
+                        map,
+                        nodes.preferAlive(map.groupFor(name).holders(), 1),
+                        BlobProtocol.DELETE,
+                        new BlobProtocol.Delete(name),
+                        PATIENCE)
+                    .isEmpty()
+                ? new Failed<>(Reason.UNAVAILABLE, false)
+                : new Done<>(name));
+  }
+
+  private sealed interface Attempt<T> {}
+
+  private record Done<T>(T result) implements Attempt<T> {}
+
+  /** If {@code settled}, only a newer map could change the answer. */
+  private record Failed<T>(Reason reason, boolean settled) implements Attempt<T> {}
+
+  private interface Operation<T> {
+    Attempt<T> attempt(Placement map, Deadline deadline, boolean first);
+  }
+
+  private <T> T retry(String what, Operation<T> operation) {
+    Deadline deadline = Deadline.after(PATIENCE);
+    Placement map = placement;
+    for (boolean first = true; ; ) {
+      Failed<T> failure = new Failed<>(Reason.UNAVAILABLE, false);
+      if (map != null) {
+        switch (operation.attempt(map, deadline, first)) {
+          case Done<T>(T result) -> {
+            return result;
+          }
+          case Failed<T> failed -> failure = failed;
+        }
+        first = false;
+      }
+      if (deadline.passed()) {
+        throw failure(failure.reason(), what);
+      }
+      Placement newest = refresh();
+      if (newest != null && (map == null || newest.version() > map.version())) {
+        map = newest;
+      } else if (failure.settled()) {
+        throw failure(newest == null ? Reason.UNAVAILABLE : failure.reason(), what);
+      } else {
+        LockSupport.parkNanos(RETRY_PAUSE.toNanos());
+      }
+    }
+  }
+
+  private static BlobException failure(Reason reason, String what) {
+    return new BlobException(
+        reason,
+        "could not "
+            + what
+            + switch (reason) {
+              case MISSING -> ": no blob node has it";
+              case UNAVAILABLE -> ": too few blob nodes answered";
+              case FULL -> ": too few blob nodes have room; free some space or add nodes";
+            });
+  }
+
+  /** The placement as of now, or null if the catalog cannot say. */
+  private @Nullable Placement refresh() {
+    try {
+      Placement newest = entry.read().map(PlacementEntry.Found::placement).orElse(null);
+      if (newest != null) {
+        placement = newest;
+      }
+      return newest;
+    } catch (RpcException e) {
+      return null;
+    }
+  }
+
+  private static <T> @Nullable T poll(BlockingQueue<T> replies, long nanos) {
+    try {
+      return replies.poll(nanos, TimeUnit.NANOSECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new BlobException(Reason.UNAVAILABLE, "interrupted while waiting for a blob node");
+    }
+  }
+}

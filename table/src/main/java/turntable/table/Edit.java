@@ -1,0 +1,12 @@
+package turntable.table;
+
+import java.util.List;
+
+/** One step of a stored change. It means the same whichever definition the reader has. */
+sealed interface Edit {
+  record Put(RowLayout layout, List<byte[]> rows) implements Edit {}
+
+  record Add(Run run, long oldestFilePosition) implements Edit {}
+
+  record Clear() implements Edit {}
+}

@@ -1,0 +1,74 @@
+package turntable.table;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a data file's pages are and what they hold. Every column breaks into pages at the same
+ * rows. The arrays of pages run through one column's, then the next's.
+ *
+ * @param nextColumnId the writer's; a lower id that the file lacks had been dropped
+ * @param starts where each page's body is, after its header
+ * @param rawLengths each body's length once decompressed
+ * @param least with {@code greatest}, each page's bounds in a column of longs; least is the greater
+ *     where they are unknown
+ * @param firstKeys each page's first key, at its place in {@code keyStarts}
+ */
+record FileIndex(
+    int rows,
+    int pageRows,
+    int nextColumnId,
+    int[] columnIds,
+    int[] encodings,
+    int[] scales,
+    int[] starts,
+    int[] lengths,
+    int[] rawLengths,
+    long[] least,
+    long[] greatest,
+    byte[] firstKeys,
+    int[] keyStarts) {
+  static final Envelope<FileIndex> STORED = new Envelope<>(FileIndex.class, "page index");
+  private static final List<Encoding> ENCODINGS = List.of(Encoding.values());
+
+  int pages() {
+    return keyStarts.length;
+  }
+
+  int rowsIn(int page) {
+    return Math.min(pageRows, rows - page * pageRows);
+  }
+
+  int slot(int column, int page) {
+    return column * pages() + page;
+  }
+
+  Encoding encoding(int column) {
+    return ENCODINGS.get(encodings[column]);
+  }
+
+  Object[] firstKey(int page, KeyOrder order) {
+    return Values.readKey(firstKeys, keyStarts[page], order.width());
+  }
+
+  int columnOf(int columnId) {
+    for (int i = 0; i < columnIds.length; i++) {
+      if (columnIds[i] == columnId) {
+        return i;
+      }
+    }
+    return -1;
+  }
+
+  @Nullable Bounds bounds(int columnId, int page) {
+    int column = columnOf(columnId);
+    int slot = slot(column, page);
+    return column < 0 || least[slot] > greatest[slot]
+        ? null
+        : new Bounds(least[slot], greatest[slot]);
+  }
+
+  long weight() {
+    return 300 + 12L * columnIds.length + 28L * starts.length + firstKeys.length;
+  }
+}

@@ -1,0 +1,129 @@
+package turntable.table;
+
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import turntable.blob.BlobStore;
+
+/**
+ * Table files in the blob store, behind the cache. They never change, so no entry is ever stale.
+ */
+final class FileStore {
+  /** A file up to this size is fetched whole, and kept compressed. */
+  static final int SMALL_FILE_BYTES = 128 << 10;
+
+  private record CachedManifest(List<Segment> entries, long weight) implements Weighed {}
+
+  private final BlobStore blobs;
+  private final SharedCache cache;
+  private final SecureRandom random = new SecureRandom();
+
+  FileStore(BlobStore blobs, SharedCache cache) {
+    this.blobs = blobs;
+    this.cache = cache;
+  }
+
+  SharedCache cache() {
+    return cache;
+  }
+
+  FileName newName(long tableId, long position, FileName.Kind kind) {
+    return new FileName(tableId, position, random.nextLong(), kind);
+  }
+
+  void put(FileName file, byte[] contents) {
+    blobs.put(file.toString(), contents);
+  }
+
+  /** Stores a data file and keeps it open, so that a flush leaves nothing cold. */
+  void put(ParquetWriter.Written file) {
+    Segment segment = file.segment();
+    put(segment.file(), file.contents());
+    cache.put(
+        segment.file(),
+        new DataFile(
+            this,
+            segment.file(),
+            file.index(),
+            segment.bytes() <= SMALL_FILE_BYTES ? file.contents() : null));
+  }
+
+  byte[] get(FileName file, int offset, int length) {
+    return blobs.get(file.toString(), offset, length);
+  }
+
+  byte[] get(FileName file, int[] offsets, int[] lengths) {
+    return blobs.get(file.toString(), offsets, lengths);
+  }
+
+  List<Segment> entries(Segment manifest) {
+    return cache
+        .get(
+            manifest.file(),
+            CachedManifest.class,
+            () -> {
+              List<Segment> entries =
+                  Manifest.STORED.unwrap(get(manifest.file(), 0, manifest.bytes())).entries();
+              return new CachedManifest(entries, manifest.bytes() + 160L * entries.size());
+            })
+        .entries();
+  }
+
+  DataFile open(Segment data) {
+    return cache.get(
+        data.file(),
+        DataFile.class,
+        () -> {
+          if (data.bytes() > SMALL_FILE_BYTES) {
+            return new DataFile(
+                this,
+                data.file(),
+                FileIndex.STORED.unwrap(get(data.file(), data.indexAt(), data.indexBytes())),
+                null);
+          }
+          byte[] contents = get(data.file(), 0, data.indexAt() + data.indexBytes());
+          return new DataFile(
+              this,
+              data.file(),
+              FileIndex.STORED.unwrap(contents, data.indexAt(), data.indexBytes()),
+              contents);
+        });
+  }
+
+  /**
+   * The data files under a segment that may hold wanted rows, in order. Manifests are read as they
+   * are reached.
+   */
+  Supplier<@Nullable Segment> dataFiles(Segment root, KeyRange range, Pruner pruner) {
+    Deque<Iterator<Segment>> path = new ArrayDeque<>(4);
+    path.push((range.overlaps(root) ? List.of(root) : List.<Segment>of()).iterator());
+    return () -> {
+      while (!path.isEmpty()) {
+        if (!path.getFirst().hasNext()) {
+          path.pop();
+          continue;
+        }
+        Segment next = path.getFirst().next();
+        if (pruner.mayMatch(next)) {
+          if (next.isData()) {
+            return next;
+          }
+          path.push(range.overlapping(entries(next)).iterator());
+        }
+      }
+      return null;
+    };
+  }
+
+  /** Visits a segment and all under it, except under those for which the visitor says false. */
+  void walk(Segment segment, Predicate<Segment> visitor) {
+    if (visitor.test(segment) && !segment.isData()) {
+      entries(segment).forEach(entry -> walk(entry, visitor));
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package turntable.table;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.function.IntPredicate;
+import turntable.kernel.vector.Vector;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeCodec;
+import turntable.sql.type.Types;
+
+/** The order of a table's keys. A key that is shorter than another compares as a prefix. */
+final class KeyOrder {
+  private final TypeCodec[] codecs;
+
+  KeyOrder(List<SqlType> types) {
+    codecs = types.stream().map(Types::codec).toArray(TypeCodec[]::new);
+  }
+
+  int width() {
+    return codecs.length;
+  }
+
+  int compare(int column, Object left, Object right) {
+    return left instanceof Long number
+        ? Long.compare(number, (Long) right)
+        : codecs[column].compare(left, right);
+  }
+
+  int compare(Object[] left, Object[] right) {
+    int order = 0;
+    for (int i = 0; order == 0 && i < left.length && i < right.length; i++) {
+      order = compare(i, left[i], right[i]);
+    }
+    return order;
+  }
+
+  int compare(Chunk left, int leftRow, Chunk right, int rightRow) {
+    int order = 0;
+    for (int i = 0; order == 0 && i < codecs.length; i++) {
+      Vector a = left.column(i);
+      Vector b = right.column(i);
+      order =
+          a instanceof Vector.Longs x && b instanceof Vector.Longs y
+              ? Long.compare(x.values()[leftRow], y.values()[rightRow])
+              : codecs[i].compare(requireNonNull(a.get(leftRow)), requireNonNull(b.get(rightRow)));
+    }
+    return order;
+  }
+
+  Object[] key(Chunk chunk, int row) {
+    Object[] key = new Object[codecs.length];
+    for (int i = 0; i < key.length; i++) {
+      key[i] = requireNonNull(chunk.column(i).get(row), "a key holds NULL");
+    }
+    return key;
+  }
+
+  Object[] key(byte[] stored) {
+    return Values.readKey(stored, 0, codecs.length);
+  }
+
+  /**
+   * The first index in a range for which a test fails, given that it holds only for a leading part.
+   */
+  static int countWhile(int start, int end, IntPredicate test) {
+    int low = start;
+    int high = end;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (test.test(middle)) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+}

@@ -1,0 +1,94 @@
+package turntable.table;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import turntable.kernel.vector.Batches;
+import turntable.kernel.vector.VectorBuilder;
+import turntable.kernel.vector.Vectors;
+
+/** Rows from the log's tail, or staged ones, that share a layout. */
+record MemoryLayer(RowLayout layout, KeyOrder order, RowTree tree) implements Layer {
+  /** A scan starts with few rows, because a LIMIT may end it. */
+  private static final int FIRST_CHUNK_ROWS = 128;
+
+  MemoryLayer(RowLayout layout) {
+    this(layout, new KeyOrder(layout.keyTypes()), RowTree.EMPTY);
+  }
+
+  @Override
+  public long rows() {
+    return tree.size();
+  }
+
+  @Override
+  public List<Integer> keyIds() {
+    return layout.keyIds();
+  }
+
+  MemoryLayer with(List<byte[]> rows) {
+    RowTree grown = tree;
+    for (byte[] row : rows) {
+      grown = grown.put(order, layout.key(row), row);
+    }
+    return new MemoryLayer(layout, order, grown);
+  }
+
+  @Nullable Chunk find(Object[] key, Projection projection) {
+    byte[] row = tree.get(order, key);
+    return row == null ? null : decode(List.of(row), projection);
+  }
+
+  Cursor scan(KeyRange range, Projection projection) {
+    return new Cursor() {
+      private @Nullable KeyRange rest = range;
+      private int limit = FIRST_CHUNK_ROWS;
+
+      @Override
+      public @Nullable Chunk next() {
+        if (rest == null) {
+          return null;
+        }
+        List<byte[]> rows = new ArrayList<>();
+        tree.collect(rest, limit, rows);
+        rest = rows.size() < limit ? null : rest.from(layout.key(rows.getLast()), false);
+        limit = Batches.ROWS;
+        return rows.isEmpty() ? null : decode(rows, projection);
+      }
+    };
+  }
+
+  private Chunk decode(List<byte[]> rows, Projection projection) {
+    ChunkBuilder out = new ChunkBuilder(projection, rows.size());
+    Schema.Field[] fields = projection.columns();
+    @Nullable VectorBuilder[] targets = new VectorBuilder[layout.columnIds().size() + 2];
+    int needed = 0;
+    for (int i = 0; i < fields.length; i++) {
+      int index = layout.indexOf(fields[i].id());
+      if (index < 0) {
+        out.column(i)
+            .append(
+                Vectors.constant(fields[i].type(), fields[i].missingValue(), rows.size()),
+                0,
+                rows.size());
+      } else {
+        targets[index] = out.column(i);
+        needed = Math.max(needed, index + 1);
+      }
+    }
+    for (byte[] row : rows) {
+      ByteBuffer in = RowLayout.values(row);
+      for (int i = 0; i < needed; i++) {
+        VectorBuilder target = targets[i];
+        if (target == null) {
+          Values.skip(in);
+        } else {
+          Values.readInto(in, target);
+        }
+      }
+      out.endRows(1, RowLayout.isDelete(row));
+    }
+    return out.build();
+  }
+}

@@ -1,0 +1,198 @@
+package turntable.table;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import turntable.kernel.vector.Batch;
+import turntable.kernel.vector.Vector;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+
+/** Reads some columns of one data file, page by page, for one thread. */
+final class PageReader {
+  /** Reading ahead stops at this many bytes a request. */
+  private static final int MAX_FETCH_BYTES = 2 << 20;
+
+  /** A negative column stands for the page as a whole, whose loads take turns. */
+  private record PageKey(FileName file, int column, int page) {}
+
+  private final DataFile file;
+  private final FileIndex index;
+  private final Schema.Field[] fields;
+  private final int keyWidth;
+  private final boolean keep;
+
+  /** The file's column for each field, then the one that marks deletes; -1 where it has none. */
+  private final int[] columns;
+
+  // The bytes last fetched: for each column that has a start, its pages from fetchedFrom to
+  // fetchedEnd.
+  private byte[] fetched = {};
+  private int[] fetchedStarts = {};
+  private int fetchedFrom;
+  private int fetchedEnd;
+
+  /** Unless {@code keep}, decoded pages stay out of the cache. */
+  PageReader(DataFile file, Projection projection, boolean keep) {
+    this.file = file;
+    this.keep = keep;
+    index = file.index();
+    fields = projection.columns();
+    keyWidth = projection.order().width();
+    columns = new int[fields.length + 1];
+    for (int i = 0; i < fields.length; i++) {
+      columns[i] = index.columnOf(fields[i].id());
+      if (columns[i] < 0 && fields[i].id() < index.nextColumnId()) {
+        throw new SqlException(
+            SqlState.SERIALIZATION_FAILURE,
+            "column \"" + fields[i].name() + "\" was dropped while the statement was starting");
+      }
+    }
+    columns[fields.length] = index.columnOf(Schema.DELETED);
+  }
+
+  /**
+   * The row with this key, which may be a delete. With {@code likely}, one request brings the key
+   * and the rest.
+   */
+  @Nullable Chunk find(Object[] key, KeyOrder order, boolean likely) {
+    int page = file.pageOf(key, order);
+    @Nullable Page[] pages = new Page[columns.length];
+    load(pages, keyWidth, likely ? columns.length : keyWidth, page, page + 1);
+    int rows = index.rowsIn(page);
+    int row = KeyOrder.countWhile(0, rows, i -> order.compare(keyAt(pages, i), key) < 0);
+    return row == rows || order.compare(keyAt(pages, row), key) != 0
+        ? null
+        : slice(pages, page, row, 1, page + 1);
+  }
+
+  /**
+   * A page's rows in a range, or all if that is null. A fetch may read ahead up to {@code aheadTo}.
+   */
+  @Nullable Chunk read(int page, @Nullable KeyRange range, int aheadTo) {
+    @Nullable Page[] pages = new Page[columns.length];
+    int start = 0;
+    int end = index.rowsIn(page);
+    if (range != null) {
+      load(pages, keyWidth, columns.length, page, aheadTo);
+      start = KeyOrder.countWhile(0, end, row -> range.isBelow(keyAt(pages, row)));
+      end = KeyOrder.countWhile(start, end, row -> !range.isAbove(keyAt(pages, row)));
+    }
+    return start == end ? null : slice(pages, page, start, end - start, aheadTo);
+  }
+
+  private Object[] keyAt(@Nullable Page[] pages, int row) {
+    Object[] key = new Object[keyWidth];
+    for (int i = 0; i < key.length; i++) {
+      key[i] = requireNonNull(requireNonNull(pages[i]).get(row));
+    }
+    return key;
+  }
+
+  private Chunk slice(@Nullable Page[] pages, int page, int start, int count, int aheadTo) {
+    load(pages, columns.length, columns.length, page, aheadTo);
+    Vector[] vectors = new Vector[fields.length];
+    for (int i = 0; i < vectors.length; i++) {
+      vectors[i] = requireNonNull(pages[i]).slice(start, count);
+    }
+    boolean[] deletes =
+        columns[fields.length] < 0
+            ? null
+            : ((Vector.Booleans) requireNonNull(pages[fields.length]).slice(start, count)).values();
+    return new Chunk(new Batch(vectors, count), deletes);
+  }
+
+  /**
+   * Fills in the first {@code needed} pages. If that takes a request, it brings the first {@code
+   * wanted}.
+   */
+  private void load(@Nullable Page[] pages, int needed, int wanted, int page, int aheadTo) {
+    if (fillLocally(pages, needed, page)) {
+      return;
+    }
+    file.store()
+        .cache()
+        .inTurn(
+            new PageKey(file.name(), -1, page),
+            () -> {
+              if (!fillLocally(pages, wanted, page)) {
+                fetch(pages, wanted, page, aheadTo);
+              }
+              return fillLocally(pages, wanted, page);
+            });
+  }
+
+  private boolean fillLocally(@Nullable Page[] pages, int count, int page) {
+    boolean complete = true;
+    for (int i = 0; i < count; i++) {
+      if (pages[i] == null) {
+        pages[i] = localPage(i, page);
+        complete &= pages[i] != null;
+      }
+    }
+    return complete;
+  }
+
+  private @Nullable Page localPage(int i, int page) {
+    int column = columns[i];
+    if (column < 0) {
+      return new Page.Constant(i < fields.length ? fields[i] : Schema.DELETED_FIELD);
+    }
+    PageKey key = new PageKey(file.name(), column, page);
+    SharedCache cache = file.store().cache();
+    Page found = keep ? cache.peek(key, Page.class) : null;
+    if (found != null) {
+      return found;
+    }
+    byte[] whole = file.contents();
+    if (whole != null) {
+      found = PageDecoder.decode(index, column, page, whole, start(column, page));
+    } else if (page >= fetchedFrom && page < fetchedEnd && fetchedStarts[i] >= 0) {
+      found =
+          PageDecoder.decode(
+              index,
+              column,
+              page,
+              fetched,
+              fetchedStarts[i] + start(column, page) - start(column, fetchedFrom));
+    }
+    if (found != null && keep) {
+      cache.put(key, found);
+    }
+    return found;
+  }
+
+  private void fetch(@Nullable Page[] pages, int count, int page, int aheadTo) {
+    int[] missing = IntStream.range(0, count).filter(i -> pages[i] == null).toArray();
+    int end =
+        KeyOrder.countWhile(
+            page + 1,
+            aheadTo,
+            last ->
+                Arrays.stream(missing).mapToLong(i -> span(columns[i], page, last)).sum()
+                    <= MAX_FETCH_BYTES);
+    int[] offsets = new int[missing.length];
+    int[] lengths = new int[missing.length];
+    int[] starts = new int[columns.length];
+    Arrays.fill(starts, -1);
+    for (int k = 0, at = 0; k < missing.length; at += lengths[k], k++) {
+      offsets[k] = start(columns[missing[k]], page);
+      lengths[k] = span(columns[missing[k]], page, end - 1);
+      starts[missing[k]] = at;
+    }
+    fetched = file.store().get(file.name(), offsets, lengths);
+    fetchedStarts = starts;
+    fetchedFrom = page;
+    fetchedEnd = end;
+  }
+
+  private int start(int column, int page) {
+    return index.starts()[index.slot(column, page)];
+  }
+
+  private int span(int column, int first, int last) {
+    return start(column, last) + index.lengths()[index.slot(column, last)] - start(column, first);
+  }
+}

@@ -1,0 +1,46 @@
+package turntable.table;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import turntable.catalog.api.TableLog;
+
+/** The files that a table needs to show every version that was its head at the horizon or later. */
+final class Reachable {
+  private final List<Run> runs = new ArrayList<>();
+  private final List<History> histories = new ArrayList<>();
+
+  /**
+   * Throws if a link of the chain cannot be read, because then nothing can be known to be garbage.
+   */
+  Reachable(FileStore store, TableLog log, long horizon) {
+    runs.addAll(Edits.runsAddedBy(log.tail()));
+    Checkpoint checkpoint = Checkpoint.of(log);
+    runs.addAll(checkpoint.runs());
+    while (checkpoint.position() > horizon) {
+      History history = requireNonNull(checkpoint.history());
+      History.Link link = history.link(store);
+      histories.add(history);
+      runs.addAll(link.added());
+      checkpoint = link.previous();
+      runs.addAll(checkpoint.runs());
+    }
+    if (checkpoint.history() != null) {
+      histories.add(checkpoint.history());
+    }
+  }
+
+  /** Checkpoints share runs, so some come more than once. */
+  List<Run> runs() {
+    return runs;
+  }
+
+  /**
+   * With the commits that led to the oldest checkpoint, so that a quiet table still shows its last
+   * changes.
+   */
+  List<History> histories() {
+    return histories;
+  }
+}

@@ -1,0 +1,132 @@
+package turntable.table;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable B+tree from keys to encoded rows. A put copies one path, so versions share the rest.
+ */
+final class RowTree {
+  private static final int MAX_ENTRIES = 32;
+
+  static final RowTree EMPTY = new RowTree(new Node(new Object[0][], new Object[0], true), 0, 0);
+
+  /** A leaf holds rows. An inner node holds nodes, and its first key is never consulted. */
+  private record Node(Object[][] keys, Object[] entries, boolean leaf) {
+    Node child(int index) {
+      return (Node) entries[index];
+    }
+
+    /** The child that holds the first key that fails the test, or the last key that passes. */
+    int lastPassing(Predicate<Object[]> test) {
+      return KeyOrder.countWhile(1, keys.length, i -> test.test(keys[i])) - 1;
+    }
+
+    Node replace(int index, Object entry) {
+      Object[] copy = entries.clone();
+      copy[index] = entry;
+      return new Node(keys, copy, leaf);
+    }
+
+    Node insert(int index, Object[] key, Object entry) {
+      return new Node(inserted(keys, index, key), inserted(entries, index, entry), leaf);
+    }
+
+    Node part(int start, int end) {
+      return new Node(
+          Arrays.copyOfRange(keys, start, end), Arrays.copyOfRange(entries, start, end), leaf);
+    }
+
+    Node splitChild(int index) {
+      Node full = child(index);
+      Node right = full.part(MAX_ENTRIES / 2, full.keys.length);
+      return replace(index, full.part(0, MAX_ENTRIES / 2)).insert(index + 1, right.keys[0], right);
+    }
+  }
+
+  private final Node root;
+  private final int size;
+  private final long bytes;
+
+  private RowTree(Node root, int size, long bytes) {
+    this.root = root;
+    this.size = size;
+    this.bytes = bytes;
+  }
+
+  int size() {
+    return size;
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  byte @Nullable [] get(KeyOrder order, Object[] key) {
+    Node node = root;
+    while (!node.leaf) {
+      node = node.child(childFor(node, order, key));
+    }
+    int index = Arrays.binarySearch(node.keys, key, order::compare);
+    return index < 0 ? null : (byte[]) node.entries[index];
+  }
+
+  RowTree put(KeyOrder order, Object[] key, byte[] row) {
+    byte[] replaced = get(order, key);
+    Node top = put(root, order, key, row);
+    if (top.keys.length > MAX_ENTRIES) {
+      top = new Node(new Object[][] {top.keys[0]}, new Object[] {top}, false).splitChild(0);
+    }
+    return replaced == null
+        ? new RowTree(top, size + 1, bytes + row.length)
+        : new RowTree(top, size, bytes + row.length - replaced.length);
+  }
+
+  private static Node put(Node node, KeyOrder order, Object[] key, byte[] row) {
+    if (node.leaf) {
+      int index = Arrays.binarySearch(node.keys, key, order::compare);
+      return index < 0 ? node.insert(~index, key, row) : node.replace(index, row);
+    }
+    int index = childFor(node, order, key);
+    Node child = put(node.child(index), order, key, row);
+    Node changed = node.replace(index, child);
+    return child.keys.length > MAX_ENTRIES ? changed.splitChild(index) : changed;
+  }
+
+  private static int childFor(Node node, KeyOrder order, Object[] key) {
+    int index = Arrays.binarySearch(node.keys, 1, node.keys.length, key, order::compare);
+    return index < 0 ? ~index - 1 : index;
+  }
+
+  /** Adds the first rows of a range, up to a limit. */
+  void collect(KeyRange range, int limit, List<byte[]> out) {
+    collect(root, range, limit, out);
+  }
+
+  private static boolean collect(Node node, KeyRange range, int limit, List<byte[]> out) {
+    if (node.leaf) {
+      int count = node.keys.length;
+      int start = KeyOrder.countWhile(0, count, i -> range.isBelow(node.keys[i]));
+      int end = KeyOrder.countWhile(start, count, i -> !range.isAbove(node.keys[i]));
+      for (int i = start; i < end && out.size() < limit; i++) {
+        out.add((byte[]) node.entries[i]);
+      }
+      return end == count && out.size() < limit;
+    }
+    for (int i = node.lastPassing(range::isBelow); i < node.keys.length; i++) {
+      if (!collect(node.child(i), range, limit, out)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static <T> T[] inserted(T[] array, int index, T element) {
+    T[] longer = Arrays.copyOf(array, array.length + 1);
+    System.arraycopy(array, index, longer, index + 1, array.length - index);
+    longer[index] = element;
+    return longer;
+  }
+}

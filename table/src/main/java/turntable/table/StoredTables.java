@@ -1,0 +1,225 @@
+package turntable.table;
+
+import java.util.List;
+import turntable.blob.BlobStore;
+import turntable.catalog.api.Catalog;
+import turntable.catalog.api.TableLog;
+import turntable.kernel.vector.Batch;
+import turntable.kernel.vector.BatchStream;
+import turntable.kernel.vector.Batches;
+import turntable.kernel.vector.Vector;
+import turntable.sql.schema.Definition;
+
+/** Tables kept in the catalog's log and the blob store. */
+public final class StoredTables implements Tables, AutoCloseable {
+  /**
+   * Sizes.
+   *
+   * @param cacheBytes one budget for recent versions, metadata and decoded pages
+   * @param inlineRows with {@code inlineBytes}, the largest change that a ChangeWriter leaves in
+   *     the log; 0 means files only
+   * @param flushBytes the size at which a table's tail is moved into files
+   */
+  public record Settings(long cacheBytes, int inlineRows, long inlineBytes, long flushBytes) {
+    public Settings {
+      if (cacheBytes <= 0 || inlineRows < 0 || inlineBytes < 0 || flushBytes <= 0) {
+        throw new IllegalArgumentException("storage sizes must be positive");
+      }
+    }
+
+    public static Settings defaults(long cacheBytes) {
+      return new Settings(cacheBytes, 128, 256 << 10, 2 << 20);
+    }
+  }
+
+  /**
+   * Each layer costs every probe a page, so a tail that piles up this many is flushed whatever its
+   * size.
+   */
+  private static final int MAX_LAYERS = 10;
+
+  private final Settings settings;
+  private final FileStore store;
+  private final TableHistory history;
+  private final VersionCache versions;
+  private final Upkeep upkeep;
+  private final Background flushes = new Background("flush", 2);
+  private final Background compactions = new Background("compaction", 1);
+
+  public StoredTables(Catalog catalog, BlobStore blobs, Settings settings) {
+    this.settings = settings;
+    store = new FileStore(blobs, new SharedCache(settings.cacheBytes()));
+    history = new TableHistory(catalog, store);
+    versions = new VersionCache(history, store.cache());
+    upkeep = new Upkeep(history, store);
+  }
+
+  @Override
+  public Snapshot at(long tableId, long version, long position, Definition.Table definition) {
+    RecentVersions recent = versions.recent(tableId);
+    Contents contents = Failures.translate(() -> versions.at(tableId, recent, version, position));
+    Base base =
+        new Base(tableId, version, contents, () -> versions.reload(tableId, version, position));
+    return new LayeredSnapshot(store, base, recent.schema(definition), Contents.EMPTY);
+  }
+
+  @Override
+  public Snapshot atPosition(long tableId, long position, Definition.Table definition) {
+    return at(
+        tableId,
+        Failures.translate(() -> history.versionAt(tableId, position)),
+        position,
+        definition);
+  }
+
+  @Override
+  public Snapshot empty(long tableId, Definition.Table definition) {
+    return new LayeredSnapshot(
+        store,
+        new Base(tableId, 0, Contents.EMPTY, () -> Contents.EMPTY),
+        new Schema(definition),
+        Contents.EMPTY);
+  }
+
+  @Override
+  public void committed(
+      long tableId, long version, long position, Change change, Definition.Table definition) {
+    RecentVersions recent = versions.peek(tableId);
+    if (recent == null) {
+      return;
+    }
+    if (recent.head() < version) {
+      recent.append(version, Edits.of(change, recent.schema(definition)));
+      versions.reweigh(tableId, recent);
+    }
+    Contents contents = recent.find(version);
+    if (contents != null && needsFlush(contents)) {
+      flushes.request(
+          tableId,
+          () -> {
+            if (flush(tableId, position, false)) {
+              compactions.request(tableId, () -> compact(tableId, position));
+            }
+          });
+    }
+  }
+
+  @Override
+  public List<Change> changesBetween(
+      long tableId,
+      long afterVersion,
+      long throughVersion,
+      long position,
+      Definition.Table definition) {
+    if (throughVersion <= afterVersion) {
+      return List.of();
+    }
+    RecentVersions recent = versions.recent(tableId);
+    List<Edits> changes = recent.between(afterVersion, throughVersion);
+    if (changes == null) {
+      changes =
+          Failures.translate(() -> history.between(tableId, afterVersion, throughVersion, position))
+              .stream()
+              .map(commit -> Edits.fromBytes(commit.change()))
+              .toList();
+    }
+    Schema schema = recent.schema(definition);
+    return changes.stream().map(edits -> edits.toChange(schema)).toList();
+  }
+
+  @Override
+  public List<TableLog.Version> history(long tableId, long position) {
+    return Failures.translate(() -> history.retained(tableId, position));
+  }
+
+  @Override
+  public ChangeWriter writer(long tableId, long position, Definition.Table definition) {
+    return new SortingWriter(store, tableId, position, new Schema(definition), settings);
+  }
+
+  @Override
+  public byte[] encode(Change change, Definition.Table definition) {
+    return Edits.of(change, new Schema(definition)).toBytes();
+  }
+
+  @Override
+  public Change decode(byte[] change, Definition.Table definition) {
+    return Edits.fromBytes(change).toChange(new Schema(definition));
+  }
+
+  @Override
+  public BatchStream read(Change change, Definition.Table definition) {
+    Schema schema = new Schema(definition);
+    Projection projection = Projection.all(schema);
+    Cursor rows =
+        new LayerReader(store, projection, false)
+            .merge(
+                Contents.EMPTY.with(Edits.of(change, schema)).layers(),
+                KeyRange.all(schema.order()));
+    return () -> {
+      Chunk chunk = Failures.translate(rows::next);
+      return chunk == null
+          ? null
+          : Batches.beside(
+              projection.output(chunk),
+              new Batch(new Vector[] {chunk.deleteFlags()}, chunk.size()));
+    };
+  }
+
+  /** One request to the catalog, and one to the blob store for each run that is not cached. */
+  @Override
+  public void warm(long tableId, long position, Definition.Table definition) {
+    versions.recent(tableId).schema(definition);
+    Failures.run(() -> {
+      for (Layer layer : versions.refresh(tableId, position).layers()) {
+        if (layer instanceof Run run) {
+          if (run.root().isData()) {
+            store.open(run.root());
+          } else {
+            store.entries(run.root());
+          }
+        }
+      }
+    });
+  }
+
+  @Override
+  public void upkeep(long tableId, boolean now) {
+    Failures.run(() -> {
+      long position = history.position();
+      if (flush(tableId, position, now)) {
+        compact(tableId, position);
+      }
+    });
+  }
+
+  private boolean needsFlush(Contents contents) {
+    return contents.tailBytes() >= settings.flushBytes() || contents.layers().size() > MAX_LAYERS;
+  }
+
+  /** Returns whether the table then needs compaction. */
+  private boolean flush(long tableId, long position, boolean now) {
+    if (history.findLog(tableId, Long.MAX_VALUE, position).isEmpty()) {
+      return false;
+    }
+    Contents contents = versions.refresh(tableId, position);
+    if (now || needsFlush(contents)) {
+      TableLog log = history.log(tableId, 0, position);
+      upkeep.flush(log);
+      contents = versions.refresh(tableId, log.position());
+    }
+    return Upkeep.needsCompaction(contents.layers());
+  }
+
+  private void compact(long tableId, long position) {
+    if (upkeep.compact(tableId, position)) {
+      versions.refresh(tableId, position);
+    }
+  }
+
+  @Override
+  public void close() {
+    flushes.close();
+    compactions.close();
+  }
+}

@@ -1,0 +1,122 @@
+package turntable.table;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import turntable.catalog.api.TableLog;
+import turntable.net.Transport;
+import turntable.sql.schema.StoredObject;
+
+/**
+ * Swaps a table's checkpoint for one with the same rows. A flush touches only small layers, so it
+ * is quick; a compaction touches only large runs, so flushes go on while it works.
+ */
+record Upkeep(TableHistory history, FileStore store) {
+  /** A flush merges runs up to this size, which takes some tens of milliseconds. */
+  private static final int SMALL_RUN_ROWS = 1 << 17;
+
+  /** A swap fails only when another has just succeeded. */
+  private static final int MAX_SWAP_ATTEMPTS = 10;
+
+  /** Moves the whole tail of this log into files. False if another upkeep got there first. */
+  boolean flush(TableLog log) {
+    if (log.tail().isEmpty()) {
+      return true;
+    }
+    Checkpoint previous = Checkpoint.of(log);
+    List<Layer> layers = previous.contents().with(log.tail()).layers();
+    RunMerger merger = merger(log);
+    List<Run> runs = new ArrayList<>();
+    for (int start = 0; start < layers.size(); ) {
+      List<Layer> small = layers.stream().skip(start).takeWhile(Upkeep::isSmall).toList();
+      int count = RunMerger.countToMerge(small);
+      if (count == 0) {
+        runs.add((Run) layers.get(start++));
+      } else {
+        start += count;
+        runs.addAll(merger.merge(small.subList(0, count), start == layers.size()));
+      }
+    }
+    FileName name = store.newName(log.head().id(), log.position(), FileName.Kind.HISTORY);
+    History commits =
+        History.write(
+            store, name, new History.Link(previous, Edits.runsAddedBy(log.tail())), log.tail());
+    TableLog.Version last = log.tail().getLast();
+    return swap(
+        log, new Checkpoint(last.version(), last.position(), runs, commits), log.position());
+  }
+
+  private static boolean isSmall(Layer layer) {
+    return layer instanceof MemoryLayer || layer.rows() <= SMALL_RUN_ROWS;
+  }
+
+  static boolean needsCompaction(List<? extends Layer> layers) {
+    return RunMerger.countToMerge(largeRuns(layers)) > 0;
+  }
+
+  /** The runs from the newest large one down. */
+  private static List<Run> largeRuns(List<? extends Layer> layers) {
+    return layers.stream()
+        .dropWhile(Upkeep::isSmall)
+        .filter(Run.class::isInstance)
+        .map(Run.class::cast)
+        .toList();
+  }
+
+  /**
+   * Merges the checkpoint's large runs if they have grown too alike in size. False if nothing
+   * changed.
+   */
+  boolean compact(long tableId, long position) {
+    TableLog start = history.log(tableId, Long.MAX_VALUE, position);
+    List<Run> large = largeRuns(Checkpoint.of(start).runs());
+    List<Run> inputs = large.subList(0, RunMerger.countToMerge(large));
+    if (inputs.isEmpty()) {
+      return false;
+    }
+    List<Run> merged = merger(start).merge(inputs, inputs.size() == large.size());
+    for (int attempt = 0; attempt < MAX_SWAP_ATTEMPTS; attempt++) {
+      TableLog log = history.log(tableId, Long.MAX_VALUE, start.position());
+      Checkpoint current = Checkpoint.of(log);
+      int index = Collections.indexOfSubList(roots(current.runs()), roots(inputs));
+      if (index < 0) {
+        return false;
+      }
+      List<Run> runs = new ArrayList<>(current.runs());
+      runs.subList(index, index + inputs.size()).clear();
+      runs.addAll(index, merged);
+      if (swap(
+          log,
+          new Checkpoint(current.version(), current.position(), runs, current.history()),
+          start.position())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static List<FileName> roots(List<Run> runs) {
+    return runs.stream().map(run -> run.root().file()).toList();
+  }
+
+  private RunMerger merger(TableLog log) {
+    return new RunMerger(
+        store,
+        log.head().id(),
+        log.position(),
+        new Schema(StoredObject.tableDefinition(log.definition())));
+  }
+
+  private boolean swap(TableLog expected, Checkpoint checkpoint, long oldestFilePosition) {
+    return Transport.await(
+        history
+            .catalog()
+            .swapCheckpoint(
+                expected.head().id(),
+                expected.checkpoint(),
+                checkpoint.version(),
+                checkpoint.toBytes(),
+                oldestFilePosition,
+                TableHistory.deadline()));
+  }
+}
