@@ -53,7 +53,11 @@ public sealed interface Program<Q> {
     MERGE,
     LOCK,
     LOCK_NOWAIT,
-    LOCK_SKIP_LOCKED
+    LOCK_SKIP_LOCKED;
+
+    public boolean locksOnly() {
+      return this == LOCK || this == LOCK_NOWAIT || this == LOCK_SKIP_LOCKED;
+    }
   }
 
   /**

@@ -1,0 +1,36 @@
+package turntable.engineapi;
+
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Part;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+
+/** How a request ended. */
+public sealed interface Reply {
+  /** Whole DataRow messages. With {@code more}, the rest waits to be fetched. */
+  record Rows(byte[] dataRows, int count, boolean more) implements Reply {
+    public static final Rows NONE = new Rows(new byte[0], 0, false);
+  }
+  /** A write is done: committed, or without effect, or else {@code staged} for the proxy to commit. */
+  record Written(long count, Rows returned, @Nullable StagedPart staged) implements Reply {}
+  /** The writer's commit has no known outcome. If it did commit, this is the answer. */
+  record InDoubt(Written answer) implements Reply {}
+  record Drafted(Draft draft) implements Reply {}
+  record Sealed(Part part) implements Reply {}
+  /** The request had no effect, and may be sent again. */
+  record Again(Why why) implements Reply {}
+  record Failed(SqlState state, String message, Map<Character, String> fields) implements Reply {
+    public static Failed of(SqlException error) { return new Failed(error.state(), error.getMessage(), error.fields()); }
+    public SqlException toException() { return new SqlException(state, message, fields); }
+  }
+
+  enum Why {
+    /** The node lacks the statement's text or a cached part. */
+    NOT_CACHED,
+    /** The route, the definition or the rows have changed. */
+    OVERTAKEN,
+    /** The catalog or the blob store did not answer. */
+    UNAVAILABLE
+  }
+}

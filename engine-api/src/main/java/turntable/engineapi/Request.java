@@ -1,0 +1,57 @@
+package turntable.engineapi;
+
+import turntable.net.Address;
+import turntable.catalog.api.CommitId;
+import turntable.sql.schema.Definition;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.TableHead;
+
+/**
+ * Work that may take any time.
+ *
+ * @param id unique to this attempt
+ * @param owner the transaction, or lone statement, that it is for. What an engine holds for an owner is freed once {@code caller} no longer vouches for it.
+ */
+public record Request(long id, long owner, Address caller, Work work) {
+  public sealed interface Work {}
+
+  /** Runs a query. Of a write, it runs only the {@code changes} query. */
+  public record Read(Call call) implements Work {}
+
+  /**
+   * Runs a write or a locking read.
+   *
+   * @param step counts the owner's attempts, from one; locks are freed by step
+   * @param commitId set if the writer may commit the change itself
+   * @param draft what an earlier attempt computed at the call's position
+   */
+  public record Write(Call call, Target target, int step, Mode mode, @Nullable CommitId commitId,
+      @Nullable Draft draft, EngineProtocol.@Nullable Supply supply) implements Work {}
+
+  public enum Mode {
+    READ_COMMITTED,
+    REPEATABLE_READ,
+    /** The transaction made the table or has locked all of it. */
+    ALONE,
+    /** As ALONE, and the rows replace all that the table held. */
+    REPLACE
+  }
+
+  /** Rebuilds the lost answer of a write that committed as {@code version} at {@code position}. */
+  public record Recall(Call call, long version, long position) implements Work {}
+
+  public record LockTable(Target target, Definition.Table definition, int step) implements Work {}
+
+  /**
+   * Validates a transaction's parts for one table and makes one part of them.
+   *
+   * @param before the table's committed definition
+   * @param after its definition once the transaction commits
+   */
+  public record Seal(Target target, Definition.Table before, Definition.Table after, int step, CommitId commitId,
+      List<StagedPart> parts) implements Work {}
+
+  /** A table being written, as a read point showed it. {@code head.definedAt} is 0 if it is not committed yet. */
+  public record Target(TableHead head, long position) {}
+}

@@ -1,0 +1,130 @@
+package turntable.engine.run;
+
+import turntable.kernel.vector.BatchStream;
+import turntable.engineapi.Call;
+import turntable.kernel.DataSource;
+import turntable.sql.schema.Definition;
+import java.time.Duration;
+import turntable.catalog.api.Engine;
+import turntable.sql.type.Environment;
+import java.util.function.IntFunction;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.schema.Relation;
+import turntable.engineapi.Reply;
+import turntable.table.Snapshot;
+import turntable.sql.plan.Source;
+import turntable.sql.type.SqlType;
+import turntable.net.Transport;
+import turntable.engineapi.Values;
+import java.time.ZoneId;
+
+import java.time.ZoneOffset;
+/** One run of a statement: its parameters, its clock and the rows in its slots. */
+public final class Execution {
+  private final Services services;
+  private final Job job;
+  private final Call call;
+  private final Compiled statement;
+  private final List<@Nullable Object> parameters;
+  private final ZoneId sessionZone;
+  private final @Nullable View[] views;
+
+  /** A table as it was committed, and with the transaction's own work on top. */
+  public record View(Snapshot committed, Snapshot own, boolean staged) {}
+
+  public Execution(Services services, Job job, Call call) {
+    this.services = services;
+    this.job = job;
+    this.call = call;
+    this.statement = services.plans().get(call);
+    this.parameters = Values.decode(call.parameters());
+    this.sessionZone = call.zone().equals("Z") ? ZoneOffset.UTC : ZoneId.of(call.zone());
+    this.views = new View[statement.slots().size()];
+  }
+
+  public Compiled statement() { return statement; }
+
+  /** Loads every table now, so that no worker thread of the kernel does. */
+  public void loadTables(int exceptSlot) {
+    for (int slot = 0; slot < views.length; slot++) {
+      Source.Role role = statement.sources().get(slot).role();
+      if (slot != exceptSlot && (role == Source.Role.TABLE || role == Source.Role.TARGET)) { view(slot); }
+    }
+  }
+
+  public View view(int slot) {
+    View view = views[slot];
+    if (view == null) {
+      Relation relation = statement.slots().get(slot);
+      for (int other = 0; other < views.length && view == null; other++) {
+        if (views[other] != null && statement.slots().get(other).equals(relation)) { view = views[other]; }
+      }
+      views[slot] = view = view != null ? view : load(relation);
+    }
+    return view;
+  }
+
+  private View load(Relation relation) {
+    Definition.Table definition = (Definition.Table) relation.definition();
+    for (Call.Table table : call.tables()) {
+      if (table.id() == relation.id()) {
+        Snapshot committed = committed(table, definition);
+        boolean staged = table.cachedPart() != 0 || !table.parts().isEmpty();
+        return new View(committed, staged ? services.staged().over(committed, table) : committed, staged);
+      }
+    }
+    throw new IllegalStateException("the call has no version of " + relation.name());
+  }
+
+  private Snapshot committed(Call.Table table, Definition.Table definition) {
+    if (table.version() == Call.Table.UNCOMMITTED) { return services.tables().empty(table.id(), definition); }
+    return table.version() == Call.Table.AT_POSITION
+        ? services.tables().atPosition(table.id(), table.position(), definition)
+        : services.tables().at(table.id(), table.version(), table.position(), definition);
+  }
+
+  public BatchStream open(PlannedQuery query) { return open(query, slot -> view(slot).own(), false); }
+
+  /** Runs a query with {@code rows} in the slots of one role. Giving the TARGET makes it a re-check. */
+  public BatchStream open(PlannedQuery query, Source.Role role, DataSource rows) {
+    return open(query, slot -> statement.sources().get(slot).role() == role ? rows : view(slot).own(), role == Source.Role.TARGET);
+  }
+
+  private BatchStream open(PlannedQuery query, IntFunction<DataSource> data, boolean recheck) {
+    ZoneId zone = services.engine() == Engine.A ? sessionZone : ZoneOffset.UTC;
+    return query.preparedFor(data).open(data, parameters, new Surroundings(zone, recheck));
+  }
+
+  /** Encodes rows of these types for the client, and returns the first chunk. */
+  public Reply.Rows answer(BatchStream rows, List<SqlType> types) {
+    return job.answer(new DataRows(rows, types, call.binary(), session()));
+  }
+
+  /** For turning values into the text that the client would see. */
+  public Environment session() { return new Surroundings(sessionZone, false); }
+
+  private final class Surroundings implements Environment {
+    private final ZoneId zone;
+    private final boolean recheck;
+
+    Surroundings(ZoneId zone, boolean recheck) {
+      this.zone = zone;
+      this.recheck = recheck;
+    }
+
+    @Override public ZoneId timeZone() { return zone; }
+    @Override public long transactionTime() { return call.transactionTime(); }
+    @Override public long statementTime() { return call.statementTime(); }
+    @Override public void checkCancelled() { job.checkCancelled(); }
+
+    /** A statement has slept once already by the time that it re-checks rows, and it may hold locks. */
+    @Override public void sleep(Duration duration) {
+      if (!recheck) { Environment.super.sleep(duration); }
+    }
+
+    @Override public long takeFromSequence(long sequenceId, int count) {
+      return Transport.await(services.catalog().reserve(sequenceId, count, Services.catalogDeadline()));
+    }
+  }
+}

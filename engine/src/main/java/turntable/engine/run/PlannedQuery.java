@@ -1,0 +1,63 @@
+package turntable.engine.run;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.concurrent.ConcurrentHashMap;
+import turntable.kernel.DataSource;
+import java.util.function.IntFunction;
+import java.util.List;
+import java.util.Map;
+import turntable.sql.plan.Plan;
+import turntable.kernel.PreparedQuery;
+import turntable.sql.plan.Source;
+import turntable.sql.type.SqlType;
+
+import turntable.kernel.Planner;
+import turntable.kernel.Resources;
+import turntable.sql.plan.Plans;
+/** One query of a statement. It is planned anew for each mix of table sizes that it meets. */
+public final class PlannedQuery {
+  private static final int MAX_PLANS = 64;
+
+  private final Plan plan;
+  private final List<Source> sources;
+  private final Resources resources;
+  private final List<SqlType> types;
+  private final int[] scannedSlots;
+  private final boolean joins;
+  private final Map<Long, PreparedQuery> bySizes = new ConcurrentHashMap<>(2);
+
+  PlannedQuery(Plan plan, List<Source> sources, Resources resources) {
+    this.plan = plan;
+    this.sources = sources;
+    this.resources = resources;
+    this.types = Plans.types(plan.output());
+    List<Plan> nodes = new ArrayList<>();
+    Plans.forEach(plan, nodes::add);
+    this.joins = nodes.stream().anyMatch(node -> node instanceof Plan.Join);
+    this.scannedSlots = nodes.stream().filter(node -> node instanceof Plan.Scan).mapToInt(node -> ((Plan.Scan) node).slot()).distinct().toArray();
+  }
+
+  public List<SqlType> types() { return types; }
+
+  /** Whether one source row may give several rows. */
+  public boolean joins() { return joins; }
+
+  PreparedQuery preparedFor(IntFunction<DataSource> data) {
+    long sizes = 0;
+    if (scannedSlots.length > 1) {
+      for (int slot : scannedSlots) { sizes = sizes * 31 + sizeClass(data.apply(slot).estimatedRows()); }
+    }
+    PreparedQuery prepared = bySizes.get(sizes);
+    if (prepared == null) {
+      prepared = Planner.prepare(plan, sources,
+          slot -> Arrays.stream(scannedSlots).anyMatch(scanned -> scanned == slot) ? data.apply(slot).estimatedRows() : 1, resources);
+      if (bySizes.size() >= MAX_PLANS) { bySizes.clear(); }
+      bySizes.put(sizes, prepared);
+    }
+    return prepared;
+  }
+
+  /** Sizes within a factor of eight share a plan. */
+  private static int sizeClass(long rows) { return (Long.SIZE - Long.numberOfLeadingZeros(rows)) / 3; }
+}

@@ -1,0 +1,68 @@
+package turntable.engine.write;
+
+import turntable.net.Address;
+import turntable.engine.run.AgainException;
+import turntable.table.Change;
+import turntable.catalog.api.CommitId;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What one transaction, or one lone statement, holds on this node. The monitor guards its fields. */
+final class OpenTransaction {
+  private final long id;
+  private final Address caller;
+  private final long since = System.nanoTime();
+  private final Map<TableWriter, Locks.Holder> holders = new HashMap<>(2);
+  private final Map<Long, Change> sealedChanges = new HashMap<>(0);
+  private @Nullable CommitId sealedAs;
+  private boolean ended;
+
+  OpenTransaction(long id, Address caller) {
+    this.id = id;
+    this.caller = caller;
+  }
+
+  long id() { return id; }
+  Address caller() { return caller; }
+  boolean olderThan(Duration age) { return System.nanoTime() - since > age.toNanos(); }
+  synchronized @Nullable CommitId sealedAs() { return sealedAs; }
+  synchronized Map<TableWriter, Locks.Holder> holders() { return Map.copyOf(holders); }
+
+  synchronized Locks.Holder holderIn(TableWriter writer) {
+    requireOpen();
+    return holders.computeIfAbsent(writer, _ -> new Locks.Holder(id));
+  }
+
+  synchronized void sealed(CommitId commit, long tableId, @Nullable Change change) {
+    requireOpen();
+    if (!commit.equals(sealedAs)) { sealedChanges.clear(); }
+    sealedAs = commit;
+    if (change != null) { sealedChanges.put(tableId, change); }
+  }
+
+  /** Null unless this node sealed the table's part of that very commit. */
+  synchronized @Nullable Change sealedChange(long commit, long tableId) {
+    return sealedAs != null && sealedAs.unique() == commit ? sealedChanges.get(tableId) : null;
+  }
+
+  private void requireOpen() {
+    if (ended) { throw AgainException.overtaken(); }
+  }
+
+  void release(int first, int last) {
+    holders().forEach((writer, holder) -> {
+      writer.locks().release(holder, first, last);
+      writer.gate().leave(id);
+    });
+  }
+
+  void end() {
+    synchronized (this) { ended = true; }
+    holders().forEach((writer, holder) -> {
+      writer.locks().end(holder);
+      writer.gate().leave(id);
+    });
+  }
+}

@@ -1,0 +1,66 @@
+package turntable.engine.write;
+
+import java.util.function.BooleanSupplier;
+import java.util.concurrent.CompletableFuture;
+import turntable.net.Deadline;
+import java.time.Duration;
+import turntable.engineapi.Futures;
+import turntable.engine.run.Job;
+import java.util.function.LongSupplier;
+import turntable.net.Transport;
+
+import java.util.concurrent.locks.LockSupport;
+/** How one request waits for other transactions: for as long as it takes, unless it is cancelled or closes a cycle. */
+final class Waiting {
+  /** Most waits are over long before this, and never trouble the deadlock detector. */
+  private static final long CHECK_EVERY_NANOS = Duration.ofMillis(25).toNanos();
+  private static final long PAUSE_NANOS = Duration.ofMillis(1).toNanos();
+
+  private final Job job;
+  private final int step;
+  private final Locks.Holder holder;
+  private final Deadlocks deadlocks;
+
+  Waiting(Job job, int step, Locks.Holder holder, Deadlocks deadlocks) {
+    this.job = job;
+    this.step = step;
+    this.holder = holder;
+    this.deadlocks = deadlocks;
+  }
+
+  int step() { return step; }
+
+  void pause() {
+    job.checkCancelled();
+    LockSupport.parkNanos(PAUSE_NANOS);
+  }
+
+  void until(CompletableFuture<Void> event, LongSupplier blocker) {
+    repeat(() -> Futures.awaitFor(event, CHECK_EVERY_NANOS), blocker);
+    Transport.await(event);
+  }
+
+  void until(BooleanSupplier condition, LongSupplier blocker) {
+    repeat(() -> {
+      Deadline next = new Deadline(System.nanoTime() + CHECK_EVERY_NANOS);
+      while (!condition.getAsBoolean() && !next.passed()) { pause(); }
+      return condition.getAsBoolean();
+    }, blocker);
+  }
+
+  private void repeat(BooleanSupplier waitABit, LongSupplier blocker) {
+    boolean reported = false;
+    try {
+      for (int checks = 0; !waitABit.getAsBoolean(); checks++) {
+        job.checkCancelled();
+        // Nobody can be waiting for a transaction that holds nothing.
+        if (checks % Deadlocks.CHECKS_PER_REPORT == 0 && (step > 1 || holder.holdsAny())) {
+          reported = true;
+          deadlocks.report(job, blocker.getAsLong());
+        }
+      }
+    } finally {
+      if (reported) { deadlocks.withdraw(job); }
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package turntable.proxy.dispatch;
+
+import java.util.Arrays;
+
+import java.util.ArrayList;
+import turntable.engineapi.Call;
+import java.util.List;
+import turntable.catalog.api.Member;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.ReadPoint;
+import turntable.catalog.api.TableHead;
+import turntable.engineapi.Values;
+
+/**
+ * What one statement sees.
+ *
+ * @param point its own read point, which gives the routes
+ * @param snapshot the read point that gives the versions: the same, or an older one
+ * @param pinned whether the snapshot is the transaction's first, as under REPEATABLE READ
+ * @param work what its transaction has staged, if it has one
+ */
+record Scope(ReadPoint point, ReadPoint snapshot, boolean pinned, @Nullable StagedWork work) {
+  static boolean sameDefinitions(Statement statement, ReadPoint one, ReadPoint other) {
+    return Arrays.stream(statement.tableIds()).allMatch(id -> definedAt(one, id) == definedAt(other, id));
+  }
+
+  private static long definedAt(ReadPoint point, long tableId) {
+    TableHead head = point.tables().get(tableId);
+    return head == null ? 0 : head.definedAt();
+  }
+
+  static Scope of(ReadPoint point) { return new Scope(point, point, false, null); }
+
+  TableHead head(long tableId) {
+    TableHead head = point.tables().get(tableId);
+    if (head == null && work != null) { head = work.newTable(tableId); }
+    if (head == null) { throw new StalePlanException(); }
+    return head;
+  }
+
+  /** With {@code resend}, the call relies on nothing that the node should have cached. */
+  Call call(Statement statement, Shipment shipment, Invocation invocation, Member node, boolean resend) {
+    List<Call.Table> tables = new ArrayList<>(statement.tableIds().length);
+    for (long id : statement.tableIds()) {
+      TableHead head = head(id);
+      TableHead seen = snapshot.tables().get(id);
+      long version = head.definedAt() == 0 ? Call.Table.UNCOMMITTED : seen != null ? seen.version() : Call.Table.AT_POSITION;
+      Call.Table table = new Call.Table(id, version, snapshot.position(), 0, List.of());
+      StagedTable staged = work == null ? null : work.table(id);
+      if (staged != null) { staged.update(head, point.position()); }
+      tables.add(staged == null ? table : staged.over(table, node, resend));
+    }
+    return new Call(shipment.hash(), resend ? shipment.text() : shipment.textFor(node), Values.encode(invocation.parameters()), invocation.binary(),
+        invocation.zone().getId(), invocation.transactionTime(), invocation.statementTime(), snapshot.position(), tables);
+  }
+
+  /** For when the node has answered a call. */
+  void noteCached(Statement statement, Shipment shipment, Member node) {
+    shipment.noteCachedOn(node);
+    for (long id : statement.tableIds()) {
+      StagedTable staged = work == null ? null : work.table(id);
+      if (staged != null) { staged.noteSentTo(node); }
+    }
+  }
+}
