@@ -11,18 +11,30 @@ import org.jspecify.annotations.Nullable;
  * @param binary the result formats: none for all text, one for all columns, or one for each
  * @param zone the session's time zone
  */
-public record Call(StatementText.Hash hash, @Nullable StatementText text, byte[] parameters, List<Boolean> binary, String zone,
-    long transactionTime, long statementTime, long position, List<Call.Table> tables) {
+public record Call(
+    StatementText.Hash hash,
+    @Nullable StatementText text,
+    byte[] parameters,
+    List<Boolean> binary,
+    String zone,
+    long transactionTime,
+    long statementTime,
+    long position,
+    List<Call.Table> tables) {
   /**
-   * What the statement sees of a table: a version, the staged parts up to {@code cachedPart}, which the node should have, and then {@code parts}.
+   * What the statement sees of a table: a version, the staged parts up to {@code cachedPart}, which
+   * the node should have, and then {@code parts}.
    *
    * @param cachedPart a part's id, or 0
    */
-  public record Table(long id, long version, long position, long cachedPart, List<StagedPart> parts) {
+  public record Table(
+      long id, long version, long position, long cachedPart, List<StagedPart> parts) {
     /** The version that was the head at {@code position}. */
     public static final long AT_POSITION = -1;
+
     /** The version of a table that is not committed yet. */
     public static final long UNCOMMITTED = -2;
+
     /** Runs of parts up to this length are sent each time, so short transactions churn no cache. */
     public static final int UNCACHED_PARTS = 2;
   }

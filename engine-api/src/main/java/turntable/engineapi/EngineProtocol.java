@@ -2,43 +2,70 @@ package turntable.engineapi;
 
 import java.util.List;
 import java.util.Map;
-import turntable.sql.schema.Relation;
 import turntable.catalog.api.TableLog;
-
 import turntable.net.Method;
 import turntable.net.Method.Nothing;
+import turntable.sql.schema.Relation;
+
 /** The methods that engines serve, and the two that they call on proxies. */
 public final class EngineProtocol {
-  public static final Method<Request, Reply> RUN = Method.of("engine.run", Request.class, Reply.class);
+  public static final Method<Request, Reply> RUN =
+      Method.of("engine.run", Request.class, Reply.class);
+
   /** The next rows of a request's answer. */
   public static final Method<Id, Reply> FETCH = Method.of("engine.fetch", Id.class, Reply.class);
+
   /** Stops a request, or drops the rest of its answer. */
-  public static final Method<Id, Nothing> CANCEL = Method.of("engine.cancel", Id.class, Nothing.class);
-  public static final Method<Id, Progress> PROBE = Method.of("engine.probe", Id.class, Progress.class);
-  public static final Method<Release, Nothing> RELEASE = Method.of("engine.release", Release.class, Nothing.class);
-  public static final Method<Finish, Nothing> FINISH = Method.of("engine.finish", Finish.class, Nothing.class);
-  public static final Method<Warm, Nothing> WARM = Method.of("engine.warm", Warm.class, Nothing.class);
-  public static final Method<Nothing, Long> STATEMENTS = Method.of("engine.statements", Nothing.class, Long.class);
-  public static final Method<HistoryOf, History> HISTORY = Method.of("engine.history", HistoryOf.class, History.class);
+  public static final Method<Id, Nothing> CANCEL =
+      Method.of("engine.cancel", Id.class, Nothing.class);
+
+  public static final Method<Id, Progress> PROBE =
+      Method.of("engine.probe", Id.class, Progress.class);
+  public static final Method<Release, Nothing> RELEASE =
+      Method.of("engine.release", Release.class, Nothing.class);
+  public static final Method<Finish, Nothing> FINISH =
+      Method.of("engine.finish", Finish.class, Nothing.class);
+  public static final Method<Warm, Nothing> WARM =
+      Method.of("engine.warm", Warm.class, Nothing.class);
+  public static final Method<Nothing, Long> STATEMENTS =
+      Method.of("engine.statements", Nothing.class, Long.class);
+  public static final Method<HistoryOf, History> HISTORY =
+      Method.of("engine.history", HistoryOf.class, History.class);
+
   /** Asks a proxy which of these owners are still at work. */
-  public static final Method<long[], long[]> STILL_OPEN = Method.of("proxy.stillOpen", long[].class, long[].class);
+  public static final Method<long[], long[]> STILL_OPEN =
+      Method.of("proxy.stillOpen", long[].class, long[].class);
+
   /** Asks a proxy for more of the rows that a request supplies. */
   public static final Method<Id, Supply> SUPPLY = Method.of("proxy.supply", Id.class, Supply.class);
 
   public record Id(long request) {}
+
   public enum Progress {
     ABSENT,
     RUNNING,
-    /** It has run so long that it will hand its change to the proxy, so there is no commit to resolve. */
+    /**
+     * It has run so long that it will hand its change to the proxy, so there is no commit to
+     * resolve.
+     */
     RUNNING_WITHOUT_COMMIT
   }
+
   /** Frees the locks that a transaction took in steps {@code first} to {@code last}. */
   public record Release(long transaction, int first, int last) {}
-  /** Ends a transaction. {@code versions} has, by table, what the commit with this unique id made at {@code position}. */
+
+  /**
+   * Ends a transaction. {@code versions} has, by table, what the commit with this unique id made at
+   * {@code position}.
+   */
   public record Finish(long transaction, long commit, long position, Map<Long, Long> versions) {}
+
   public record Warm(long position, List<Relation> tables) {}
+
   public record HistoryOf(long tableId, long position) {}
+
   public record History(List<TableLog.Version> versions) {}
+
   /** Rows as Values encodes them. */
   public record Supply(byte[] rows, boolean more) {}
 

@@ -1,12 +1,12 @@
 package turntable.engineapi;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
-import java.util.concurrent.TimeUnit;
 
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeoutException;
 /** Waiting in slices, as both ends do to notice cancels and silent nodes. */
 public final class Futures {
   private Futures() {}
@@ -21,7 +21,8 @@ public final class Futures {
     } catch (TimeoutException _) {
       return false;
     } catch (InterruptedException _) {
-      throw new SqlException(SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command");
+      throw new SqlException(
+          SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command");
     }
   }
 }

@@ -12,17 +12,30 @@ public sealed interface Reply {
   record Rows(byte[] dataRows, int count, boolean more) implements Reply {
     public static final Rows NONE = new Rows(new byte[0], 0, false);
   }
-  /** A write is done: committed, or without effect, or else {@code staged} for the proxy to commit. */
+
+  /**
+   * A write is done: committed, or without effect, or else {@code staged} for the proxy to commit.
+   */
   record Written(long count, Rows returned, @Nullable StagedPart staged) implements Reply {}
+
   /** The writer's commit has no known outcome. If it did commit, this is the answer. */
   record InDoubt(Written answer) implements Reply {}
+
   record Drafted(Draft draft) implements Reply {}
+
   record Sealed(Part part) implements Reply {}
+
   /** The request had no effect, and may be sent again. */
   record Again(Why why) implements Reply {}
+
   record Failed(SqlState state, String message, Map<Character, String> fields) implements Reply {
-    public static Failed of(SqlException error) { return new Failed(error.state(), error.getMessage(), error.fields()); }
-    public SqlException toException() { return new SqlException(state, message, fields); }
+    public static Failed of(SqlException error) {
+      return new Failed(error.state(), error.getMessage(), error.fields());
+    }
+
+    public SqlException toException() {
+      return new SqlException(state, message, fields);
+    }
   }
 
   enum Why {

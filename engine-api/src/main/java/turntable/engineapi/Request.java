@@ -1,17 +1,18 @@
 package turntable.engineapi;
 
-import turntable.net.Address;
-import turntable.catalog.api.CommitId;
-import turntable.sql.schema.Definition;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.CommitId;
 import turntable.catalog.api.TableHead;
+import turntable.net.Address;
+import turntable.sql.schema.Definition;
 
 /**
  * Work that may take any time.
  *
  * @param id unique to this attempt
- * @param owner the transaction, or lone statement, that it is for. What an engine holds for an owner is freed once {@code caller} no longer vouches for it.
+ * @param owner the transaction, or lone statement, that it is for. What an engine holds for an
+ *     owner is freed once {@code caller} no longer vouches for it.
  */
 public record Request(long id, long owner, Address caller, Work work) {
   public sealed interface Work {}
@@ -26,8 +27,15 @@ public record Request(long id, long owner, Address caller, Work work) {
    * @param commitId set if the writer may commit the change itself
    * @param draft what an earlier attempt computed at the call's position
    */
-  public record Write(Call call, Target target, int step, Mode mode, @Nullable CommitId commitId,
-      @Nullable Draft draft, EngineProtocol.@Nullable Supply supply) implements Work {}
+  public record Write(
+      Call call,
+      Target target,
+      int step,
+      Mode mode,
+      @Nullable CommitId commitId,
+      @Nullable Draft draft,
+      EngineProtocol.@Nullable Supply supply)
+      implements Work {}
 
   public enum Mode {
     READ_COMMITTED,
@@ -49,9 +57,18 @@ public record Request(long id, long owner, Address caller, Work work) {
    * @param before the table's committed definition
    * @param after its definition once the transaction commits
    */
-  public record Seal(Target target, Definition.Table before, Definition.Table after, int step, CommitId commitId,
-      List<StagedPart> parts) implements Work {}
+  public record Seal(
+      Target target,
+      Definition.Table before,
+      Definition.Table after,
+      int step,
+      CommitId commitId,
+      List<StagedPart> parts)
+      implements Work {}
 
-  /** A table being written, as a read point showed it. {@code head.definedAt} is 0 if it is not committed yet. */
+  /**
+   * A table being written, as a read point showed it. {@code head.definedAt} is 0 if it is not
+   * committed yet.
+   */
   public record Target(TableHead head, long position) {}
 }

@@ -1,24 +1,38 @@
 package turntable.engineapi;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.math.BigDecimal;
-import io.netty.buffer.ByteBuf;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import turntable.sql.type.NonFinite;
-import org.jspecify.annotations.Nullable;
 import java.util.UUID;
-
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
-import java.math.BigInteger;
-import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
 import turntable.sql.type.Interval;
+import turntable.sql.type.NonFinite;
+
 /** SQL values between nodes. Each is tagged with its form in memory, so reading needs no types. */
 public final class Values {
-  private enum Tag { NULL, FALSE, TRUE, LONG, DOUBLE, DECIMAL, NON_FINITE, STRING, BYTES, UUID, INTERVAL, LIST }
+  private enum Tag {
+    NULL,
+    FALSE,
+    TRUE,
+    LONG,
+    DOUBLE,
+    DECIMAL,
+    NON_FINITE,
+    STRING,
+    BYTES,
+    UUID,
+    INTERVAL,
+    LIST
+  }
+
   private static final List<Tag> TAGS = List.of(Tag.values());
   private static final List<NonFinite> NON_FINITE = List.of(NonFinite.values());
 
@@ -37,19 +51,25 @@ public final class Values {
   /** Encodes rows until they end or fill {@code maxBytes}. */
   public static byte[] encodeRows(Iterator<@Nullable Object[]> rows, int maxBytes) {
     ByteBuf out = Unpooled.buffer(128);
-    while (out.writerIndex() < maxBytes && rows.hasNext()) { writeAll(Arrays.asList(rows.next()), out); }
+    while (out.writerIndex() < maxBytes && rows.hasNext()) {
+      writeAll(Arrays.asList(rows.next()), out);
+    }
     return ByteBufUtil.getBytes(out);
   }
 
   public static List<@Nullable Object[]> decodeRows(byte[] bytes) {
     List<@Nullable Object[]> rows = new ArrayList<>();
-    for (ByteBuf in = Unpooled.wrappedBuffer(bytes); in.isReadable(); ) { rows.add(readRow(in)); }
+    for (ByteBuf in = Unpooled.wrappedBuffer(bytes); in.isReadable(); ) {
+      rows.add(readRow(in));
+    }
     return rows;
   }
 
   private static void writeAll(List<? extends @Nullable Object> values, ByteBuf out) {
     out.writeInt(values.size());
-    for (Object value : values) { write(value, out); }
+    for (Object value : values) {
+      write(value, out);
+    }
   }
 
   private static void write(@Nullable Object value, ByteBuf out) {
@@ -57,26 +77,41 @@ public final class Values {
       case null -> tag(Tag.NULL, out);
       case Long number -> tag(Tag.LONG, out).writeLong(number);
       case String text -> writeBytes(text.getBytes(StandardCharsets.UTF_8), tag(Tag.STRING, out));
-      case BigDecimal number -> writeBytes(number.unscaledValue().toByteArray(), tag(Tag.DECIMAL, out).writeInt(number.scale()));
+      case BigDecimal number ->
+          writeBytes(
+              number.unscaledValue().toByteArray(), tag(Tag.DECIMAL, out).writeInt(number.scale()));
       case Boolean truth -> tag(truth ? Tag.TRUE : Tag.FALSE, out);
       case Double number -> tag(Tag.DOUBLE, out).writeDouble(number);
       case NonFinite number -> tag(Tag.NON_FINITE, out).writeByte(NON_FINITE.indexOf(number));
       case byte[] bytes -> writeBytes(bytes, tag(Tag.BYTES, out));
-      case UUID id -> tag(Tag.UUID, out).writeLong(id.getMostSignificantBits()).writeLong(id.getLeastSignificantBits());
-      case Interval span -> tag(Tag.INTERVAL, out).writeInt(span.months()).writeInt(span.days()).writeLong(span.micros());
+      case UUID id ->
+          tag(Tag.UUID, out)
+              .writeLong(id.getMostSignificantBits())
+              .writeLong(id.getLeastSignificantBits());
+      case Interval span ->
+          tag(Tag.INTERVAL, out)
+              .writeInt(span.months())
+              .writeInt(span.days())
+              .writeLong(span.micros());
       case List<?> list -> writeAll(list, tag(Tag.LIST, out));
       default -> throw new IllegalArgumentException("not a SQL value: " + value.getClass());
     }
   }
 
   @SuppressWarnings("EnumOrdinal") // Tags are never stored, and new ones go last.
-  private static ByteBuf tag(Tag tag, ByteBuf out) { return out.writeByte(tag.ordinal()); }
+  private static ByteBuf tag(Tag tag, ByteBuf out) {
+    return out.writeByte(tag.ordinal());
+  }
 
-  private static void writeBytes(byte[] bytes, ByteBuf out) { out.writeInt(bytes.length).writeBytes(bytes); }
+  private static void writeBytes(byte[] bytes, ByteBuf out) {
+    out.writeInt(bytes.length).writeBytes(bytes);
+  }
 
   private static @Nullable Object[] readRow(ByteBuf in) {
     @Nullable Object[] row = new Object[in.readInt()];
-    for (int i = 0; i < row.length; i++) { row[i] = read(in); }
+    for (int i = 0; i < row.length; i++) {
+      row[i] = read(in);
+    }
     return row;
   }
 
@@ -100,5 +135,7 @@ public final class Values {
     };
   }
 
-  private static byte[] readBytes(ByteBuf in) { return ByteBufUtil.getBytes(in.readSlice(in.readInt())); }
+  private static byte[] readBytes(ByteBuf in) {
+    return ByteBufUtil.getBytes(in.readSlice(in.readInt()));
+  }
 }

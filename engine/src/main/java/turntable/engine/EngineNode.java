@@ -1,43 +1,51 @@
 package turntable.engine;
 
-import turntable.engineapi.Call;
-import turntable.catalog.api.Catalog;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import turntable.sql.schema.Definition;
-import turntable.catalog.api.Engine;
-import turntable.engineapi.EngineProtocol;
-import turntable.engine.run.Execution;
-import java.util.function.Function;
-import turntable.engine.run.Job;
-import turntable.catalog.api.Member;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import turntable.catalog.api.Catalog;
+import turntable.catalog.api.Engine;
+import turntable.catalog.api.IdSource;
+import turntable.catalog.api.Member;
+import turntable.engine.run.Execution;
+import turntable.engine.run.Job;
 import turntable.engine.run.PlanCache;
 import turntable.engine.run.PlannedQuery;
-import turntable.sql.plan.Program;
-import turntable.engineapi.Reply;
-import turntable.engineapi.Request;
 import turntable.engine.run.Services;
 import turntable.engine.run.StagedViews;
-import turntable.table.Tables;
-import turntable.net.Transport;
 import turntable.engine.write.Writer;
-
-import java.util.concurrent.atomic.LongAdder;
+import turntable.engineapi.Call;
+import turntable.engineapi.EngineProtocol;
+import turntable.engineapi.Reply;
+import turntable.engineapi.Request;
 import turntable.kernel.Resources;
 import turntable.net.Method;
+import turntable.net.Transport;
+import turntable.sql.plan.Program;
+import turntable.sql.schema.Definition;
+import turntable.table.Tables;
+
 /** A node of engine A or B. It serves from the moment that it is made, and joins the fleet. */
 public final class EngineNode implements AutoCloseable {
   /**
+   * Who the node is and what it may use.
+   *
    * @param self its role says which engine this is
-   * @param cacheBytes for compiled statements and staged parts; the tables have a cache of their own
+   * @param cacheBytes for compiled statements and staged parts; the tables have a cache of their
+   *     own
    */
   public record Settings(Member self, Path spillDirectory, long cacheBytes) {
     public Settings {
-      if (self.role() != Member.Role.ENGINE_A && self.role() != Member.Role.ENGINE_B) { throw new IllegalArgumentException(self.role() + " is not an engine"); }
+      if (self.role() != Member.Role.ENGINE_A && self.role() != Member.Role.ENGINE_B) {
+        throw new IllegalArgumentException(self.role() + " is not an engine");
+      }
     }
 
-    public static Settings defaults(Member self, Path spillDirectory) { return new Settings(self, spillDirectory, Runtime.getRuntime().maxMemory() / 5); }
+    public static Settings defaults(Member self, Path spillDirectory) {
+      return new Settings(self, spillDirectory, Runtime.getRuntime().maxMemory() / 5);
+    }
   }
 
   private final Services services;
@@ -50,8 +58,15 @@ public final class EngineNode implements AutoCloseable {
   public EngineNode(Transport transport, Catalog catalog, Tables tables, Settings settings) {
     Engine engine = settings.self().role() == Member.Role.ENGINE_A ? Engine.A : Engine.B;
     resources = Resources.ofMachine(settings.spillDirectory());
-    services = new Services(engine, transport, catalog, tables, new IdSource(catalog),
-        new PlanCache(engine, resources, settings.cacheBytes() / 2), new StagedViews(tables, settings.cacheBytes() / 2));
+    services =
+        new Services(
+            engine,
+            transport,
+            catalog,
+            tables,
+            new IdSource(catalog),
+            new PlanCache(engine, resources, settings.cacheBytes() / 2),
+            new StagedViews(tables, settings.cacheBytes() / 2));
     writer = new Writer(services);
     sweeper = new Sweeper(transport, writer, jobs);
     serve(transport, tables);
@@ -60,16 +75,26 @@ public final class EngineNode implements AutoCloseable {
   }
 
   private void serve(Transport transport, Tables tables) {
-    transport.serve(EngineProtocol.RUN, request -> jobs.start(request, job -> run(job, request.work())));
+    transport.serve(
+        EngineProtocol.RUN, request -> jobs.start(request, job -> run(job, request.work())));
     transport.serve(EngineProtocol.FETCH, id -> jobs.fetch(id.request()));
-    transport.serve(EngineProtocol.PROBE, id -> CompletableFuture.completedFuture(jobs.progress(id.request())));
-    transport.serve(EngineProtocol.STATEMENTS, _ -> CompletableFuture.completedFuture(statements.sum()));
+    transport.serve(
+        EngineProtocol.PROBE, id -> CompletableFuture.completedFuture(jobs.progress(id.request())));
+    transport.serve(
+        EngineProtocol.STATEMENTS, _ -> CompletableFuture.completedFuture(statements.sum()));
     transport.serveBlocking(EngineProtocol.CANCEL, silently(id -> jobs.cancel(id.request())));
     transport.serveBlocking(EngineProtocol.RELEASE, silently(writer::release));
     transport.serveBlocking(EngineProtocol.FINISH, silently(writer::finish));
-    transport.serveBlocking(EngineProtocol.WARM, silently(warm ->
-        warm.tables().forEach(table -> tables.warm(table.id(), warm.position(), (Definition.Table) table.definition()))));
-    transport.serveBlocking(EngineProtocol.HISTORY, of -> new EngineProtocol.History(tables.history(of.tableId(), of.position())));
+    transport.serveBlocking(
+        EngineProtocol.WARM,
+        silently(warm ->
+            warm.tables()
+                .forEach(table ->
+                    tables.warm(
+                        table.id(), warm.position(), (Definition.Table) table.definition()))));
+    transport.serveBlocking(
+        EngineProtocol.HISTORY,
+        of -> new EngineProtocol.History(tables.history(of.tableId(), of.position())));
   }
 
   private static <Q> Function<Q, Method.Nothing> silently(Consumer<Q> handler) {
@@ -81,13 +106,18 @@ public final class EngineNode implements AutoCloseable {
 
   private CompletableFuture<Reply> run(Job job, Request.Work work) {
     return switch (work) {
-      case Request.Read(Call call) -> CompletableFuture.completedFuture(read(new Execution(services, job, call)));
+      case Request.Read(Call call) ->
+          CompletableFuture.completedFuture(read(new Execution(services, job, call)));
       case Request.Write write -> {
         Execution execution = new Execution(services, job, write.call());
-        if (write.draft() == null) { statements.increment(); }
+        if (write.draft() == null) {
+          statements.increment();
+        }
         yield writer.write(job, write, execution);
       }
-      case Request.Recall recall -> CompletableFuture.completedFuture(writer.recall(recall, new Execution(services, job, recall.call())));
+      case Request.Recall recall ->
+          CompletableFuture.completedFuture(
+              writer.recall(recall, new Execution(services, job, recall.call())));
       case Request.LockTable lock -> CompletableFuture.completedFuture(writer.lockTable(job, lock));
       case Request.Seal seal -> CompletableFuture.completedFuture(writer.seal(job, seal));
     };
@@ -95,17 +125,19 @@ public final class EngineNode implements AutoCloseable {
 
   private Reply read(Execution execution) {
     execution.loadTables(-1);
-    PlannedQuery query = switch (execution.statement().program()) {
-      case Program.Read<PlannedQuery> read -> {
-        statements.increment();
-        yield read.query();
-      }
-      case Program.Write<PlannedQuery> write -> write.changes();
-    };
+    PlannedQuery query =
+        switch (execution.statement().program()) {
+          case Program.Read<PlannedQuery> read -> {
+            statements.increment();
+            yield read.query();
+          }
+          case Program.Write<PlannedQuery> write -> write.changes();
+        };
     return execution.answer(execution.open(query), query.types());
   }
 
-  @Override public void close() {
+  @Override
+  public void close() {
     sweeper.close();
     jobs.cancelAll();
     resources.close();

@@ -1,27 +1,29 @@
 package turntable.engine;
 
-import turntable.engine.run.AgainException;
-import turntable.blob.BlobException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.time.Duration;
-import turntable.engineapi.EngineProtocol;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import turntable.blob.BlobException;
+import turntable.engine.run.AgainException;
 import turntable.engine.run.Job;
-import java.util.Map;
+import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.net.RpcException;
-import java.util.Set;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 
-import java.io.UncheckedIOException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-/** The requests under way on this node. Each runs on a virtual thread, and each failure becomes a reply. */
+/**
+ * The requests under way on this node. Each runs on a virtual thread, and each failure becomes a
+ * reply.
+ */
 final class Jobs {
   private static final Logger LOG = LoggerFactory.getLogger(Jobs.class);
 
@@ -41,17 +43,29 @@ final class Jobs {
   }
 
   private CompletableFuture<Reply> run(Job job, Function<Job, CompletableFuture<Reply>> work) {
-    return CompletableFuture.supplyAsync(() -> attempt(job, work), Thread::startVirtualThread).thenCompose(Function.identity())
-        .whenComplete((reply, _) -> {
-          if (reply == null || reply instanceof Reply.Again || reply instanceof Reply.Failed) { job.cancel(); }
-          if (!job.hasMoreRows()) { running.remove(job.id()); }
-        });
+    CompletableFuture<Reply> answered = new CompletableFuture<>();
+    Thread.startVirtualThread(() -> {
+      var _ =
+          attempt(job, work)
+              .exceptionally(Jobs::explain)
+              .thenAccept(reply -> {
+                if (reply instanceof Reply.Again || reply instanceof Reply.Failed) {
+                  job.cancel();
+                }
+                if (!job.hasMoreRows()) {
+                  running.remove(job.id());
+                }
+                answered.complete(reply);
+              });
+    });
+    return answered;
   }
 
-  private static CompletableFuture<Reply> attempt(Job job, Function<Job, CompletableFuture<Reply>> work) {
+  private static CompletableFuture<Reply> attempt(
+      Job job, Function<Job, CompletableFuture<Reply>> work) {
     try {
       return work.apply(job);
-    } catch (RuntimeException | StackOverflowError | OutOfMemoryError failure) {
+    } catch (RuntimeException | Error failure) {
       return CompletableFuture.completedFuture(explain(failure));
     }
   }
@@ -60,17 +74,20 @@ final class Jobs {
     return switch (failure) {
       case SqlException error -> Reply.Failed.of(error);
       case AgainException again -> new Reply.Again(again.why());
-      case BlobException lost when lost.missing() -> new Reply.Failed(SqlState.SNAPSHOT_TOO_OLD, "snapshot too old", Map.of('D', String.valueOf(lost.getMessage())));
-case RpcException _, BlobException _ -> {
+      case RpcException _, BlobException _ -> {
         LOG.debug("A request could not reach the catalog or storage", failure);
         yield new Reply.Again(Reply.Why.UNAVAILABLE);
       }
-      case CompletionException wrapped when wrapped.getCause() != null -> explain(wrapped.getCause());
-      case StackOverflowError _ -> new Reply.Failed(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded", Map.of());
-      case OutOfMemoryError _ -> new Reply.Failed(SqlState.OUT_OF_MEMORY, "out of memory", Map.of());
+      case CompletionException wrapped when wrapped.getCause() != null ->
+          explain(wrapped.getCause());
+      case StackOverflowError _ ->
+          new Reply.Failed(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded", Map.of());
+      case OutOfMemoryError _ ->
+          new Reply.Failed(SqlState.OUT_OF_MEMORY, "out of memory", Map.of());
       default -> {
         LOG.error("A request failed", failure);
-        yield new Reply.Failed(SqlState.INTERNAL_ERROR, "internal error in the engine: " + failure, Map.of());
+        yield new Reply.Failed(
+            SqlState.INTERNAL_ERROR, "internal error in the engine: " + failure, Map.of());
       }
     };
   }
@@ -82,18 +99,32 @@ case RpcException _, BlobException _ -> {
 
   void cancel(long id) {
     Job job = running.get(id);
-    if (job != null) { cancel(job); }
+    if (job != null) {
+      cancel(job);
+    }
   }
 
-  /** A job that is at work leaves when it notices. One that waits to be fetched has no thread to do so. */
+  /**
+   * A job that is at work leaves when it notices. One that waits to be fetched has no thread to do
+   * so.
+   */
   private void cancel(Job job) {
     boolean waitsForFetch = job.hasMoreRows();
     job.cancel();
-    if (waitsForFetch) { running.remove(job.id()); }
+    if (waitsForFetch) {
+      running.remove(job.id());
+    }
   }
 
-  void cancelAllOf(Set<Long> owners) { running.values().stream().filter(job -> owners.contains(job.owner())).forEach(this::cancel); }
-  void cancelAll() { running.values().forEach(this::cancel); }
+  void cancelAllOf(Set<Long> owners) {
+    running.values().stream().filter(job -> owners.contains(job.owner())).forEach(this::cancel);
+  }
 
-  void forEachOlderThan(Duration age, Consumer<Job> visitor) { running.values().stream().filter(job -> job.olderThan(age)).forEach(visitor); }
+  void cancelAll() {
+    running.values().forEach(this::cancel);
+  }
+
+  void forEachOlderThan(Duration age, Consumer<Job> visitor) {
+    running.values().stream().filter(job -> job.olderThan(age)).forEach(visitor);
+  }
 }

@@ -1,30 +1,32 @@
 package turntable.engine;
 
-import turntable.net.Address;
-import java.util.function.BiConsumer;
-import java.util.concurrent.ConcurrentHashMap;
-import turntable.net.Deadline;
 import java.time.Duration;
-import turntable.engineapi.EngineProtocol;
-import java.util.concurrent.Executors;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
-import turntable.net.RpcException;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import turntable.net.Transport;
-import turntable.engine.write.Writer;
-
+import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import turntable.engine.write.Writer;
+import turntable.engineapi.EngineProtocol;
+import turntable.net.Address;
+import turntable.net.Deadline;
+import turntable.net.RpcException;
+import turntable.net.Transport;
+
 /** Frees what is held for work that its proxy has given up, or whose proxy has fallen silent. */
 final class Sweeper implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Sweeper.class);
   private static final Duration EVERY = Duration.ofMillis(200);
+
   /** Others wait for locks. Losing them costs a slow proxy no more than a check at its commit. */
-  private static final Duration SILENCE_FOR_LOCKS = Duration.ofMillis(1_000);
+  private static final Duration SILENCE_FOR_LOCKS = Duration.ofSeconds(1);
+
   /** Nobody waits for a running query, so it outlasts a long pause. */
   private static final Duration SILENCE_FOR_JOBS = Duration.ofSeconds(60);
 
@@ -33,24 +35,30 @@ final class Sweeper implements AutoCloseable {
   private final Jobs jobs;
   private final Set<Address> beingAsked = ConcurrentHashMap.newKeySet();
   private final Map<Address, Deadline> silent = new ConcurrentHashMap<>();
-  private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
 
   Sweeper(Transport transport, Writer writer, Jobs jobs) {
     this.transport = transport;
     this.writer = writer;
     this.jobs = jobs;
-    var _ = timer.scheduleWithFixedDelay(this::sweep, EVERY.toMillis(), EVERY.toMillis(), TimeUnit.MILLISECONDS);
+    var _ =
+        timer.scheduleWithFixedDelay(
+            this::sweep, EVERY.toMillis(), EVERY.toMillis(), TimeUnit.MILLISECONDS);
   }
 
   private void sweep() {
     writer.dropIdle();
     Map<Address, Set<Long>> owners = new HashMap<>();
-    BiConsumer<Address, Long> note = (proxy, owner) -> owners.computeIfAbsent(proxy, _ -> new HashSet<>()).add(owner);
+    BiConsumer<Address, Long> note =
+        (proxy, owner) -> owners.computeIfAbsent(proxy, _ -> new HashSet<>()).add(owner);
     writer.forEachOpen(EVERY, note);
     jobs.forEachOlderThan(EVERY, job -> note.accept(job.caller(), job.owner()));
     silent.keySet().retainAll(owners.keySet());
     owners.forEach((proxy, held) -> {
-      if (beingAsked.add(proxy)) { Thread.startVirtualThread(() -> ask(proxy, held)); }
+      if (beingAsked.add(proxy)) {
+        Thread.startVirtualThread(() -> ask(proxy, held));
+      }
     });
   }
 
@@ -58,17 +66,29 @@ final class Sweeper implements AutoCloseable {
     boolean cancelJobs = true;
     try {
       long[] asked = owners.stream().mapToLong(Long::longValue).toArray();
-      for (long open : Transport.await(transport.call(proxy, EngineProtocol.STILL_OPEN, asked, Deadline.after(SILENCE_FOR_LOCKS)))) { owners.remove(open); }
+      for (long open :
+          Transport.await(
+              transport.call(
+                  proxy, EngineProtocol.STILL_OPEN, asked, Deadline.after(SILENCE_FOR_LOCKS)))) {
+        owners.remove(open);
+      }
       silent.remove(proxy);
     } catch (RpcException failure) {
       LOG.debug("Proxy {} does not answer: {}", proxy, failure.getMessage());
-      cancelJobs = failure.reason() != RpcException.Reason.TIMED_OUT || silent.computeIfAbsent(proxy, _ -> Deadline.after(SILENCE_FOR_JOBS)).passed();
+      cancelJobs =
+          failure.reason() != RpcException.Reason.TIMED_OUT
+              || silent.computeIfAbsent(proxy, _ -> Deadline.after(SILENCE_FOR_JOBS)).passed();
     } finally {
       beingAsked.remove(proxy);
     }
-    if (cancelJobs) { jobs.cancelAllOf(owners); }
+    if (cancelJobs) {
+      jobs.cancelAllOf(owners);
+    }
     owners.forEach(owner -> Thread.startVirtualThread(() -> writer.abandon(owner)));
   }
 
-  @Override public void close() { timer.shutdownNow(); }
+  @Override
+  public void close() {
+    timer.shutdownNow();
+  }
 }

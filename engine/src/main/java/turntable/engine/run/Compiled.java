@@ -2,8 +2,9 @@ package turntable.engine.run;
 
 import java.util.List;
 import turntable.sql.plan.Program;
-import turntable.sql.schema.Relation;
 import turntable.sql.plan.Source;
+import turntable.sql.schema.Relation;
 
 /** A statement as the plan cache holds it. */
-public record Compiled(Program<PlannedQuery> program, List<Source> sources, List<Relation> slots, long shape) {}
+public record Compiled(
+    Program<PlannedQuery> program, List<Source> sources, List<Relation> slots, long shape) {}

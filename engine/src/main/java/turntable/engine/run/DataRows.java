@@ -1,24 +1,27 @@
 package turntable.engine.run;
 
-import turntable.kernel.vector.Batch;
-import turntable.kernel.vector.BatchStream;
 import io.netty.buffer.ByteBuf;
-import turntable.sql.type.Environment;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.engineapi.Reply;
-import turntable.sql.type.SqlType;
-import java.nio.charset.StandardCharsets;
-import turntable.sql.type.TypeCodec;
-
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
+import turntable.kernel.vector.Batch;
+import turntable.kernel.vector.BatchStream;
 import turntable.kernel.vector.Vector;
+import turntable.sql.type.Environment;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeCodec;
 import turntable.sql.type.Types;
-/** Encodes a query's rows as the protocol's DataRow messages, so that a proxy only passes them on. */
+
+/**
+ * Encodes a query's rows as the protocol's DataRow messages, so that a proxy only passes them on.
+ */
 public final class DataRows implements AutoCloseable {
   /** Large enough to hide a round trip, and small enough not to delay other replies. */
   private static final int CHUNK_BYTES = 256 << 10;
+
   private static final int NULL_LENGTH = -1;
 
   private final BatchStream stream;
@@ -64,12 +67,18 @@ public final class DataRows implements AutoCloseable {
       if (value == null) {
         out.writeInt(NULL_LENGTH);
       } else {
-        byte[] bytes = binary[i] ? codecs[i].toBinary(value) : codecs[i].toText(value, session).getBytes(StandardCharsets.UTF_8);
+        byte[] bytes =
+            binary[i]
+                ? codecs[i].toBinary(value)
+                : codecs[i].toText(value, session).getBytes(StandardCharsets.UTF_8);
         out.writeInt(bytes.length).writeBytes(bytes);
       }
     }
     out.setInt(start, out.writerIndex() - start);
   }
 
-  @Override public void close() { stream.close(); }
+  @Override
+  public void close() {
+    stream.close();
+  }
 }

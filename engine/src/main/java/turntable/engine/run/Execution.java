@@ -1,25 +1,25 @@
 package turntable.engine.run;
 
-import turntable.kernel.vector.BatchStream;
-import turntable.engineapi.Call;
-import turntable.kernel.DataSource;
-import turntable.sql.schema.Definition;
 import java.time.Duration;
-import turntable.catalog.api.Engine;
-import turntable.sql.type.Environment;
-import java.util.function.IntFunction;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import turntable.sql.schema.Relation;
-import turntable.engineapi.Reply;
-import turntable.table.Snapshot;
-import turntable.sql.plan.Source;
-import turntable.sql.type.SqlType;
-import turntable.net.Transport;
-import turntable.engineapi.Values;
 import java.time.ZoneId;
-
 import java.time.ZoneOffset;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Engine;
+import turntable.engineapi.Call;
+import turntable.engineapi.Reply;
+import turntable.engineapi.Values;
+import turntable.kernel.DataSource;
+import turntable.kernel.vector.BatchStream;
+import turntable.net.Transport;
+import turntable.sql.plan.Source;
+import turntable.sql.schema.Definition;
+import turntable.sql.schema.Relation;
+import turntable.sql.type.Environment;
+import turntable.sql.type.SqlType;
+import turntable.table.Snapshot;
+
 /** One run of a statement: its parameters, its clock and the rows in its slots. */
 public final class Execution {
   private final Services services;
@@ -43,13 +43,17 @@ public final class Execution {
     this.views = new View[statement.slots().size()];
   }
 
-  public Compiled statement() { return statement; }
+  public Compiled statement() {
+    return statement;
+  }
 
   /** Loads every table now, so that no worker thread of the kernel does. */
   public void loadTables(int exceptSlot) {
     for (int slot = 0; slot < views.length; slot++) {
       Source.Role role = statement.sources().get(slot).role();
-      if (slot != exceptSlot && (role == Source.Role.TABLE || role == Source.Role.TARGET)) { view(slot); }
+      if (slot != exceptSlot && (role == Source.Role.TABLE || role == Source.Role.TARGET)) {
+        view(slot);
+      }
     }
   }
 
@@ -58,7 +62,9 @@ public final class Execution {
     if (view == null) {
       Relation relation = statement.slots().get(slot);
       for (int other = 0; other < views.length && view == null; other++) {
-        if (views[other] != null && statement.slots().get(other).equals(relation)) { view = views[other]; }
+        if (views[other] != null && statement.slots().get(other).equals(relation)) {
+          view = views[other];
+        }
       }
       views[slot] = view = view != null ? view : load(relation);
     }
@@ -71,24 +77,34 @@ public final class Execution {
       if (table.id() == relation.id()) {
         Snapshot committed = committed(table, definition);
         boolean staged = table.cachedPart() != 0 || !table.parts().isEmpty();
-        return new View(committed, staged ? services.staged().over(committed, table) : committed, staged);
+        return new View(
+            committed, staged ? services.staged().over(committed, table) : committed, staged);
       }
     }
     throw new IllegalStateException("the call has no version of " + relation.name());
   }
 
   private Snapshot committed(Call.Table table, Definition.Table definition) {
-    if (table.version() == Call.Table.UNCOMMITTED) { return services.tables().empty(table.id(), definition); }
+    if (table.version() == Call.Table.UNCOMMITTED) {
+      return services.tables().empty(table.id(), definition);
+    }
     return table.version() == Call.Table.AT_POSITION
         ? services.tables().atPosition(table.id(), table.position(), definition)
         : services.tables().at(table.id(), table.version(), table.position(), definition);
   }
 
-  public BatchStream open(PlannedQuery query) { return open(query, slot -> view(slot).own(), false); }
+  public BatchStream open(PlannedQuery query) {
+    return open(query, slot -> view(slot).own(), false);
+  }
 
-  /** Runs a query with {@code rows} in the slots of one role. Giving the TARGET makes it a re-check. */
+  /**
+   * Runs a query with {@code rows} in the slots of one role. Giving the TARGET makes it a re-check.
+   */
   public BatchStream open(PlannedQuery query, Source.Role role, DataSource rows) {
-    return open(query, slot -> statement.sources().get(slot).role() == role ? rows : view(slot).own(), role == Source.Role.TARGET);
+    return open(
+        query,
+        slot -> statement.sources().get(slot).role() == role ? rows : view(slot).own(),
+        role == Source.Role.TARGET);
   }
 
   private BatchStream open(PlannedQuery query, IntFunction<DataSource> data, boolean recheck) {
@@ -102,7 +118,9 @@ public final class Execution {
   }
 
   /** For turning values into the text that the client would see. */
-  public Environment session() { return new Surroundings(sessionZone, false); }
+  public Environment session() {
+    return new Surroundings(sessionZone, false);
+  }
 
   private final class Surroundings implements Environment {
     private final ZoneId zone;
@@ -113,18 +131,40 @@ public final class Execution {
       this.recheck = recheck;
     }
 
-    @Override public ZoneId timeZone() { return zone; }
-    @Override public long transactionTime() { return call.transactionTime(); }
-    @Override public long statementTime() { return call.statementTime(); }
-    @Override public void checkCancelled() { job.checkCancelled(); }
-
-    /** A statement has slept once already by the time that it re-checks rows, and it may hold locks. */
-    @Override public void sleep(Duration duration) {
-      if (!recheck) { Environment.super.sleep(duration); }
+    @Override
+    public ZoneId timeZone() {
+      return zone;
     }
 
-    @Override public long takeFromSequence(long sequenceId, int count) {
-      return Transport.await(services.catalog().reserve(sequenceId, count, Services.catalogDeadline()));
+    @Override
+    public long transactionTime() {
+      return call.transactionTime();
+    }
+
+    @Override
+    public long statementTime() {
+      return call.statementTime();
+    }
+
+    @Override
+    public void checkCancelled() {
+      job.checkCancelled();
+    }
+
+    /**
+     * A statement has slept once already by the time that it re-checks rows, and it may hold locks.
+     */
+    @Override
+    public void sleep(Duration duration) {
+      if (!recheck) {
+        Environment.super.sleep(duration);
+      }
+    }
+
+    @Override
+    public long takeFromSequence(long sequenceId, int count) {
+      return Transport.await(
+          services.catalog().reserve(sequenceId, count, Services.catalogDeadline()));
     }
   }
 }

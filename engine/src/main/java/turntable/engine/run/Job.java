@@ -1,23 +1,31 @@
 package turntable.engine.run;
 
-import turntable.net.Address;
 import java.time.Duration;
-import turntable.engineapi.EngineProtocol;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
+import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
+import turntable.net.Address;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 
-import java.util.concurrent.atomic.AtomicReference;
 /** A request from its arrival until its last row has been fetched. */
 public final class Job {
-  /** A commit id ages with the log, so a write that has taken longer than this leaves the commit to the proxy. */
+  /**
+   * A commit id ages with the log, so a write that has taken longer than this leaves the commit to
+   * the proxy.
+   */
   private static final Duration MAX_AGE_TO_COMMIT = Duration.ofSeconds(1);
+
   /** How long work keeps a processor before it lets short statements run. */
   private static final long TIME_SLICE_NANOS = 500_000;
 
-  private enum Commit { UNDECIDED, SENT, BARRED }
+  private enum Commit {
+    UNDECIDED,
+    SENT,
+    BARRED
+  }
 
   private final long id;
   private final long owner;
@@ -34,22 +42,39 @@ public final class Job {
     this.caller = request.caller();
   }
 
-  public long id() { return id; }
-  public long owner() { return owner; }
-  public Address caller() { return caller; }
-  public boolean olderThan(Duration age) { return System.nanoTime() - arrived > age.toNanos(); }
+  public long id() {
+    return id;
+  }
+
+  public long owner() {
+    return owner;
+  }
+
+  public Address caller() {
+    return caller;
+  }
+
+  public boolean olderThan(Duration age) {
+    return System.nanoTime() - arrived > age.toNanos();
+  }
 
   public void cancel() {
     cancelled = true;
     DataRows unread = rest.getAndSet(null);
-    if (unread != null) { Thread.startVirtualThread(unread::close); }
+    if (unread != null) {
+      Thread.startVirtualThread(unread::close);
+    }
   }
 
-  public boolean cancelled() { return cancelled; }
+  public boolean cancelled() {
+    return cancelled;
+  }
 
   /** Virtual threads are not pre-empted, so this is also where long work gives way. */
   public void checkCancelled() {
-    if (cancelled) { throw new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request"); }
+    if (cancelled) {
+      throw new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request");
+    }
     if (System.nanoTime() - sliceStart > TIME_SLICE_NANOS && Thread.currentThread().isVirtual()) {
       giveWay();
       sliceStart = System.nanoTime();
@@ -57,7 +82,9 @@ public final class Job {
   }
 
   @SuppressWarnings("ThreadPriorityCheck") // For a virtual thread, yielding is the way to requeue.
-  private static void giveWay() { Thread.yield(); }
+  private static void giveWay() {
+    Thread.yield();
+  }
 
   /** Claims the right to commit under the request's own id. */
   public boolean startCommit() {
@@ -65,8 +92,12 @@ public final class Job {
   }
 
   public EngineProtocol.Progress progress() {
-    if (olderThan(MAX_AGE_TO_COMMIT)) { commit.compareAndSet(Commit.UNDECIDED, Commit.BARRED); }
-    return commit.get() == Commit.BARRED ? EngineProtocol.Progress.RUNNING_WITHOUT_COMMIT : EngineProtocol.Progress.RUNNING;
+    if (olderThan(MAX_AGE_TO_COMMIT)) {
+      commit.compareAndSet(Commit.UNDECIDED, Commit.BARRED);
+    }
+    return commit.get() == Commit.BARRED
+        ? EngineProtocol.Progress.RUNNING_WITHOUT_COMMIT
+        : EngineProtocol.Progress.RUNNING;
   }
 
   /** Takes the next chunk of {@code rows}, and keeps what is left for {@link #fetch}. */
@@ -77,19 +108,27 @@ public final class Job {
       if (chunk.more()) {
         rest.set(rows);
         kept = true;
-        if (cancelled) { cancel(); }
+        if (cancelled) {
+          cancel();
+        }
       }
       return chunk;
     } finally {
-      if (!kept) { rows.close(); }
+      if (!kept) {
+        rows.close();
+      }
     }
   }
 
   public Reply.Rows fetch() {
     DataRows rows = rest.getAndSet(null);
-    if (rows == null) { throw AgainException.overtaken(); }
+    if (rows == null) {
+      throw AgainException.overtaken();
+    }
     return answer(rows);
   }
 
-  public boolean hasMoreRows() { return rest.get() != null; }
+  public boolean hasMoreRows() {
+    return rest.get() != null;
+  }
 }

@@ -2,19 +2,19 @@ package turntable.engine.run;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.concurrent.ConcurrentHashMap;
-import turntable.kernel.DataSource;
-import java.util.function.IntFunction;
 import java.util.List;
 import java.util.Map;
-import turntable.sql.plan.Plan;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
+import turntable.kernel.DataSource;
+import turntable.kernel.Planner;
 import turntable.kernel.PreparedQuery;
+import turntable.kernel.Resources;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Plans;
 import turntable.sql.plan.Source;
 import turntable.sql.type.SqlType;
 
-import turntable.kernel.Planner;
-import turntable.kernel.Resources;
-import turntable.sql.plan.Plans;
 /** One query of a statement. It is planned anew for each mix of table sizes that it meets. */
 public final class PlannedQuery {
   private static final int MAX_PLANS = 64;
@@ -35,29 +35,51 @@ public final class PlannedQuery {
     List<Plan> nodes = new ArrayList<>();
     Plans.forEach(plan, nodes::add);
     this.joins = nodes.stream().anyMatch(node -> node instanceof Plan.Join);
-    this.scannedSlots = nodes.stream().filter(node -> node instanceof Plan.Scan).mapToInt(node -> ((Plan.Scan) node).slot()).distinct().toArray();
+    this.scannedSlots =
+        nodes.stream()
+            .filter(node -> node instanceof Plan.Scan)
+            .mapToInt(node -> ((Plan.Scan) node).slot())
+            .distinct()
+            .toArray();
   }
 
-  public List<SqlType> types() { return types; }
+  public List<SqlType> types() {
+    return types;
+  }
 
   /** Whether one source row may give several rows. */
-  public boolean joins() { return joins; }
+  public boolean joins() {
+    return joins;
+  }
 
   PreparedQuery preparedFor(IntFunction<DataSource> data) {
     long sizes = 0;
     if (scannedSlots.length > 1) {
-      for (int slot : scannedSlots) { sizes = sizes * 31 + sizeClass(data.apply(slot).estimatedRows()); }
+      for (int slot : scannedSlots) {
+        sizes = sizes * 31 + sizeClass(data.apply(slot).estimatedRows());
+      }
     }
     PreparedQuery prepared = bySizes.get(sizes);
     if (prepared == null) {
-      prepared = Planner.prepare(plan, sources,
-          slot -> Arrays.stream(scannedSlots).anyMatch(scanned -> scanned == slot) ? data.apply(slot).estimatedRows() : 1, resources);
-      if (bySizes.size() >= MAX_PLANS) { bySizes.clear(); }
+      prepared =
+          Planner.prepare(
+              plan,
+              sources,
+              slot ->
+                  Arrays.stream(scannedSlots).anyMatch(scanned -> scanned == slot)
+                      ? data.apply(slot).estimatedRows()
+                      : 1,
+              resources);
+      if (bySizes.size() >= MAX_PLANS) {
+        bySizes.clear();
+      }
       bySizes.put(sizes, prepared);
     }
     return prepared;
   }
 
   /** Sizes within a factor of eight share a plan. */
-  private static int sizeClass(long rows) { return (Long.SIZE - Long.numberOfLeadingZeros(rows)) / 3; }
+  private static int sizeClass(long rows) {
+    return (Long.SIZE - Long.numberOfLeadingZeros(rows)) / 3;
+  }
 }

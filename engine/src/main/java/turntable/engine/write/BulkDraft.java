@@ -1,44 +1,56 @@
 package turntable.engine.write;
 
-import java.util.Arrays;
-import turntable.kernel.vector.Batch;
-import turntable.kernel.vector.BatchStream;
-import turntable.table.Change;
-import turntable.table.ChangeWriter;
-import java.util.HashSet;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import turntable.engine.run.PlannedQuery;
-import turntable.sql.plan.Program;
-import turntable.table.Row;
-import java.util.Set;
-import turntable.table.Snapshot;
-import turntable.sql.type.SqlType;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import turntable.engine.run.PlannedQuery;
+import turntable.kernel.vector.Batch;
+import turntable.kernel.vector.BatchStream;
 import turntable.kernel.vector.Batches;
 import turntable.kernel.vector.Vector;
 import turntable.kernel.vector.Vectors;
-/** The first phase of a large write: streams its rows into a change, at its snapshot and with no locks. */
+import turntable.sql.plan.Program;
+import turntable.sql.type.SqlType;
+import turntable.table.Change;
+import turntable.table.ChangeWriter;
+import turntable.table.Row;
+import turntable.table.Snapshot;
+
+/**
+ * The first phase of a large write: streams its rows into a change, at its snapshot and with no
+ * locks.
+ */
 final class BulkDraft implements AutoCloseable {
   /** Says that an update changes a key, which takes row locks. */
   static final class KeysChange extends RuntimeException {
-    KeysChange() { super(null, null, false, false); }
+    KeysChange() {
+      super(null, null, false, false);
+    }
   }
 
   private final WriteRun run;
   private final Layout layout;
   private final ChangeWriter writer;
   private final boolean targetEmpty;
+
   /** The rows met so far, if a join can meet one twice. */
   private final @Nullable LongSet met;
-  /** By constraint, hashes of the unique keys of inserted rows. The ChangeWriter checks only the primary key. */
+
+  /**
+   * By constraint, hashes of the unique keys of inserted rows. The ChangeWriter checks only the
+   * primary key.
+   */
   private final LongSet uniqueHashes = new LongOpenHashSet();
+
   private final Set<RowKey> suspects = new HashSet<>();
   private long rows;
 
@@ -52,29 +64,40 @@ final class BulkDraft implements AutoCloseable {
 
   /** Whether each row's fate is its own affair, and the client wants only the count. */
   static boolean suits(Program.Write<PlannedQuery> program) {
-    return program.onConflict() == null && program.returning() == null && switch (program.command()) {
-      case INSERT, UPDATE, DELETE -> true;
-      case MERGE, LOCK, LOCK_NOWAIT, LOCK_SKIP_LOCKED -> false;
-    };
+    return program.onConflict() == null
+        && program.returning() == null
+        && switch (program.command()) {
+          case INSERT, UPDATE, DELETE -> true;
+          case MERGE, LOCK, LOCK_NOWAIT, LOCK_SKIP_LOCKED -> false;
+        };
   }
 
   private static boolean isEmpty(Snapshot table) {
-    for (BatchStream stream : table.scan(new int[] {table.definition().columns().size()}, List.of(), 1)) {
+    for (BatchStream stream :
+        table.scan(new int[] {table.definition().columns().size()}, List.of(), 1)) {
       try (stream) {
-        if (stream.next() != null) { return false; }
+        if (stream.next() != null) {
+          return false;
+        }
       }
     }
     return true;
   }
 
-  private boolean inserts() { return run.program().command() == Program.Command.INSERT; }
+  private boolean inserts() {
+    return run.program().command() == Program.Command.INSERT;
+  }
 
-  long rows() { return rows; }
+  long rows() {
+    return rows;
+  }
 
   void add(Batch proposals) {
     run.job().checkCancelled();
     Batch batch = met == null ? proposals : firstMeetings(proposals, met);
-    if (batch.size() == 0) { return; }
+    if (batch.size() == 0) {
+      return;
+    }
     int start = Proposal.firstColumn(layout);
     Vector[] columns = Arrays.copyOfRange(batch.columns(), start, start + layout.columns() + 2);
     columns[layout.columns()] = inserts() ? newIds(batch.size()) : batch.columns()[Proposal.ID];
@@ -82,15 +105,26 @@ final class BulkDraft implements AutoCloseable {
     Batch fields = new Batch(columns, batch.size());
     boolean deletes = run.program().command() == Program.Command.DELETE;
     if (!deletes) {
-      Constraints.check(run, new Batch(Arrays.copyOfRange(batch.columns(), start, batch.columns().length), batch.size()));
-      if (inserts()) { checkNewKeys(fields); } else { requireSameKeys(batch, fields); }
+      Constraints.check(
+          run,
+          new Batch(
+              Arrays.copyOfRange(batch.columns(), start, batch.columns().length), batch.size()));
+      if (inserts()) {
+        checkNewKeys(fields);
+      } else {
+        requireSameKeys(batch, fields);
+      }
     }
     writer.add(fields, deletes);
     rows += batch.size();
   }
 
   private static Batch firstMeetings(Batch batch, LongSet met) {
-    int[] kept = IntStream.range(0, batch.size()).filter(row -> met.add((long) (Long) requireNonNull(batch.columns()[Proposal.ID].get(row)))).toArray();
+    int[] kept =
+        IntStream.range(0, batch.size())
+            .filter(
+                row -> met.add((long) (Long) requireNonNull(batch.columns()[Proposal.ID].get(row))))
+            .toArray();
     return Batches.gather(batch, kept, kept.length);
   }
 
@@ -103,8 +137,16 @@ final class BulkDraft implements AutoCloseable {
     boolean mayCollide = layout.constraints() > 1 || (layout.hasPrimaryKey() && !targetEmpty);
     for (int i = 0; mayCollide && i < fields.size(); i++) {
       for (RowKey key : layout.keys(layout.row(fields, i, false))) {
-        if (!targetEmpty && (!key.primary() || layout.hasPrimaryKey()) && key.findIn(run.view().own()) != null) { throw Constraints.duplicate(run, key); }
-        if (!key.primary() && !uniqueHashes.add(key.hash()) && suspects.size() < Changes.MAX_LISTED_ROWS) { suspects.add(key); }
+        if (!targetEmpty
+            && (!key.primary() || layout.hasPrimaryKey())
+            && key.findIn(run.view().own()) != null) {
+          throw Constraints.duplicate(run, key);
+        }
+        if (!key.primary()
+            && !uniqueHashes.add(key.hash())
+            && suspects.size() < Changes.MAX_LISTED_ROWS) {
+          suspects.add(key);
+        }
       }
     }
   }
@@ -113,11 +155,20 @@ final class BulkDraft implements AutoCloseable {
     int[] key = layout.keyColumns(RowKey.PRIMARY);
     for (int row = 0; row < fields.size(); row++) {
       for (int i = 0; i < key.length; i++) {
-        if (!Objects.deepEquals(proposals.columns()[Proposal.OLD_KEY + i].get(row), fields.columns()[key[i]].get(row))) { throw new KeysChange(); }
+        if (!Objects.deepEquals(
+            proposals.columns()[Proposal.OLD_KEY + i].get(row),
+            fields.columns()[key[i]].get(row))) {
+          throw new KeysChange();
+        }
       }
       if (layout.constraints() > 1) {
         Row updated = layout.row(fields, row, false);
-        if (!layout.keys(updated).equals(layout.keys(requireNonNull(layout.primaryKey(updated).findIn(run.view().own()))))) { throw new KeysChange(); }
+        if (!layout
+            .keys(updated)
+            .equals(
+                layout.keys(requireNonNull(layout.primaryKey(updated).findIn(run.view().own()))))) {
+          throw new KeysChange();
+        }
       }
     }
   }
@@ -126,15 +177,23 @@ final class BulkDraft implements AutoCloseable {
     Change change = writer.finish();
     if (!suspects.isEmpty()) {
       Set<RowKey> seen = new HashSet<>();
-      run.changes().any(change, row -> {
-        for (RowKey key : layout.keys(row)) {
-          if (suspects.contains(key) && !seen.add(key)) { throw Constraints.duplicate(run, key); }
-        }
-        return false;
-      });
+      run.changes()
+          .any(
+              change,
+              row -> {
+                for (RowKey key : layout.keys(row)) {
+                  if (suspects.contains(key) && !seen.add(key)) {
+                    throw Constraints.duplicate(run, key);
+                  }
+                }
+                return false;
+              });
     }
     return change;
   }
 
-  @Override public void close() { writer.close(); }
+  @Override
+  public void close() {
+    writer.close();
+  }
 }

@@ -1,27 +1,28 @@
 package turntable.engine.write;
 
 import java.util.ArrayList;
-import turntable.kernel.vector.Batch;
-import turntable.kernel.vector.BatchStream;
-import turntable.table.Change;
-import turntable.table.ChangeWriter;
 import java.util.Collection;
-import java.util.function.Consumer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import turntable.kernel.vector.Batch;
+import turntable.kernel.vector.BatchStream;
+import turntable.kernel.vector.Batches;
+import turntable.table.Change;
+import turntable.table.ChangeWriter;
 import turntable.table.Row;
 import turntable.table.Snapshot;
-import java.util.stream.Stream;
 import turntable.table.Tables;
 
-import turntable.kernel.vector.Batches;
 /** Reads and builds the changes of one table. */
 final class Changes {
   /** More rows than this go through a ChangeWriter, which may make files of them. */
   static final int MAX_LISTED_ROWS = 1_000;
+
   /** History is read in slices of this many versions, so that little of it is in memory at once. */
   private static final int VERSIONS_AT_ONCE = 10_000;
 
@@ -35,32 +36,56 @@ final class Changes {
     this.layout = layout;
   }
 
-  byte[] encode(Change change) { return tables.encode(change, layout.definition()); }
-  Change decode(byte[] change) { return tables.decode(change, layout.definition()); }
-  Snapshot at(Version version) { return tables.at(tableId, version.number(), version.position(), layout.definition()); }
+  byte[] encode(Change change) {
+    return tables.encode(change, layout.definition());
+  }
+
+  Change decode(byte[] change) {
+    return tables.decode(change, layout.definition());
+  }
+
+  Snapshot at(Version version) {
+    return tables.at(tableId, version.number(), version.position(), layout.definition());
+  }
 
   /** A table of only these rows. */
-  Snapshot only(List<Row> rows) { return tables.empty(tableId, layout.definition()).with(new Change.Rows(rows)); }
+  Snapshot only(List<Row> rows) {
+    return tables.empty(tableId, layout.definition()).with(new Change.Rows(rows));
+  }
 
-  void committed(Version version, Change change) { tables.committed(tableId, version.number(), version.position(), change, layout.definition()); }
+  void committed(Version version, Change change) {
+    tables.committed(tableId, version.number(), version.position(), change, layout.definition());
+  }
 
-  /** Whether a change after one version through another empties the table or has a row that passes the test. */
+  /**
+   * Whether a change after one version through another empties the table or has a row that passes
+   * the test.
+   */
   boolean anyBetween(long after, Version through, Predicate<Row> test) {
     for (long from = after; from < through.number(); from += VERSIONS_AT_ONCE) {
       long to = Math.min(through.number(), from + VERSIONS_AT_ONCE);
-      for (Change change : tables.changesBetween(tableId, from, to, through.position(), layout.definition())) {
-        if (any(change, test)) { return true; }
+      for (Change change :
+          tables.changesBetween(tableId, from, to, through.position(), layout.definition())) {
+        if (any(change, test)) {
+          return true;
+        }
       }
     }
     return false;
   }
 
-  /** Visits the rows written after one version through another. Returns false, part way, if the table was emptied. */
+  /**
+   * Visits the rows written after one version through another. Returns false, part way, if the
+   * table was emptied.
+   */
   boolean visitBetween(long after, Version through, Consumer<Row> visitor) {
-    return !anyBetween(after, through, row -> {
-      visitor.accept(row);
-      return false;
-    });
+    return !anyBetween(
+        after,
+        through,
+        row -> {
+          visitor.accept(row);
+          return false;
+        });
   }
 
   /** Whether the change empties the table or has a row that passes the test. */
@@ -68,7 +93,8 @@ final class Changes {
     return switch (change) {
       case Change.Rows(List<Row> rows) -> rows.stream().anyMatch(test);
       case Change.Truncate _ -> true;
-      case Change.Several(List<Change> changes) -> changes.stream().anyMatch(each -> any(each, test));
+      case Change.Several(List<Change> changes) ->
+          changes.stream().anyMatch(each -> any(each, test));
       case Change.Files files -> anyInFiles(files, test);
     };
   }
@@ -77,47 +103,66 @@ final class Changes {
     try (BatchStream stream = tables.read(files, layout.definition())) {
       for (Batch batch = stream.next(); batch != null; batch = stream.next()) {
         for (int i = 0; i < batch.size(); i++) {
-          if (test.test(layout.row(batch, i, Boolean.TRUE.equals(batch.columns()[layout.columns() + 2].get(i))))) { return true; }
+          if (test.test(
+              layout.row(
+                  batch, i, Boolean.TRUE.equals(batch.columns()[layout.columns() + 2].get(i))))) {
+            return true;
+          }
         }
       }
       return false;
     }
   }
 
-  ChangeWriter writer(long position) { return tables.writer(tableId, position, layout.definition()); }
+  ChangeWriter writer(long position) {
+    return tables.writer(tableId, position, layout.definition());
+  }
 
   /** A change of rows that have distinct keys, as files if it is large. */
   Change write(Collection<Row> rows, long position) {
     try (ChangeWriter writer = writer(position)) {
       for (boolean deleted : List.of(true, false)) {
-        List<@Nullable Object[]> fields = rows.stream().filter(row -> row.deleted() == deleted).map(layout::fields).toList();
+        List<@Nullable Object[]> fields =
+            rows.stream().filter(row -> row.deleted() == deleted).map(layout::fields).toList();
         for (int start = 0; start < fields.size(); start += Batches.ROWS) {
-          writer.add(Batches.of(layout.fieldTypes(), fields.subList(start, Math.min(fields.size(), start + Batches.ROWS))), deleted);
+          writer.add(
+              Batches.of(
+                  layout.fieldTypes(),
+                  fields.subList(start, Math.min(fields.size(), start + Batches.ROWS))),
+              deleted);
         }
       }
       return writer.finish();
     }
   }
 
-  /** One change with the effect of these in order. Neighbouring rows are merged, so that many small changes make no large log entry. */
+  /**
+   * One change with the effect of these in order. Neighbouring rows are merged, so that many small
+   * changes make no large log entry.
+   */
   Change combine(List<Change> changes, long position) {
     List<Change> combined = new ArrayList<>();
     Map<RowKey, Row> run = new LinkedHashMap<>();
-    changes.stream().flatMap(Changes::leaves).forEachOrdered(change -> {
-      if (change instanceof Change.Rows(List<Row> rows)) {
-        rows.forEach(row -> run.put(layout.primaryKey(row), row));
-      } else {
-        endRun(run, combined, position);
-        combined.add(change);
-      }
-    });
+    changes.stream()
+        .flatMap(Changes::leaves)
+        .forEachOrdered(change -> {
+          if (change instanceof Change.Rows(List<Row> rows)) {
+            rows.forEach(row -> run.put(layout.primaryKey(row), row));
+          } else {
+            endRun(run, combined, position);
+            combined.add(change);
+          }
+        });
     endRun(run, combined, position);
     return combined.size() == 1 ? combined.getFirst() : new Change.Several(combined);
   }
 
   private void endRun(Map<RowKey, Row> run, List<Change> combined, long position) {
     if (!run.isEmpty()) {
-      combined.add(isSmall(run.values()) ? new Change.Rows(List.copyOf(run.values())) : write(run.values(), position));
+      combined.add(
+          isSmall(run.values())
+              ? new Change.Rows(List.copyOf(run.values()))
+              : write(run.values(), position));
       run.clear();
     }
   }
@@ -125,7 +170,9 @@ final class Changes {
   /** Whether these rows may ride in a log entry as they are. */
   static boolean isSmall(Collection<Row> rows) {
     long bytes = 0;
-    for (Row row : rows) { bytes += sizeOf(row.values()); }
+    for (Row row : rows) {
+      bytes += sizeOf(row.values());
+    }
     return rows.size() <= MAX_LISTED_ROWS && bytes <= MAX_LISTED_BYTES;
   }
 
@@ -135,21 +182,28 @@ final class Changes {
   static long sizeOf(@Nullable Object[] values) {
     long bytes = 0;
     for (Object value : values) {
-      bytes += switch (value) {
-        case String text -> text.length();
-        case byte[] binary -> binary.length;
-        case List<?> elements -> sizeOf(elements.toArray());
-        case null, default -> Long.BYTES;
-      };
+      bytes +=
+          switch (value) {
+            case String text -> text.length();
+            case byte[] binary -> binary.length;
+            case List<?> elements -> sizeOf(elements.toArray());
+            case null, default -> Long.BYTES;
+          };
     }
     return bytes;
   }
 
   static long oldestFilePosition(Change change) {
-    return leaves(change).mapToLong(leaf -> leaf instanceof Change.Files files ? files.oldestFilePosition() : Long.MAX_VALUE).min().orElse(Long.MAX_VALUE);
+    return leaves(change)
+        .mapToLong(leaf ->
+            leaf instanceof Change.Files files ? files.oldestFilePosition() : Long.MAX_VALUE)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   private static Stream<Change> leaves(Change change) {
-    return change instanceof Change.Several(List<Change> changes) ? changes.stream().flatMap(Changes::leaves) : Stream.of(change);
+    return change instanceof Change.Several(List<Change> changes)
+        ? changes.stream().flatMap(Changes::leaves)
+        : Stream.of(change);
   }
 }

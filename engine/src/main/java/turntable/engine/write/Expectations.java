@@ -1,49 +1,64 @@
 package turntable.engine.write;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
-import java.util.function.Function;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import turntable.table.Row;
 import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import turntable.engineapi.Values;
-import static java.util.Objects.requireNonNull;
+import turntable.table.Row;
 
-/** The stamp that a write found at each key that it writes. While they all hold, the write is still right. */
+/**
+ * The stamp that a write found at each key that it writes. While they all hold, the write is still
+ * right.
+ */
 final class Expectations {
   private final Map<RowKey, Long> stamps = new LinkedHashMap<>();
 
   /** The first word on a key stands, because later statements saw the transaction's own row. */
-  void expect(RowKey key, long stamp) { stamps.putIfAbsent(key, stamp); }
+  void expect(RowKey key, long stamp) {
+    stamps.putIfAbsent(key, stamp);
+  }
 
-  Set<RowKey> keys() { return stamps.keySet(); }
+  Set<RowKey> keys() {
+    return stamps.keySet();
+  }
 
   long[] hashes() {
     long[] hashes = new long[stamps.size()];
     int next = 0;
-    for (RowKey key : stamps.keySet()) { hashes[next++] = key.hash(); }
+    for (RowKey key : stamps.keySet()) {
+      hashes[next++] = key.hash();
+    }
     return hashes;
   }
 
   boolean holdIn(Function<RowKey, @Nullable Row> rows) {
     for (Map.Entry<RowKey, Long> expected : stamps.entrySet()) {
-      if (RowKey.stampOf(rows.apply(expected.getKey())) != expected.getValue()) { return false; }
+      if (RowKey.stampOf(rows.apply(expected.getKey())) != expected.getValue()) {
+        return false;
+      }
     }
     return true;
   }
 
   byte[] toBytes() {
     List<@Nullable Object[]> rows = new ArrayList<>(stamps.size());
-    stamps.forEach((key, stamp) -> rows.add(new Object[] {(long) key.constraint(), key.values(), stamp}));
+    stamps.forEach(
+        (key, stamp) -> rows.add(new Object[] {(long) key.constraint(), key.values(), stamp}));
     return Values.encodeRows(rows.iterator(), Integer.MAX_VALUE);
   }
 
   void addAll(byte[] bytes, Layout layout) {
     for (@Nullable Object[] row : Values.decodeRows(bytes)) {
       int constraint = ((Long) requireNonNull(row[0])).intValue();
-      expect(layout.key(constraint, List.copyOf((List<?>) requireNonNull(row[1]))), (Long) requireNonNull(row[2]));
+      expect(
+          layout.key(constraint, List.copyOf((List<?>) requireNonNull(row[1]))),
+          (Long) requireNonNull(row[2]));
     }
   }
 }

@@ -1,13 +1,13 @@
 package turntable.engine.write;
 
-import java.util.concurrent.CompletableFuture;
-import turntable.net.Deadline;
 import java.time.Duration;
-import turntable.engineapi.Futures;
 import java.util.HashSet;
 import java.util.Set;
-
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import turntable.engineapi.Futures;
+import turntable.net.Deadline;
+
 /**
  * Gives a table a quiet moment for a commit that lists no keys, which must be based on the head.
  * Waits here are bounded, because they only spare commits from being rejected.
@@ -17,18 +17,26 @@ final class Gate {
   private static final Duration MAX_WAIT_FOR_QUIET = Duration.ofMillis(200);
   private static final long POLL_NANOS = 200_000;
 
-  /** Owners whose commits are about to be sent, or are on their way through a proxy. Guarded by the monitor. */
+  /**
+   * Owners whose commits are about to be sent, or are on their way through a proxy. Guarded by the
+   * monitor.
+   */
   private final Set<Long> passing = new HashSet<>();
+
   private long closedBy;
   private CompletableFuture<Void> reopened = CompletableFuture.completedFuture(null);
 
-  void enter(long owner) { take(owner, false); }
+  void enter(long owner) {
+    take(owner, false);
+  }
 
   /** Holds other commits back until {@link #leave}, and waits for those that have entered. */
   void close(long owner) {
     take(owner, true);
     Deadline giveUp = Deadline.after(MAX_WAIT_FOR_QUIET);
-    while (!quiet() && !giveUp.passed()) { LockSupport.parkNanos(POLL_NANOS); }
+    while (!quiet() && !giveUp.passed()) {
+      LockSupport.parkNanos(POLL_NANOS);
+    }
   }
 
   private void take(long owner, boolean alone) {
@@ -54,7 +62,9 @@ final class Gate {
     }
   }
 
-  private synchronized boolean quiet() { return passing.isEmpty(); }
+  private synchronized boolean quiet() {
+    return passing.isEmpty();
+  }
 
   synchronized void leave(long owner) {
     passing.remove(owner);

@@ -1,28 +1,28 @@
 package turntable.engine.write;
 
-import turntable.engine.run.AgainException;
 import java.util.ArrayDeque;
-import turntable.table.Change;
-import java.util.stream.Collectors;
-import turntable.catalog.api.Commit;
-import turntable.catalog.api.CommitId;
-import java.util.concurrent.CompletableFuture;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import turntable.catalog.api.Outcome;
-import turntable.catalog.api.Part;
-import turntable.table.Row;
-import turntable.engine.run.Services;
 import java.util.Set;
-import turntable.table.Snapshot;
-
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import turntable.catalog.api.Commit;
+import turntable.catalog.api.CommitId;
+import turntable.catalog.api.Outcome;
+import turntable.catalog.api.Part;
+import turntable.engine.run.AgainException;
+import turntable.engine.run.Services;
+import turntable.table.Change;
+import turntable.table.Row;
+import turntable.table.Snapshot;
+
 /**
  * A table's newest state as its writer knows it: a committed snapshot, under the chain of commits
  * that are still on their way. Nothing in the snapshot conflicts with the chain, so each new link
@@ -35,9 +35,18 @@ final class Head {
   record Seen(@Nullable Row row, @Nullable Link link) {}
 
   /** What a statement asks to commit. {@code rows} has null for a key that it frees. */
-  record Append(CommitId id, long stamp, Change change, Map<RowKey, @Nullable Row> rows, Expectations expectations, Sight sight, Sealer sealer) {}
+  record Append(
+      CommitId id,
+      long stamp,
+      Change change,
+      Map<RowKey, @Nullable Row> rows,
+      Expectations expectations,
+      Sight sight,
+      Sealer sealer) {}
 
-  interface Sealer { Part seal(long baseVersion, long chain, long link); }
+  interface Sealer {
+    Part seal(long baseVersion, long chain, long link);
+  }
 
   /** What one statement has seen of the head. */
   final class Sight {
@@ -46,18 +55,26 @@ final class Head {
 
     @Nullable Row find(RowKey key) {
       Seen seen = look(key);
-      if (seen.link() != null) { dependOn(seen.link()); }
+      if (seen.link() != null) {
+        dependOn(seen.link());
+      }
       return seen.row();
     }
 
     private void dependOn(Link link) {
-      if (newest != null && newest.chain() != link.chain()) { newest.awaitCommit(); }
-      if (newest == null || newest.chain() != link.chain() || newest.number() < link.number()) { newest = link; }
+      if (newest != null && newest.chain() != link.chain()) {
+        newest.awaitCommit();
+      }
+      if (newest == null || newest.chain() != link.chain() || newest.number() < link.number()) {
+        newest = link;
+      }
     }
 
     /** Returns once all that was seen is committed, so that it may be shown to a client. */
     void awaitCommitted() {
-      if (newest != null) { newest.awaitCommit(); }
+      if (newest != null) {
+        newest.awaitCommit();
+      }
     }
   }
 
@@ -71,6 +88,7 @@ final class Head {
   private long position;
   private long chain;
   private long nextLink;
+
   /** Counts the times that a row may have changed other than through the chain. */
   private long disturbances;
 
@@ -83,9 +101,17 @@ final class Head {
     this.chain = services.ids().next();
   }
 
-  synchronized Version version() { return new Version(committed.version(), position); }
-  synchronized boolean quiet() { return pending.isEmpty(); }
-  private synchronized long disturbances() { return disturbances; }
+  synchronized Version version() {
+    return new Version(committed.version(), position);
+  }
+
+  synchronized boolean quiet() {
+    return pending.isEmpty();
+  }
+
+  private synchronized long disturbances() {
+    return disturbances;
+  }
 
   /** The rows of the chain's links. */
   synchronized List<Row> pendingRows() {
@@ -96,7 +122,9 @@ final class Head {
     Snapshot snapshot;
     synchronized (this) {
       Seen written = overlay.get(key);
-      if (written != null) { return written; }
+      if (written != null) {
+        return written;
+      }
       snapshot = committed;
     }
     return new Seen(key.findIn(snapshot), null);
@@ -106,18 +134,29 @@ final class Head {
   synchronized CompletableFuture<Outcome> append(Append append) {
     Sight sight = append.sight();
     if (sight.disturbancesAtStart != disturbances) {
-      boolean sawLostLink = sight.newest != null && sight.newest.chain() != chain && !sight.newest.committed();
-      if (sawLostLink || !append.expectations().holdIn(key -> look(key).row())) { throw AgainException.overtaken(); }
+      boolean sawLostLink =
+          sight.newest != null && sight.newest.chain() != chain && !sight.newest.committed();
+      if (sawLostLink || !append.expectations().holdIn(key -> look(key).row())) {
+        throw AgainException.overtaken();
+      }
     }
     Part part = append.sealer().seal(committed.version(), chain, nextLink);
-    CompletableFuture<Outcome> outcome = services.catalog().commit(new Commit(append.id(), List.of(part), List.of()), Services.catalogDeadline());
-    Link link = new Link(chain, nextLink++, append.stamp(), append.change(), append.rows().keySet(), outcome);
+    CompletableFuture<Outcome> outcome =
+        services
+            .catalog()
+            .commit(new Commit(append.id(), List.of(part), List.of()), Services.catalogDeadline());
+    Link link =
+        new Link(
+            chain, nextLink++, append.stamp(), append.change(), append.rows().keySet(), outcome);
     pending.add(link);
     append.rows().forEach((key, row) -> overlay.put(key, new Seen(row, link)));
     return outcome;
   }
 
-  /** Takes in the outcomes that have arrived, off the caller's thread, so that reads find their versions cached. */
+  /**
+   * Takes in the outcomes that have arrived, off the caller's thread, so that reads find their
+   * versions cached.
+   */
   void settleSoon() {
     if (settlingSoon.compareAndSet(false, true)) {
       Thread.startVirtualThread(() -> {
@@ -134,8 +173,12 @@ final class Head {
   /** Waits for the outcomes of the links sent so far, and takes them in. */
   void drain() {
     Link last;
-    synchronized (this) { last = pending.peekLast(); }
-    if (last != null) { last.outcome().join(); }
+    synchronized (this) {
+      last = pending.peekLast();
+    }
+    if (last != null) {
+      last.outcome().join();
+    }
     settle();
   }
 
@@ -146,14 +189,18 @@ final class Head {
   }
 
   void settle() {
-    for (Version gap = settleUntilGap(); gap != null; gap = settleUntilGap()) { advanceTo(gap); }
+    for (Version gap = settleUntilGap(); gap != null; gap = settleUntilGap()) {
+      advanceTo(gap);
+    }
   }
 
   /** Returns the version that must be read before the next link can be taken in. */
   private synchronized @Nullable Version settleUntilGap() {
     Version reached = version();
     Version gap = null;
-    for (Link link = pending.peek(); link != null && link.outcome().isDone(); link = pending.peek()) {
+    for (Link link = pending.peek();
+        link != null && link.outcome().isDone();
+        link = pending.peek()) {
       if (!(link.outcome().join() instanceof Outcome.Committed outcome)) {
         endChain();
         break;
@@ -173,7 +220,8 @@ final class Head {
       try {
         moveTo(changes.at(reached), reached);
       } catch (RuntimeException failure) {
-        // The catalog does not check a chain against itself, so it must not go on without those links.
+        // The catalog does not check a chain against itself, so it must not go on without those
+        // links.
         endChain();
         throw failure;
       }
@@ -183,15 +231,21 @@ final class Head {
 
   @SuppressWarnings("ReferenceEquality")
   private void forget(Link link) {
-    for (RowKey key : link.keys()) { overlay.computeIfPresent(key, (_, seen) -> seen.link() == link ? null : seen); }
+    for (RowKey key : link.keys()) {
+      overlay.computeIfPresent(key, (_, seen) -> seen.link() == link ? null : seen);
+    }
   }
 
   private void advanceTo(Version version) {
-    if (version().number() >= version.number()) { return; }
+    if (version().number() >= version.number()) {
+      return;
+    }
     Snapshot newer = changes.at(version);
     synchronized (this) {
       if (committed.version() < version.number()) {
-        if (!pending.isEmpty() && chainConflictsThrough(version)) { endChain(); }
+        if (!pending.isEmpty() && chainConflictsThrough(version)) {
+          endChain();
+        }
         moveTo(newer, version);
         disturbances++;
       }
@@ -200,8 +254,12 @@ final class Head {
 
   private boolean chainConflictsThrough(Version version) {
     Set<Long> ownStamps = pending.stream().map(Link::stamp).collect(Collectors.toSet());
-    return changes.anyBetween(committed.version(), version,
-        row -> !ownStamps.contains(row.stamp()) && layout.keys(row).stream().anyMatch(overlay::containsKey));
+    return changes.anyBetween(
+        committed.version(),
+        version,
+        row ->
+            !ownStamps.contains(row.stamp())
+                && layout.keys(row).stream().anyMatch(overlay::containsKey));
   }
 
   private void moveTo(Snapshot snapshot, Version version) {
@@ -209,7 +267,10 @@ final class Head {
     position = Math.max(position, version.position());
   }
 
-  /** Links that are still on their way may commit, and the catalog then checks the new chain against them. */
+  /**
+   * Links that are still on their way may commit, and the catalog then checks the new chain against
+   * them.
+   */
   private void endChain() {
     pending.clear();
     overlay.clear();

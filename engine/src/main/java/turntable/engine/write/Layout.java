@@ -1,23 +1,26 @@
 package turntable.engine.write;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import turntable.kernel.vector.Batch;
-import turntable.sql.schema.Definition;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import turntable.table.Row;
-import turntable.sql.type.SqlType;
-import turntable.sql.type.TypeCodec;
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import turntable.kernel.vector.Batch;
+import turntable.sql.schema.Definition;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeCodec;
 import turntable.sql.type.Types;
+import turntable.table.Row;
+
 /** Where a table's keys are in its rows. */
 final class Layout {
   private final Definition.Table definition;
   private final List<SqlType> fieldTypes;
+
   /** By constraint, as RowKey numbers them. A table without a primary key has no columns for it. */
   private final int[][] keyColumns;
+
   private final TypeCodec[][] keyCodecs;
 
   Layout(Definition.Table definition) {
@@ -32,36 +35,68 @@ final class Layout {
     List<Integer> ids = definition.columns().stream().map(Definition.TableColumn::id).toList();
     for (int i = 0; i < constraints; i++) {
       Definition.Key key = constraint(i);
-      keyColumns[i] = key == null ? new int[0] : key.columnIds().stream().mapToInt(ids::indexOf).toArray();
-      keyCodecs[i] = key == null ? new TypeCodec[] {Types.codec(SqlType.INT8)}
-          : Arrays.stream(keyColumns[i]).mapToObj(column -> Types.codec(types.get(column))).toArray(TypeCodec[]::new);
+      keyColumns[i] =
+          key == null ? new int[0] : key.columnIds().stream().mapToInt(ids::indexOf).toArray();
+      keyCodecs[i] =
+          key == null
+              ? new TypeCodec[] {Types.codec(SqlType.INT8)}
+              : Arrays.stream(keyColumns[i])
+                  .mapToObj(column -> Types.codec(types.get(column)))
+                  .toArray(TypeCodec[]::new);
     }
   }
 
-  Definition.Table definition() { return definition; }
-  int columns() { return definition.columns().size(); }
-  /** The columns' types, then those of the row id and the stamp. */
-  List<SqlType> fieldTypes() { return fieldTypes; }
-  boolean hasPrimaryKey() { return definition.primaryKey() != null; }
-  int constraints() { return keyColumns.length; }
-  int[] keyColumns(int constraint) { return keyColumns[constraint]; }
-
-  Definition.@Nullable Key constraint(int number) {
-    return number == RowKey.PRIMARY ? definition.primaryKey() : definition.uniqueKeys().get(number - 1);
+  Definition.Table definition() {
+    return definition;
   }
 
-  RowKey key(int constraint, List<Object> values) { return new RowKey(constraint, values, keyCodecs[constraint]); }
+  int columns() {
+    return definition.columns().size();
+  }
 
-  RowKey primaryKey(Row row) { return requireNonNull(key(RowKey.PRIMARY, row)); }
+  /** The columns' types, then those of the row id and the stamp. */
+  List<SqlType> fieldTypes() {
+    return fieldTypes;
+  }
+
+  boolean hasPrimaryKey() {
+    return definition.primaryKey() != null;
+  }
+
+  int constraints() {
+    return keyColumns.length;
+  }
+
+  int[] keyColumns(int constraint) {
+    return keyColumns[constraint];
+  }
+
+  Definition.@Nullable Key constraint(int number) {
+    return number == RowKey.PRIMARY
+        ? definition.primaryKey()
+        : definition.uniqueKeys().get(number - 1);
+  }
+
+  RowKey key(int constraint, List<Object> values) {
+    return new RowKey(constraint, values, keyCodecs[constraint]);
+  }
+
+  RowKey primaryKey(Row row) {
+    return requireNonNull(key(RowKey.PRIMARY, row));
+  }
 
   /** Null if any part is NULL, as such a row conflicts with none. */
   @Nullable RowKey key(int constraint, Row row) {
     int[] columns = keyColumns[constraint];
-    if (columns.length == 0) { return key(constraint, List.of(row.id())); }
+    if (columns.length == 0) {
+      return key(constraint, List.of(row.id()));
+    }
     Object[] values = new Object[columns.length];
     for (int i = 0; i < columns.length; i++) {
       Object value = row.values()[columns[i]];
-      if (value == null) { return null; }
+      if (value == null) {
+        return null;
+      }
       values[i] = value;
     }
     return key(constraint, Arrays.asList(values));
@@ -71,7 +106,9 @@ final class Layout {
     List<RowKey> keys = new ArrayList<>(keyColumns.length);
     for (int i = 0; i < keyColumns.length; i++) {
       RowKey key = key(i, row);
-      if (key != null) { keys.add(key); }
+      if (key != null) {
+        keys.add(key);
+      }
     }
     return keys;
   }
@@ -86,7 +123,13 @@ final class Layout {
 
   Row row(Batch fields, int index, boolean deleted) {
     @Nullable Object[] values = new Object[columns()];
-    for (int i = 0; i < values.length; i++) { values[i] = fields.columns()[i].get(index); }
-    return new Row((Long) requireNonNull(fields.columns()[columns()].get(index)), (Long) requireNonNull(fields.columns()[columns() + 1].get(index)), deleted, values);
+    for (int i = 0; i < values.length; i++) {
+      values[i] = fields.columns()[i].get(index);
+    }
+    return new Row(
+        (Long) requireNonNull(fields.columns()[columns()].get(index)),
+        (Long) requireNonNull(fields.columns()[columns() + 1].get(index)),
+        deleted,
+        values);
   }
 }

@@ -1,17 +1,29 @@
 package turntable.engine.write;
 
-import turntable.engine.run.AgainException;
-import turntable.table.Change;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import turntable.catalog.api.Outcome;
-import java.util.Set;
+import turntable.engine.run.AgainException;
+import turntable.table.Change;
 
 /** One commit of a writer's chain. */
-record Link(long chain, long number, long stamp, Change change, Set<RowKey> keys, CompletableFuture<Outcome> outcome) {
-  boolean committed() { return outcome.getNow(null) instanceof Outcome.Committed; }
+record Link(
+    long chain,
+    long number,
+    long stamp,
+    Change change,
+    Set<RowKey> keys,
+    CompletableFuture<Outcome> outcome) {
+  boolean committed() {
+    return outcome.getNow(null) instanceof Outcome.Committed;
+  }
 
-  /** Waits for the outcome. What was derived from a link that did not commit must be computed again. */
+  /**
+   * Waits for the outcome. What was derived from a link that did not commit must be computed again.
+   */
   void awaitCommit() {
-    if (!(outcome.join() instanceof Outcome.Committed)) { throw AgainException.overtaken(); }
+    if (!(outcome.join() instanceof Outcome.Committed)) {
+      throw AgainException.overtaken();
+    }
   }
 }

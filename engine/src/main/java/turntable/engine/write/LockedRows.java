@@ -1,25 +1,31 @@
 package turntable.engine.write;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Collection;
-import turntable.engine.run.Execution;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import turntable.table.Row;
 import java.util.Set;
-import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
+import turntable.engine.run.Execution;
+import turntable.table.Row;
 
 /** The keys that one statement has locked: what it found at each, and what it has put there. */
 final class LockedRows {
   static final class Slot {
     private final @Nullable Row found;
-    /** Whether {@code found} must still be there at the commit. An earlier statement, or another key, may vouch for it. */
+
+    /**
+     * Whether {@code found} must still be there at the commit. An earlier statement, or another
+     * key, may vouch for it.
+     */
     private final boolean checked;
+
     private @Nullable Row row;
     private boolean written;
 
@@ -29,8 +35,13 @@ final class LockedRows {
       this.row = found;
     }
 
-    @Nullable Row row() { return row; }
-    boolean written() { return written; }
+    @Nullable Row row() {
+      return row;
+    }
+
+    boolean written() {
+      return written;
+    }
 
     private void put(@Nullable Row changed) {
       row = changed;
@@ -52,11 +63,18 @@ final class LockedRows {
     this.sight = locking == null ? null : locking.writer().head().new Sight();
   }
 
-  Head.Sight sight() { return requireNonNull(sight); }
+  Head.Sight sight() {
+    return requireNonNull(sight);
+  }
 
-  Slot take(RowKey key) { return requireNonNull(take(key, true)); }
+  Slot take(RowKey key) {
+    return requireNonNull(take(key, true));
+  }
 
-  /** Locks a key and looks at its newest state. Null if it is locked and the caller is not {@code patient}. */
+  /**
+   * Locks a key and looks at its newest state. Null if it is locked and the caller is not {@code
+   * patient}.
+   */
   @Nullable Slot take(RowKey key, boolean patient) {
     Slot slot = slots.get(key);
     if (slot == null && (locking == null || locking.acquire(key, patient))) {
@@ -72,9 +90,14 @@ final class LockedRows {
     return slot;
   }
 
-  List<RowKey> lockedByOthers() { return locking == null ? List.of() : locking.writer().locks().heldByOthers(locking.holder()); }
+  List<RowKey> lockedByOthers() {
+    return locking == null ? List.of() : locking.writer().locks().heldByOthers(locking.holder());
+  }
 
-  /** Locks and returns those of these rows that have been given another primary key since the read point. */
+  /**
+   * Locks and returns those of these rows that have been given another primary key since the read
+   * point.
+   */
   List<Row> takeMoved(Set<Long> ids) {
     List<Row> moved = new ArrayList<>();
     Set<Long> sought = new HashSet<>(ids);
@@ -100,22 +123,35 @@ final class LockedRows {
     if (locking != null && layout.hasPrimaryKey()) {
       Head head = locking.writer().head();
       head.drain();
-      run.changes().visitBetween(run.view().committed().version(), head.version(), row -> {
-        if (!row.deleted() && ids.contains(row.id())) { last.put(row.id(), row); }
-      });
-      head.pendingRows().stream().filter(row -> ids.contains(row.id())).forEach(row -> last.put(row.id(), row));
+      run.changes()
+          .visitBetween(
+              run.view().committed().version(),
+              head.version(),
+              row -> {
+                if (!row.deleted() && ids.contains(row.id())) {
+                  last.put(row.id(), row);
+                }
+              });
+      head.pendingRows().stream()
+          .filter(row -> ids.contains(row.id()))
+          .forEach(row -> last.put(row.id(), row));
     }
     return last.values();
   }
 
   void insert(Row row) {
     for (RowKey key : layout.keys(row)) {
-      if (key.primary() && !layout.hasPrimaryKey()) { slots.put(key, new Slot(null, false)); }
+      if (key.primary() && !layout.hasPrimaryKey()) {
+        slots.put(key, new Slot(null, false));
+      }
       occupy(key, row);
     }
   }
 
-  /** Replaces the row at a locked key. A unique key is left alone while it leads to the same primary key. */
+  /**
+   * Replaces the row at a locked key. A unique key is left alone while it leads to the same primary
+   * key.
+   */
   void update(RowKey key, Row row) {
     Row old = requireNonNull(take(key).row());
     boolean moves = !key.equals(layout.primaryKey(row));
@@ -123,22 +159,31 @@ final class LockedRows {
       RowKey before = constraint == RowKey.PRIMARY ? key : layout.key(constraint, old);
       RowKey after = layout.key(constraint, row);
       if (moves || constraint == RowKey.PRIMARY || !Objects.equals(before, after)) {
-        if (before != null) { take(before).put(null); }
-        if (after != null) { occupy(after, row); }
+        if (before != null) {
+          take(before).put(null);
+        }
+        if (after != null) {
+          occupy(after, row);
+        }
       }
     }
   }
 
-  void delete(RowKey key) { layout.keys(requireNonNull(take(key).row())).forEach(each -> take(each).put(null)); }
+  void delete(RowKey key) {
+    layout.keys(requireNonNull(take(key).row())).forEach(each -> take(each).put(null));
+  }
 
   private void occupy(RowKey key, Row row) {
     Slot slot = take(key);
-    if (slot.row() != null) { throw Constraints.duplicate(run, key); }
+    if (slot.row() != null) {
+      throw Constraints.duplicate(run, key);
+    }
     slot.put(row);
   }
 
   /** The statement's whole effect. {@code byKey} has null for a key that it frees. */
-  record Effect(List<Row> rows, Map<RowKey, @Nullable Row> byKey, Expectations expectations, long rowDelta) {}
+  record Effect(
+      List<Row> rows, Map<RowKey, @Nullable Row> byKey, Expectations expectations, long rowDelta) {}
 
   Effect effect() {
     List<Row> rows = new ArrayList<>();
@@ -147,9 +192,13 @@ final class LockedRows {
     long rowDelta = 0;
     for (Map.Entry<RowKey, Slot> entry : slots.entrySet()) {
       Slot slot = entry.getValue();
-      if (!slot.written || (slot.found == null && slot.row == null)) { continue; }
+      if (!slot.written || (slot.found == null && slot.row == null)) {
+        continue;
+      }
       byKey.put(entry.getKey(), slot.row);
-      if (slot.checked) { expectations.expect(entry.getKey(), RowKey.stampOf(slot.found)); }
+      if (slot.checked) {
+        expectations.expect(entry.getKey(), RowKey.stampOf(slot.found));
+      }
       if (entry.getKey().primary()) {
         rows.add(slot.row != null ? slot.row : deletionOf(requireNonNull(slot.found)));
         rowDelta += (slot.row != null ? 1 : 0) - (slot.found != null ? 1 : 0);
@@ -158,5 +207,7 @@ final class LockedRows {
     return new Effect(rows, byKey, expectations, rowDelta);
   }
 
-  Row deletionOf(Row row) { return new Row(row.id(), run.stamp(), true, row.values()); }
+  Row deletionOf(Row row) {
+    return new Row(row.id(), run.stamp(), true, row.values());
+  }
 }

@@ -1,20 +1,20 @@
 package turntable.engine.write;
 
-import turntable.engine.run.AgainException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import turntable.net.Deadline;
 import java.util.Deque;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import turntable.engine.run.AgainException;
+import turntable.net.Deadline;
 
 /**
  * One table's locks. A row lock passes to its waiters in order, so none starves. A claim locks all
@@ -31,13 +31,19 @@ final class Locks {
     private volatile boolean holdsAny;
     private boolean ended;
 
-    Holder(long transaction) { this.transaction = transaction; }
-    boolean holdsAny() { return holdsAny; }
+    Holder(long transaction) {
+      this.transaction = transaction;
+    }
+
+    boolean holdsAny() {
+      return holdsAny;
+    }
   }
 
   /** The keys of a large change. */
   interface Region {
     boolean covers(RowKey key);
+
     boolean overlaps(Region other);
   }
 
@@ -71,13 +77,22 @@ final class Locks {
 
   private final Map<RowKey, Lock> rows = new HashMap<>();
   private volatile List<Claim> claims = List.of();
-  /** Regions are tested outside the monitor, as that may read files. This tells when a test is out of date. */
+
+  /**
+   * Regions are tested outside the monitor, as that may read files. This tells when a test is out
+   * of date.
+   */
   private volatile long claimsVersion;
 
-  synchronized boolean isEmpty() { return rows.isEmpty() && claims.isEmpty(); }
+  synchronized boolean isEmpty() {
+    return rows.isEmpty() && claims.isEmpty();
+  }
 
   synchronized List<RowKey> heldByOthers(Holder holder) {
-    return rows.values().stream().filter(lock -> lock.holder != holder).map(lock -> lock.key).toList();
+    return rows.values().stream()
+        .filter(lock -> lock.holder != holder)
+        .map(lock -> lock.key)
+        .toList();
   }
 
   /** Locks a key. If another holds it, this waits, or without {@code patient} returns false. */
@@ -87,23 +102,31 @@ final class Locks {
       Claim claim = claimOver(key, holder);
       // One who holds locks passes a claim that is still waiting, as it may be waiting for them.
       if (claim != null && (claim.granted || !holder.holdsAny)) {
-        if (claim.granted && !patient) { return false; }
+        if (claim.granted && !patient) {
+          return false;
+        }
         waiting.until(claim.gone, () -> claim.holder.transaction);
         continue;
       }
       Lock lock;
       Waiter waiter;
       synchronized (this) {
-        if (version != claimsVersion) { continue; }
+        if (version != claimsVersion) {
+          continue;
+        }
         requireOpen(holder);
-        if (claim != null) { setClaims(claims); }
+        if (claim != null) {
+          setClaims(claims);
+        }
         lock = rows.get(key);
         if (lock == null) {
           lock = new Lock(key, holder);
           rows.put(key, lock);
           grant(lock, holder, waiting.step());
         }
-        if (lock.holder == holder || !patient) { return lock.holder == holder; }
+        if (lock.holder == holder || !patient) {
+          return lock.holder == holder;
+        }
         waiter = new Waiter(holder, waiting.step(), new CompletableFuture<>());
         lock.waiters.add(waiter);
       }
@@ -116,20 +139,26 @@ final class Locks {
     try {
       waiting.until(waiter.granted(), () -> lock.holder.transaction);
     } catch (RuntimeException stopped) {
-      synchronized (this) { lock.waiters.remove(waiter); }
+      synchronized (this) {
+        lock.waiters.remove(waiter);
+      }
       throw stopped;
     }
   }
 
   private @Nullable Claim claimOver(RowKey key, Holder holder) {
     for (Claim claim : claims) {
-      if (claim.holder != holder && claim.region.covers(key)) { return claim; }
+      if (claim.holder != holder && claim.region.covers(key)) {
+        return claim;
+      }
     }
     return null;
   }
 
   private static void requireOpen(Holder holder) {
-    if (holder.ended) { throw AgainException.overtaken(); }
+    if (holder.ended) {
+      throw AgainException.overtaken();
+    }
   }
 
   private static void grant(Lock lock, Holder holder, int step) {
@@ -152,7 +181,9 @@ final class Locks {
         waiting.pause();
         obstacle = obstacleOrGrant(claim);
       }
-      if (obstacle == null) { return; }
+      if (obstacle == null) {
+        return;
+      }
       withdraw(each -> each == claim);
       Lock lingering = obstacle;
       Holder other = lingering.holder;
@@ -160,7 +191,9 @@ final class Locks {
     }
   }
 
-  private synchronized boolean holds(Holder holder, Lock lock) { return lock.holder == holder && rows.get(lock.key) == lock; }
+  private synchronized boolean holds(Holder holder, Lock lock) {
+    return lock.holder == holder && rows.get(lock.key) == lock;
+  }
 
   private Claim announce(Holder holder, Region region, Waiting waiting) {
     Set<Claim> apart = new HashSet<>();
@@ -168,14 +201,20 @@ final class Locks {
       Claim unknown;
       synchronized (this) {
         requireOpen(holder);
-        unknown = claims.stream().filter(other -> other.holder != holder && !apart.contains(other)).findFirst().orElse(null);
+        unknown =
+            claims.stream()
+                .filter(other -> other.holder != holder && !apart.contains(other))
+                .findFirst()
+                .orElse(null);
         if (unknown == null) {
           Claim claim = new Claim(holder, waiting.step(), region);
           setClaims(Stream.concat(claims.stream(), Stream.of(claim)).toList());
           return claim;
         }
       }
-      if (region.overlaps(unknown.region)) { waiting.until(unknown.gone, () -> unknown.holder.transaction); }
+      if (region.overlaps(unknown.region)) {
+        waiting.until(unknown.gone, () -> unknown.holder.transaction);
+      }
       apart.add(unknown);
     }
   }
@@ -189,7 +228,9 @@ final class Locks {
         held = rows.values().stream().filter(lock -> lock.holder != claim.holder).toList();
       }
       for (Lock lock : held) {
-        if (claim.region.covers(lock.key)) { return lock; }
+        if (claim.region.covers(lock.key)) {
+          return lock;
+        }
       }
       synchronized (this) {
         if (version == claimsVersion) {
@@ -233,12 +274,18 @@ final class Locks {
 
   private void releaseRows(Holder holder, int firstStep, Predicate<Lock> which) {
     int start = holder.locks.size();
-    while (start > 0 && holder.locks.get(start - 1).step >= firstStep) { start--; }
+    while (start > 0 && holder.locks.get(start - 1).step >= firstStep) {
+      start--;
+    }
     List<Lock> recent = holder.locks.subList(start, holder.locks.size());
     List<Lock> candidates = List.copyOf(recent);
     recent.clear();
     for (Lock lock : candidates) {
-      if (which.test(lock)) { passOn(lock); } else { holder.locks.add(lock); }
+      if (which.test(lock)) {
+        passOn(lock);
+      } else {
+        holder.locks.add(lock);
+      }
     }
   }
 

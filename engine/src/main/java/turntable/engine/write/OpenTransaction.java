@@ -1,15 +1,17 @@
 package turntable.engine.write;
 
-import turntable.net.Address;
-import turntable.engine.run.AgainException;
-import turntable.table.Change;
-import turntable.catalog.api.CommitId;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.CommitId;
+import turntable.engine.run.AgainException;
+import turntable.net.Address;
+import turntable.table.Change;
 
-/** What one transaction, or one lone statement, holds on this node. The monitor guards its fields. */
+/**
+ * What one transaction, or one lone statement, holds on this node. The monitor guards its fields.
+ */
 final class OpenTransaction {
   private final long id;
   private final Address caller;
@@ -24,11 +26,25 @@ final class OpenTransaction {
     this.caller = caller;
   }
 
-  long id() { return id; }
-  Address caller() { return caller; }
-  boolean olderThan(Duration age) { return System.nanoTime() - since > age.toNanos(); }
-  synchronized @Nullable CommitId sealedAs() { return sealedAs; }
-  synchronized Map<TableWriter, Locks.Holder> holders() { return Map.copyOf(holders); }
+  long id() {
+    return id;
+  }
+
+  Address caller() {
+    return caller;
+  }
+
+  boolean olderThan(Duration age) {
+    return System.nanoTime() - since > age.toNanos();
+  }
+
+  synchronized @Nullable CommitId sealedAs() {
+    return sealedAs;
+  }
+
+  synchronized Map<TableWriter, Locks.Holder> holders() {
+    return Map.copyOf(holders);
+  }
 
   synchronized Locks.Holder holderIn(TableWriter writer) {
     requireOpen();
@@ -37,9 +53,13 @@ final class OpenTransaction {
 
   synchronized void sealed(CommitId commit, long tableId, @Nullable Change change) {
     requireOpen();
-    if (!commit.equals(sealedAs)) { sealedChanges.clear(); }
+    if (!commit.equals(sealedAs)) {
+      sealedChanges.clear();
+    }
     sealedAs = commit;
-    if (change != null) { sealedChanges.put(tableId, change); }
+    if (change != null) {
+      sealedChanges.put(tableId, change);
+    }
   }
 
   /** Null unless this node sealed the table's part of that very commit. */
@@ -48,21 +68,27 @@ final class OpenTransaction {
   }
 
   private void requireOpen() {
-    if (ended) { throw AgainException.overtaken(); }
+    if (ended) {
+      throw AgainException.overtaken();
+    }
   }
 
   void release(int first, int last) {
-    holders().forEach((writer, holder) -> {
-      writer.locks().release(holder, first, last);
-      writer.gate().leave(id);
-    });
+    holders()
+        .forEach((writer, holder) -> {
+          writer.locks().release(holder, first, last);
+          writer.gate().leave(id);
+        });
   }
 
   void end() {
-    synchronized (this) { ended = true; }
-    holders().forEach((writer, holder) -> {
-      writer.locks().end(holder);
-      writer.gate().leave(id);
-    });
+    synchronized (this) {
+      ended = true;
+    }
+    holders()
+        .forEach((writer, holder) -> {
+          writer.locks().end(holder);
+          writer.gate().leave(id);
+        });
   }
 }

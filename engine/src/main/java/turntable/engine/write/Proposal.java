@@ -1,21 +1,24 @@
 package turntable.engine.write;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.plan.Program;
 import turntable.table.Row;
-import static java.util.Objects.requireNonNull;
 
 /**
- * One row of a write's {@code changes} query.
+ * One row of what a write proposes to do.
  *
  * @param key the stored row's key; null for an insert
  * @param changed the row's columns and then the write's extra ones, as the CHANGED slot holds them
  */
-record Proposal(Program.Action action, long id, long stamp, @Nullable RowKey key, @Nullable Object[] changed) {
+record Proposal(
+    Program.Action action, long id, long stamp, @Nullable RowKey key, @Nullable Object[] changed) {
   /** The action, the row id and the stamp come before the old key. */
   static final int OLD_KEY = 3;
+
   static final int ID = 1;
   private static final List<Program.Action> ACTIONS = List.of(Program.Action.values());
 
@@ -23,19 +26,34 @@ record Proposal(Program.Action action, long id, long stamp, @Nullable RowKey key
     Program.Action action = ACTIONS.get(((Long) requireNonNull(row[0])).intValue());
     int start = firstColumn(layout);
     @Nullable Object[] changed = Arrays.copyOfRange(row, start, row.length);
-    if (action == Program.Action.INSERT) { return new Proposal(action, 0, 0, null, changed); }
+    if (action == Program.Action.INSERT) {
+      return new Proposal(action, 0, 0, null, changed);
+    }
     long id = (Long) requireNonNull(row[ID]);
-    List<Object> key = layout.hasPrimaryKey() ? List.of(Arrays.copyOfRange(row, OLD_KEY, start)) : List.of(id);
-    return new Proposal(action, id, (Long) requireNonNull(row[2]), layout.key(RowKey.PRIMARY, key), changed);
+    List<Object> key =
+        layout.hasPrimaryKey() ? List.of(Arrays.copyOfRange(row, OLD_KEY, start)) : List.of(id);
+    return new Proposal(
+        action, id, (Long) requireNonNull(row[2]), layout.key(RowKey.PRIMARY, key), changed);
   }
 
-  static int firstColumn(Layout layout) { return OLD_KEY + layout.keyColumns(RowKey.PRIMARY).length; }
+  static int firstColumn(Layout layout) {
+    return OLD_KEY + layout.keyColumns(RowKey.PRIMARY).length;
+  }
 
-  RowKey oldKey() { return requireNonNull(key); }
-  boolean inserts() { return action == Program.Action.INSERT; }
-  boolean makesNewRow() { return inserts() || action == Program.Action.UPDATE; }
+  RowKey oldKey() {
+    return requireNonNull(key);
+  }
+
+  boolean inserts() {
+    return action == Program.Action.INSERT;
+  }
+
+  boolean makesNewRow() {
+    return inserts() || action == Program.Action.UPDATE;
+  }
 
   Row toRow(long rowId, long newStamp, Layout layout) {
-    return new Row(rowId, newStamp, action == Program.Action.DELETE, Arrays.copyOf(changed, layout.columns()));
+    return new Row(
+        rowId, newStamp, action == Program.Action.DELETE, Arrays.copyOf(changed, layout.columns()));
   }
 }

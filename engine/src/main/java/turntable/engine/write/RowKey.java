@@ -3,11 +3,14 @@ package turntable.engine.write;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import turntable.sql.type.TypeCodec;
 import turntable.table.Row;
 import turntable.table.Snapshot;
-import turntable.sql.type.TypeCodec;
 
-/** A value of a table's primary key or of one of its unique keys: what is locked, looked up and checked for conflicts. */
+/**
+ * A value of a table's primary key or of one of its unique keys: what is locked, looked up and
+ * checked for conflicts.
+ */
 final class RowKey {
   static final int PRIMARY = 0;
 
@@ -22,33 +25,60 @@ final class RowKey {
     this.values = values;
     this.codecs = codecs;
     long mixed = constraint;
-    for (int i = 0; i < codecs.length; i++) { mixed = HashCommon.murmurHash3(mixed + 1) ^ codecs[i].hash(values.get(i)); }
+    for (int i = 0; i < codecs.length; i++) {
+      mixed = HashCommon.murmurHash3(mixed + 1) ^ codecs[i].hash(values.get(i));
+    }
     this.hash = mixed;
   }
 
-  int constraint() { return constraint; }
-  boolean primary() { return constraint == PRIMARY; }
-  List<Object> values() { return values; }
+  int constraint() {
+    return constraint;
+  }
+
+  boolean primary() {
+    return constraint == PRIMARY;
+  }
+
+  List<Object> values() {
+    return values;
+  }
+
   /** The same on every node. */
-  long hash() { return hash; }
+  long hash() {
+    return hash;
+  }
 
   @Nullable Row findIn(Snapshot snapshot) {
-    return primary() ? snapshot.find(values) : snapshot.findUnique(snapshot.definition().uniqueKeys().get(constraint - 1), values);
+    return primary()
+        ? snapshot.find(values)
+        : snapshot.findUnique(snapshot.definition().uniqueKeys().get(constraint - 1), values);
   }
 
   /** Whether the two snapshots hold different states at this key. */
-  boolean differs(Snapshot one, Snapshot other) { return stampOf(findIn(one)) != stampOf(findIn(other)); }
+  boolean differs(Snapshot one, Snapshot other) {
+    return stampOf(findIn(one)) != stampOf(findIn(other));
+  }
 
   /** Zero stands for no row. */
-  static long stampOf(@Nullable Row row) { return row == null ? 0 : row.stamp(); }
+  static long stampOf(@Nullable Row row) {
+    return row == null ? 0 : row.stamp();
+  }
 
-  @Override public boolean equals(Object other) {
-    if (!(other instanceof RowKey key) || key.hash != hash || key.constraint != constraint) { return false; }
+  @Override
+  public boolean equals(Object other) {
+    if (!(other instanceof RowKey key) || key.hash != hash || key.constraint != constraint) {
+      return false;
+    }
     for (int i = 0; i < codecs.length; i++) {
-      if (codecs[i].compare(values.get(i), key.values.get(i)) != 0) { return false; }
+      if (codecs[i].compare(values.get(i), key.values.get(i)) != 0) {
+        return false;
+      }
     }
     return true;
   }
 
-  @Override public int hashCode() { return Long.hashCode(hash); }
+  @Override
+  public int hashCode() {
+    return Long.hashCode(hash);
+  }
 }

@@ -1,26 +1,30 @@
 package turntable.engine.write;
 
-import turntable.engine.run.AgainException;
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
-import turntable.table.Change;
-import turntable.sql.schema.Definition;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import turntable.engine.run.PlannedQuery;
-import turntable.sql.plan.Program;
-import turntable.engineapi.Request;
-import turntable.table.Row;
 import java.util.Set;
-import turntable.table.Snapshot;
+import org.jspecify.annotations.Nullable;
+import turntable.engine.run.AgainException;
+import turntable.engine.run.PlannedQuery;
+import turntable.engineapi.Request;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
-import static java.util.Objects.requireNonNull;
+import turntable.sql.plan.Program;
+import turntable.sql.schema.Definition;
+import turntable.table.Change;
+import turntable.table.Row;
+import turntable.table.Snapshot;
 
-/** A write that locks its rows one by one, and re-checks those that changed since its read point as READ COMMITTED does. */
+/**
+ * A write that locks its rows one by one, and re-checks those that changed since its read point as
+ * READ COMMITTED does.
+ */
 final class RowWrite {
   private final WriteRun run;
   private final Layout layout;
@@ -33,10 +37,14 @@ final class RowWrite {
     this.rows = rows;
   }
 
-  /** Applies the proposals to the locked rows, and returns the rows affected, as the CHANGED slot holds them. */
+  /**
+   * Applies the proposals to the locked rows, and returns the rows affected, as the CHANGED slot
+   * holds them.
+   */
   List<@Nullable Object[]> apply(List<Proposal> atReadPoint) {
     boolean merges = run.program().command() == Program.Command.MERGE;
-    List<Proposal> proposals = run.locksOnly() || merges ? lockWhole(atReadPoint) : lockEach(atReadPoint);
+    List<Proposal> proposals =
+        run.locksOnly() || merges ? lockWhole(atReadPoint) : lockEach(atReadPoint);
     Constraints.check(run, proposals);
     Set<Long> done = new HashSet<>();
     for (Proposal proposal : proposals) {
@@ -46,7 +54,8 @@ final class RowWrite {
       } else if (done.add(proposal.id())) {
         modify(proposal);
       } else if (merges) {
-        throw affectedTwice("MERGE", "Ensure that not more than one source row matches any one target row.");
+        throw affectedTwice(
+            "MERGE", "Ensure that not more than one source row matches any one target row.");
       } else if (run.locksOnly()) {
         changed.add(proposal.changed());
       }
@@ -63,24 +72,39 @@ final class RowWrite {
       Row row = proposal.inserts() ? null : rows.take(proposal.oldKey()).row();
       if (!proposal.inserts() && !isAsRead(row, proposal) && stale.add(proposal.id())) {
         run.noteConcurrentChange();
-        if (row != null && row.id() == proposal.id()) { newest.add(row); } else { missing.add(proposal.id()); }
+        if (row != null && row.id() == proposal.id()) {
+          newest.add(row);
+        } else {
+          missing.add(proposal.id());
+        }
       }
     }
-    if (stale.isEmpty()) { return proposals; }
+    if (stale.isEmpty()) {
+      return proposals;
+    }
     newest.addAll(rows.takeMoved(missing));
     Map<Long, Proposal> revised = new HashMap<>();
-    if (!newest.isEmpty()) { run.recheck(run.changes().only(newest)).forEach(each -> revised.putIfAbsent(each.id(), each)); }
-    return proposals.stream().map(each -> stale.contains(each.id()) ? revised.get(each.id()) : each).filter(Objects::nonNull).toList();
+    if (!newest.isEmpty()) {
+      run.recheck(run.changes().only(newest)).forEach(each -> revised.putIfAbsent(each.id(), each));
+    }
+    return proposals.stream()
+        .map(each -> stale.contains(each.id()) ? revised.get(each.id()) : each)
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   private static boolean isAsRead(@Nullable Row row, Proposal proposal) {
     return row != null && row.id() == proposal.id() && row.stamp() == proposal.stamp();
   }
 
-  /** Under LIMIT, or in a MERGE, a row that drops out lets others in. So the whole query runs again over a corrected table. */
+  /**
+   * Under LIMIT, or in a MERGE, a row that drops out lets others in. So the whole query runs again
+   * over a corrected table.
+   */
   private List<Proposal> lockWhole(List<Proposal> atReadPoint) {
     Program.Command command = run.program().command();
-    boolean patient = command != Program.Command.LOCK_NOWAIT && command != Program.Command.LOCK_SKIP_LOCKED;
+    boolean patient =
+        command != Program.Command.LOCK_NOWAIT && command != Program.Command.LOCK_SKIP_LOCKED;
     Snapshot table = run.view().own();
     List<Proposal> proposals = atReadPoint;
     while (true) {
@@ -89,10 +113,14 @@ final class RowWrite {
       Set<Long> missing = new HashSet<>();
       boolean skipped = false;
       for (Proposal proposal : proposals) {
-        if (proposal.inserts()) { continue; }
+        if (proposal.inserts()) {
+          continue;
+        }
         LockedRows.Slot slot = rows.take(proposal.oldKey(), patient);
         if (slot == null && command == Program.Command.LOCK_NOWAIT) {
-          throw new SqlException(SqlState.LOCK_NOT_AVAILABLE, "could not obtain lock on row in relation \"" + run.table().name() + "\"");
+          throw new SqlException(
+              SqlState.LOCK_NOT_AVAILABLE,
+              "could not obtain lock on row in relation \"" + run.table().name() + "\"");
         }
         Row row = slot == null ? null : slot.row();
         if (slot == null) {
@@ -108,19 +136,26 @@ final class RowWrite {
           }
         }
       }
-      if (hidden.isEmpty() && corrections.isEmpty()) { return proposals; }
+      if (hidden.isEmpty() && corrections.isEmpty()) {
+        return proposals;
+      }
       if (skipped) {
         // Hiding all that are locked saves one round for each worker on a queue.
         rows.lockedByOthers().stream().filter(RowKey::primary).forEach(hidden::add);
       }
       corrections.addAll(rows.takeMoved(missing));
-      table = table.with(new Change.Rows(deletions(hidden, table))).with(new Change.Rows(corrections));
+      table =
+          table.with(new Change.Rows(deletions(hidden, table))).with(new Change.Rows(corrections));
       proposals = run.recheck(table);
     }
   }
 
   private List<Row> deletions(Set<RowKey> keys, Snapshot table) {
-    return keys.stream().map(key -> key.findIn(table)).filter(Objects::nonNull).map(rows::deletionOf).toList();
+    return keys.stream()
+        .map(key -> key.findIn(table))
+        .filter(Objects::nonNull)
+        .map(rows::deletionOf)
+        .toList();
   }
 
   private void modify(Proposal proposal) {
@@ -143,17 +178,24 @@ final class RowWrite {
     }
     LockedRows.Slot slot = rows.take(taken);
     Row holder = requireNonNull(slot.row());
-    if (holder.stamp() != run.stamp() && run.request().mode() == Request.Mode.REPEATABLE_READ
+    if (holder.stamp() != run.stamp()
+        && run.request().mode() == Request.Mode.REPEATABLE_READ
         && RowKey.stampOf(taken.findIn(run.view().own())) != holder.stamp()) {
       run.noteConcurrentChange();
     }
-    if (onConflict.update() != null) { updateOnConflict(onConflict.update(), layout.primaryKey(holder), proposal); }
+    if (onConflict.update() != null) {
+      updateOnConflict(onConflict.update(), layout.primaryKey(holder), proposal);
+    }
   }
 
   private @Nullable RowKey conflict(Row row, @Nullable String arbiter) {
     for (RowKey key : layout.keys(row)) {
       Definition.Key constraint = layout.constraint(key.constraint());
-      if (constraint != null && (arbiter == null || arbiter.equals(constraint.name())) && rows.take(key).row() != null) { return key; }
+      if (constraint != null
+          && (arbiter == null || arbiter.equals(constraint.name()))
+          && rows.take(key).row() != null) {
+        return key;
+      }
     }
     return null;
   }
@@ -161,9 +203,13 @@ final class RowWrite {
   private void updateOnConflict(PlannedQuery query, RowKey key, Proposal proposed) {
     LockedRows.Slot slot = rows.take(key);
     Row stored = slot.row();
-    if (stored == null) { throw AgainException.overtaken(); }
+    if (stored == null) {
+      throw AgainException.overtaken();
+    }
     if (slot.written()) {
-      throw affectedTwice("ON CONFLICT DO UPDATE", "Ensure that no rows proposed for insertion within the same command have duplicate constrained values.");
+      throw affectedTwice(
+          "ON CONFLICT DO UPDATE",
+          "Ensure that no rows proposed for insertion within the same command have duplicate constrained values.");
     }
     Proposal update = run.resolve(query, stored, proposed);
     if (update != null) {
@@ -173,6 +219,8 @@ final class RowWrite {
   }
 
   private static SqlException affectedTwice(String command, String hint) {
-    return new SqlException(SqlState.CARDINALITY_VIOLATION, command + " command cannot affect row a second time").with('H', hint);
+    return new SqlException(
+            SqlState.CARDINALITY_VIOLATION, command + " command cannot affect row a second time")
+        .with('H', hint);
   }
 }

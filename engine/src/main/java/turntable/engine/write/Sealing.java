@@ -1,19 +1,22 @@
 package turntable.engine.write;
 
 import java.util.ArrayList;
-import turntable.table.Change;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Part;
-import turntable.engineapi.Request;
+import turntable.catalog.api.TableHead;
 import turntable.engine.run.Services;
-import turntable.table.Snapshot;
+import turntable.engineapi.Request;
+import turntable.engineapi.StagedPart;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
-import turntable.engineapi.StagedPart;
-import turntable.catalog.api.TableHead;
+import turntable.table.Change;
+import turntable.table.Snapshot;
 
-/** Validates what a transaction staged for one table, on whichever node it was computed, and makes the part that commits it. */
+/**
+ * Validates what a transaction staged for one table, on whichever node it was computed, and makes
+ * the part that commits it.
+ */
 final class Sealing {
   /** A part that writes more keys lists none, as the catalog remembers only so many. */
   private static final int MAX_LISTED_KEYS = 10_000;
@@ -29,14 +32,18 @@ final class Sealing {
   }
 
   /** For a table that the transaction itself creates. */
-  Part sealNew() { return part(change(), 0, null); }
+  Part sealNew() {
+    return part(change(), 0, null);
+  }
 
   Part seal(Locking locking) {
     TableWriter writer = locking.writer();
     Change change = change();
     Expectations expectations = new Expectations();
     parts.forEach(part -> expectations.addAll(part.expectations(), writer.layout()));
-    boolean listed = expectations.keys().size() <= MAX_LISTED_KEYS && parts.stream().allMatch(part -> part.kind() == StagedPart.Kind.ROWS);
+    boolean listed =
+        expectations.keys().size() <= MAX_LISTED_KEYS
+            && parts.stream().allMatch(part -> part.kind() == StagedPart.Kind.ROWS);
     // These are held already, unless the table has changed writers.
     expectations.keys().forEach(key -> locking.acquire(key, true));
     long transaction = locking.transaction().id();
@@ -50,10 +57,19 @@ final class Sealing {
       writer.gate().close(transaction);
       writer.head().drain();
       base = writer.confirm(expectations);
-      if (base != null) { requireUntouched(writer, checked.number(), base); }
+      if (base != null) {
+        requireUntouched(writer, checked.number(), base);
+      }
     }
-    if (base == null) { throw lostLock(); }
-    locking.transaction().sealed(request.commitId(), writer.tableId(), request.before().equals(request.after()) ? change : null);
+    if (base == null) {
+      throw lostLock();
+    }
+    locking
+        .transaction()
+        .sealed(
+            request.commitId(),
+            writer.tableId(),
+            request.before().equals(request.after()) ? change : null);
     return part(change, base.number(), listed ? expectations.hashes() : null);
   }
 
@@ -62,52 +78,95 @@ final class Sealing {
     Changes changes = writer.changes();
     for (StagedPart part : parts) {
       long from = Math.max(after, part.baseVersion());
-      boolean touched = from < through.number() && switch (part.kind()) {
-        case ROWS, ALONE, REPLACE -> false;
-        case TABLE_LOCK -> changes.anyBetween(from, through, _ -> true);
-        case BULK -> {
-          Snapshot before = changes.at(new Version(part.baseVersion(), part.basePosition()));
-          Snapshot written = before.with(changes.decode(part.change()));
-          yield changes.anyBetween(from, through, row -> writer.layout().keys(row).stream().anyMatch(key -> key.differs(before, written)));
-        }
-      };
-      if (touched) { throw lostLock(); }
+      boolean touched =
+          from < through.number()
+              && switch (part.kind()) {
+                case ROWS, ALONE, REPLACE -> false;
+                case TABLE_LOCK -> changes.anyBetween(from, through, _ -> true);
+                case BULK -> {
+                  Snapshot before =
+                      changes.at(new Version(part.baseVersion(), part.basePosition()));
+                  Snapshot written = before.with(changes.decode(part.change()));
+                  yield changes.anyBetween(
+                      from,
+                      through,
+                      row ->
+                          writer.layout().keys(row).stream()
+                              .anyMatch(key -> key.differs(before, written)));
+                }
+              };
+      if (touched) {
+        throw lostLock();
+      }
     }
   }
 
   private static SqlException lostLock() {
-    return new SqlException(SqlState.SERIALIZATION_FAILURE, "could not serialize access due to concurrent update")
-        .with('D', "The table changed writers, and another transaction then wrote a row that this one had locked.");
+    return new SqlException(
+            SqlState.SERIALIZATION_FAILURE, "could not serialize access due to concurrent update")
+        .with(
+            'D',
+            "The table changed writers, and another transaction then wrote a row that this one had locked.");
   }
 
   /** The parts that still have an effect: those since the table was last emptied. */
   private List<StagedPart> effective() {
     int start = parts.size() - 1;
-    while (start > 0 && parts.get(start).kind() != StagedPart.Kind.REPLACE) { start--; }
+    while (start > 0 && parts.get(start).kind() != StagedPart.Kind.REPLACE) {
+      start--;
+    }
     return parts.subList(start, parts.size());
   }
 
-  private boolean empties() { return effective().getFirst().kind() == StagedPart.Kind.REPLACE; }
+  private boolean empties() {
+    return effective().getFirst().kind() == StagedPart.Kind.REPLACE;
+  }
 
   private Change change() {
-    Changes changes = new Changes(services.tables(), request.target().head().id(), new Layout(request.after()));
+    Changes changes =
+        new Changes(services.tables(), request.target().head().id(), new Layout(request.after()));
     List<Change> all = new ArrayList<>();
-    if (empties()) { all.add(new Change.Truncate()); }
-    effective().stream().filter(part -> part.change().length > 0).forEach(part -> all.add(changes.decode(part.change())));
+    if (empties()) {
+      all.add(new Change.Truncate());
+    }
+    effective().stream()
+        .filter(part -> part.change().length > 0)
+        .forEach(part -> all.add(changes.decode(part.change())));
     return all.size() == 1 ? all.getFirst() : changes.combine(all, request.target().position());
   }
 
   private Part part(Change change, long baseVersion, long @Nullable [] keys) {
     TableHead table = request.target().head();
     long computedEpoch = parts.stream().mapToLong(StagedPart::epoch).min().orElseThrow();
-    long rowDelta = effective().stream().mapToLong(StagedPart::rowDelta).sum() - (empties() ? table.rows() : 0);
-    return new Part(table.id(), services.engine(), table.route().epoch(), computedEpoch, table.definedAt(), baseVersion, 0, 0, keys,
-        Changes.oldestFilePosition(change), rowDelta, operation(), parts.getLast().shape(), services.tables().encode(change, request.after()));
+    long rowDelta =
+        effective().stream().mapToLong(StagedPart::rowDelta).sum() - (empties() ? table.rows() : 0);
+    return new Part(
+        table.id(),
+        services.engine(),
+        table.route().epoch(),
+        computedEpoch,
+        table.definedAt(),
+        baseVersion,
+        0,
+        0,
+        keys,
+        Changes.oldestFilePosition(change),
+        rowDelta,
+        operation(),
+        parts.getLast().shape(),
+        services.tables().encode(change, request.after()));
   }
 
   /** Locks are named only if nothing else was done. */
   private String operation() {
-    List<String> operations = parts.stream().map(StagedPart::operation).filter(name -> !name.equals(Writer.LOCK)).distinct().toList();
-    return operations.isEmpty() ? Writer.LOCK : operations.size() == 1 ? operations.getFirst() : "transaction";
+    List<String> operations =
+        parts.stream()
+            .map(StagedPart::operation)
+            .filter(name -> !name.equals(Writer.LOCK))
+            .distinct()
+            .toList();
+    return operations.isEmpty()
+        ? Writer.LOCK
+        : operations.size() == 1 ? operations.getFirst() : "transaction";
   }
 }

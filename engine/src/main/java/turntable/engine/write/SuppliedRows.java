@@ -1,27 +1,31 @@
 package turntable.engine.write;
 
-import turntable.kernel.vector.Batch;
-import turntable.kernel.vector.BatchStream;
-import java.util.concurrent.CompletableFuture;
-import turntable.kernel.DataSource;
-import turntable.net.Deadline;
-import java.time.Duration;
-import turntable.engineapi.EngineProtocol;
-import turntable.engineapi.Futures;
-import turntable.engine.run.Job;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import turntable.kernel.Restriction;
-import turntable.sql.type.SqlType;
-import turntable.net.Transport;
-import turntable.engineapi.Values;
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import turntable.engine.run.Job;
+import turntable.engineapi.EngineProtocol;
+import turntable.engineapi.Futures;
+import turntable.engineapi.Values;
+import turntable.kernel.DataSource;
+import turntable.kernel.Restriction;
+import turntable.kernel.vector.Batch;
+import turntable.kernel.vector.BatchStream;
 import turntable.kernel.vector.Batches;
-/** Rows that are pulled from the proxy as a query reads them, as for COPY. They can be read once. */
+import turntable.net.Deadline;
+import turntable.net.Transport;
+import turntable.sql.type.SqlType;
+
+/**
+ * Rows that are pulled from the proxy as a query reads them, as for COPY. They can be read once.
+ */
 final class SuppliedRows implements DataSource, BatchStream {
   /** The client may take its time. If its proxy dies, the request is cancelled. */
   private static final Duration MAX_WAIT = Duration.ofDays(7);
+
   private static final long CANCEL_CHECK_NANOS = Duration.ofMillis(50).toNanos();
 
   private final Transport transport;
@@ -38,20 +42,38 @@ final class SuppliedRows implements DataSource, BatchStream {
     this.coming = CompletableFuture.completedFuture(first);
   }
 
-  @Override public long estimatedRows() { return Batches.ROWS; }
+  @Override
+  public long estimatedRows() {
+    return Batches.ROWS;
+  }
 
-  @Override public List<BatchStream> scan(int[] wanted, List<Restriction> restrictions, int maxStreams) {
-    if (fields != null) { throw new IllegalStateException("supplied rows were scanned twice"); }
+  @Override
+  public List<BatchStream> scan(int[] wanted, List<Restriction> restrictions, int maxStreams) {
+    if (fields != null) {
+      throw new IllegalStateException("supplied rows were scanned twice");
+    }
     fields = wanted;
     return List.of(this);
   }
 
-  @Override public @Nullable Batch next() {
+  @Override
+  public @Nullable Batch next() {
     while (rows.isEmpty()) {
-      if (coming == null) { return null; }
-      while (!Futures.awaitFor(coming, CANCEL_CHECK_NANOS)) { job.checkCancelled(); }
+      if (coming == null) {
+        return null;
+      }
+      while (!Futures.awaitFor(coming, CANCEL_CHECK_NANOS)) {
+        job.checkCancelled();
+      }
       EngineProtocol.Supply supply = Transport.await(coming);
-      coming = supply.more() ? transport.call(job.caller(), EngineProtocol.SUPPLY, new EngineProtocol.Id(job.id()), Deadline.after(MAX_WAIT)) : null;
+      coming =
+          supply.more()
+              ? transport.call(
+                  job.caller(),
+                  EngineProtocol.SUPPLY,
+                  new EngineProtocol.Id(job.id()),
+                  Deadline.after(MAX_WAIT))
+              : null;
       rows = Values.decodeRows(supply.rows());
     }
     int count = Math.min(rows.size(), Batches.ROWS);

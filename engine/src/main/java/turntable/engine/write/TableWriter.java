@@ -1,12 +1,12 @@
 package turntable.engine.write;
 
-import turntable.sql.schema.Definition;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
-import turntable.engineapi.Request;
-import turntable.engine.run.Services;
-import turntable.table.Snapshot;
 import turntable.catalog.api.TableHead;
+import turntable.engine.run.Services;
+import turntable.engineapi.Request;
+import turntable.sql.schema.Definition;
+import turntable.table.Snapshot;
 
 /**
  * All that a node keeps for writing one table under one route and definition. A request with an
@@ -14,7 +14,9 @@ import turntable.catalog.api.TableHead;
  */
 final class TableWriter {
   record Key(long tableId, long epoch, long definedAt) {
-    static Key of(TableHead head) { return new Key(head.id(), head.route().epoch(), head.definedAt()); }
+    static Key of(TableHead head) {
+      return new Key(head.id(), head.route().epoch(), head.definedAt());
+    }
   }
 
   private static final long IDLE_NANOS = Duration.ofSeconds(10).toNanos();
@@ -34,17 +36,42 @@ final class TableWriter {
     this.head = new Head(services, layout, changes, Version.of(target));
   }
 
-  long tableId() { return tableId; }
-  Layout layout() { return layout; }
-  Changes changes() { return changes; }
-  Head head() { return head; }
-  Locks locks() { return locks; }
-  Gate gate() { return gate; }
+  long tableId() {
+    return tableId;
+  }
 
-  void touch() { lastUsed = System.nanoTime(); }
-  boolean idle() { return System.nanoTime() - lastUsed > IDLE_NANOS && locks.isEmpty() && head.quiet(); }
+  Layout layout() {
+    return layout;
+  }
 
-  /** Returns a committed version at which the expectations hold, or null if they no longer do. The keys must be locked. */
+  Changes changes() {
+    return changes;
+  }
+
+  Head head() {
+    return head;
+  }
+
+  Locks locks() {
+    return locks;
+  }
+
+  Gate gate() {
+    return gate;
+  }
+
+  void touch() {
+    lastUsed = System.nanoTime();
+  }
+
+  boolean idle() {
+    return System.nanoTime() - lastUsed > IDLE_NANOS && locks.isEmpty() && head.quiet();
+  }
+
+  /**
+   * Returns a committed version at which the expectations hold, or null if they no longer do. The
+   * keys must be locked.
+   */
   @Nullable Version confirm(Expectations expectations) {
     Head.Sight sight = head.new Sight();
     expectations.keys().forEach(sight::find);

@@ -1,19 +1,23 @@
 package turntable.engine.write;
 
-import java.util.function.BooleanSupplier;
-import java.util.concurrent.CompletableFuture;
-import turntable.net.Deadline;
 import java.time.Duration;
-import turntable.engineapi.Futures;
-import turntable.engine.run.Job;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import turntable.engine.run.Job;
+import turntable.engineapi.Futures;
+import turntable.net.Deadline;
 import turntable.net.Transport;
 
-import java.util.concurrent.locks.LockSupport;
-/** How one request waits for other transactions: for as long as it takes, unless it is cancelled or closes a cycle. */
+/**
+ * How one request waits for other transactions: for as long as it takes, unless it is cancelled or
+ * closes a cycle.
+ */
 final class Waiting {
   /** Most waits are over long before this, and never trouble the deadlock detector. */
   private static final long CHECK_EVERY_NANOS = Duration.ofMillis(25).toNanos();
+
   private static final long PAUSE_NANOS = Duration.ofMillis(1).toNanos();
 
   private final Job job;
@@ -28,7 +32,9 @@ final class Waiting {
     this.deadlocks = deadlocks;
   }
 
-  int step() { return step; }
+  int step() {
+    return step;
+  }
 
   void pause() {
     job.checkCancelled();
@@ -41,11 +47,15 @@ final class Waiting {
   }
 
   void until(BooleanSupplier condition, LongSupplier blocker) {
-    repeat(() -> {
-      Deadline next = new Deadline(System.nanoTime() + CHECK_EVERY_NANOS);
-      while (!condition.getAsBoolean() && !next.passed()) { pause(); }
-      return condition.getAsBoolean();
-    }, blocker);
+    repeat(
+        () -> {
+          Deadline next = new Deadline(System.nanoTime() + CHECK_EVERY_NANOS);
+          while (!condition.getAsBoolean() && !next.passed()) {
+            pause();
+          }
+          return condition.getAsBoolean();
+        },
+        blocker);
   }
 
   private void repeat(BooleanSupplier waitABit, LongSupplier blocker) {
@@ -60,7 +70,9 @@ final class Waiting {
         }
       }
     } finally {
-      if (reported) { deadlocks.withdraw(job); }
+      if (reported) {
+        deadlocks.withdraw(job);
+      }
     }
   }
 }

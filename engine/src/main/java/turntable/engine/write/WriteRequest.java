@@ -1,40 +1,48 @@
 package turntable.engine.write;
 
-import turntable.engine.run.AgainException;
-import java.util.ArrayList;
-import turntable.kernel.vector.Batch;
-import turntable.kernel.vector.BatchStream;
-import turntable.table.Change;
-import turntable.catalog.api.CommitId;
-import java.util.concurrent.CompletableFuture;
-import turntable.engineapi.Draft;
-import java.time.Duration;
-import turntable.engineapi.EngineProtocol;
-import java.util.Iterator;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import turntable.catalog.api.Outcome;
-import turntable.catalog.api.Part;
-import turntable.engine.run.PlannedQuery;
-import turntable.engineapi.Reply;
-import turntable.sql.plan.Source;
-import turntable.sql.SqlException;
-import turntable.sql.SqlState;
-import turntable.engineapi.StagedPart;
-import turntable.catalog.api.TableHead;
-import turntable.engineapi.Values;
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.CommitId;
+import turntable.catalog.api.Outcome;
+import turntable.catalog.api.Part;
+import turntable.catalog.api.TableHead;
+import turntable.engine.run.AgainException;
+import turntable.engine.run.PlannedQuery;
+import turntable.engineapi.Draft;
+import turntable.engineapi.EngineProtocol;
+import turntable.engineapi.Reply;
+import turntable.engineapi.StagedPart;
+import turntable.engineapi.Values;
+import turntable.kernel.vector.Batch;
+import turntable.kernel.vector.BatchStream;
 import turntable.kernel.vector.Batches;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.plan.Source;
+import turntable.table.Change;
+
 /** Takes one write from its request to its reply, by the way that suits its size. */
 final class WriteRequest {
   /** A write of more rows takes no row locks, if it can do without. */
   private static final int MAX_LOCKED_ROWS = 4_096;
-  /** Work that took longer is worth saving at the proxy, and the route that it came with may be out of date. */
+
+  /**
+   * Work that took longer is worth saving at the proxy, and the route that it came with may be out
+   * of date.
+   */
   private static final Duration SLOW = Duration.ofMillis(200);
+
   private static final int MAX_DRAFT_BYTES = 32 << 20;
+
   /** Locks, keys and boxed values make a row about this much larger than its columns. */
   private static final int ROW_OVERHEAD_BYTES = 600;
+
   private static final long MAX_HELD_BYTES = Runtime.getRuntime().maxMemory() / 3;
 
   private final WriteRun run;
@@ -49,7 +57,10 @@ final class WriteRequest {
     return switch (run.request().draft()) {
       case null -> compute(BulkDraft.suits(run.program()));
       case Draft.Proposals proposals -> apply(Values.decodeRows(proposals.rows()));
-      case Draft.Bulk bulk -> now(new CatchUp(run, requireNonNull(locking), run.changes().decode(bulk.change())).finish(bulk.rows()));
+      case Draft.Bulk bulk ->
+          now(
+              new CatchUp(run, requireNonNull(locking), run.changes().decode(bulk.change()))
+                  .finish(bulk.rows()));
     };
   }
 
@@ -62,10 +73,16 @@ final class WriteRequest {
         batches.add(batch);
         rows += batch.size();
         bytes += Batches.bytes(batch);
-        if (mayStream && rows > MAX_LOCKED_ROWS) { return now(stream(batches, stream)); }
+        if (mayStream && rows > MAX_LOCKED_ROWS) {
+          return now(stream(batches, stream));
+        }
         if (bytes + rows * ROW_OVERHEAD_BYTES > MAX_HELD_BYTES) {
-          throw new SqlException(SqlState.OUT_OF_MEMORY, "out of memory: too many rows for a statement that locks each of them")
-              .with('H', "Split the statement, or do without RETURNING, ON CONFLICT and changes to key columns.");
+          throw new SqlException(
+                  SqlState.OUT_OF_MEMORY,
+                  "out of memory: too many rows for a statement that locks each of them")
+              .with(
+                  'H',
+                  "Split the statement, or do without RETURNING, ON CONFLICT and changes to key columns.");
         }
       }
     } catch (BulkDraft.KeysChange _) {
@@ -73,10 +90,14 @@ final class WriteRequest {
     }
     List<@Nullable Object[]> rows = Batches.rows(Batches.stream(batches));
     EngineProtocol.Supply supply = run.request().supply();
-    if (locking != null && !rows.isEmpty() && (run.job().olderThan(SLOW) || (supply != null && supply.more()))) {
+    if (locking != null
+        && !rows.isEmpty()
+        && (run.job().olderThan(SLOW) || (supply != null && supply.more()))) {
       Iterator<@Nullable Object[]> each = rows.iterator();
       byte[] encoded = Values.encodeRows(each, MAX_DRAFT_BYTES);
-      if (!each.hasNext()) { return now(new Reply.Drafted(new Draft.Proposals(run.epoch(), encoded))); }
+      if (!each.hasNext()) {
+        return now(new Reply.Drafted(new Draft.Proposals(run.epoch(), encoded)));
+      }
     }
     return apply(rows);
   }
@@ -84,11 +105,17 @@ final class WriteRequest {
   private Reply stream(List<Batch> first, BatchStream rest) {
     try (BulkDraft draft = new BulkDraft(run)) {
       first.forEach(draft::add);
-      for (Batch batch = rest.next(); batch != null; batch = rest.next()) { draft.add(batch); }
+      for (Batch batch = rest.next(); batch != null; batch = rest.next()) {
+        draft.add(batch);
+      }
       Change change = draft.finish();
       return locking == null
-          ? new Reply.Written(draft.rows(), Reply.Rows.NONE, run.stageAlone(change, CatchUp.rowDelta(run.program(), draft.rows())))
-          : new Reply.Drafted(new Draft.Bulk(run.epoch(), run.changes().encode(change), draft.rows()));
+          ? new Reply.Written(
+              draft.rows(),
+              Reply.Rows.NONE,
+              run.stageAlone(change, CatchUp.rowDelta(run.program(), draft.rows())))
+          : new Reply.Drafted(
+              new Draft.Bulk(run.epoch(), run.changes().encode(change), draft.rows()));
     }
   }
 
@@ -109,42 +136,95 @@ final class WriteRequest {
     }
     LockedRows.Effect effect = rows.effect();
     boolean small = Changes.isSmall(effect.rows());
-    Change change = small ? new Change.Rows(effect.rows()) : run.changes().write(effect.rows(), run.position());
-    if (locking == null) { return now(new Reply.Written(changed.size(), returned, run.stageAlone(change, effect.rowDelta()))); }
+    Change change =
+        small ? new Change.Rows(effect.rows()) : run.changes().write(effect.rows(), run.position());
+    if (locking == null) {
+      return now(
+          new Reply.Written(changed.size(), returned, run.stageAlone(change, effect.rowDelta())));
+    }
     Reply.Written answer = new Reply.Written(changed.size(), returned, null);
     CommitId commitId = run.request().commitId();
-    if (small && !effect.rows().isEmpty() && commitId != null && run.job().startCommit()) { return commit(locking, commitId, rows.sight(), change, effect, answer); }
-    locking.writer().locks().releaseExcept(locking.holder(), run.request().step(), effect.byKey().keySet());
+    if (small && !effect.rows().isEmpty() && commitId != null && run.job().startCommit()) {
+      return commit(locking, commitId, rows.sight(), change, effect, answer);
+    }
+    locking
+        .writer()
+        .locks()
+        .releaseExcept(locking.holder(), run.request().step(), effect.byKey().keySet());
     rows.sight().awaitCommitted();
-    return now(effect.rows().isEmpty() ? answer : new Reply.Written(changed.size(), returned, stage(locking.writer(), change, effect, small)));
+    return now(
+        effect.rows().isEmpty()
+            ? answer
+            : new Reply.Written(
+                changed.size(), returned, stage(locking.writer(), change, effect, small)));
   }
 
   /** Every row is computed now, so that an error in any of them fails the write. */
   private Reply.Rows returning(List<@Nullable Object[]> changed) {
     PlannedQuery query = run.program().returning();
-    if (query == null || changed.isEmpty()) { return Reply.Rows.NONE; }
+    if (query == null || changed.isEmpty()) {
+      return Reply.Rows.NONE;
+    }
     try (BatchStream rows = run.over(query, Source.Role.CHANGED, changed)) {
       return run.execution().answer(Batches.stream(Batches.drain(rows)), query.types());
     }
   }
 
-  private StagedPart stage(TableWriter writer, Change change, LockedRows.Effect effect, boolean small) {
-    if (small) { return run.stage(StagedPart.Kind.ROWS, Version.of(run.request().target()), change, effect.expectations(), effect.rowDelta()); }
+  private StagedPart stage(
+      TableWriter writer, Change change, LockedRows.Effect effect, boolean small) {
+    if (small) {
+      return run.stage(
+          StagedPart.Kind.ROWS,
+          Version.of(run.request().target()),
+          change,
+          effect.expectations(),
+          effect.rowDelta());
+    }
     Version base = writer.confirm(effect.expectations());
-    if (base == null) { throw AgainException.overtaken(); }
+    if (base == null) {
+      throw AgainException.overtaken();
+    }
     return run.stage(StagedPart.Kind.BULK, base, change, new Expectations(), effect.rowDelta());
   }
 
-  private CompletableFuture<Reply> commit(Locking held, CommitId id, Head.Sight sight, Change change, LockedRows.Effect effect, Reply.Written answer) {
+  private CompletableFuture<Reply> commit(
+      Locking held,
+      CommitId id,
+      Head.Sight sight,
+      Change change,
+      LockedRows.Effect effect,
+      Reply.Written answer) {
     TableHead table = run.request().target().head();
     byte[] encoded = run.changes().encode(change);
     long[] keys = effect.expectations().hashes();
     String operation = run.operation();
     Head head = held.writer().head();
     held.writer().gate().enter(run.job().owner());
-    CompletableFuture<Outcome> outcome = head.append(new Head.Append(id, run.stamp(), change, effect.byKey(), effect.expectations(), sight,
-        (base, chain, link) -> new Part(table.id(), run.services().engine(), table.route().epoch(), run.epoch(), table.definedAt(), base, chain, link,
-            keys, Long.MAX_VALUE, effect.rowDelta(), operation, run.execution().statement().shape(), encoded)));
+    CompletableFuture<Outcome> outcome =
+        head.append(
+            new Head.Append(
+                id,
+                run.stamp(),
+                change,
+                effect.byKey(),
+                effect.expectations(),
+                sight,
+                (base, chain, link) ->
+                    new Part(
+                        table.id(),
+                        run.services().engine(),
+                        table.route().epoch(),
+                        run.epoch(),
+                        table.definedAt(),
+                        base,
+                        chain,
+                        link,
+                        keys,
+                        Long.MAX_VALUE,
+                        effect.rowDelta(),
+                        operation,
+                        run.execution().statement().shape(),
+                        encoded)));
     return outcome.thenApply(ended -> {
       head.settleSoon();
       return switch (ended) {
@@ -155,5 +235,7 @@ final class WriteRequest {
     });
   }
 
-  private static CompletableFuture<Reply> now(Reply reply) { return CompletableFuture.completedFuture(reply); }
+  private static CompletableFuture<Reply> now(Reply reply) {
+    return CompletableFuture.completedFuture(reply);
+  }
 }

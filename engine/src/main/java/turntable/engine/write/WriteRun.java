@@ -2,64 +2,100 @@ package turntable.engine.write;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import turntable.kernel.vector.BatchStream;
-import turntable.table.Change;
 import java.util.Collections;
-import turntable.kernel.DataSource;
-import turntable.engineapi.EngineProtocol;
-import turntable.engine.run.Execution;
-import turntable.engine.run.Job;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
+import turntable.engine.run.Execution;
+import turntable.engine.run.Job;
 import turntable.engine.run.PlannedQuery;
-import turntable.sql.plan.Program;
-import turntable.sql.schema.Relation;
-import turntable.engineapi.Request;
-import turntable.table.Row;
 import turntable.engine.run.Services;
-import turntable.sql.plan.Source;
+import turntable.engineapi.EngineProtocol;
+import turntable.engineapi.Request;
+import turntable.engineapi.StagedPart;
+import turntable.kernel.DataSource;
+import turntable.kernel.MemorySource;
+import turntable.kernel.vector.BatchStream;
+import turntable.kernel.vector.Batches;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.plan.Program;
+import turntable.sql.plan.Source;
+import turntable.sql.schema.Relation;
 import turntable.sql.type.SqlType;
-import turntable.engineapi.StagedPart;
+import turntable.table.Change;
+import turntable.table.Row;
 
-import turntable.kernel.MemorySource;
-import turntable.kernel.vector.Batches;
 /** One run of a write: its queries, and what it sees of its target. */
-record WriteRun(Services services, Job job, Request.Write request, Execution execution, Program.Write<PlannedQuery> program,
-    Layout layout, Changes changes, Execution.View view, long stamp) {
+record WriteRun(
+    Services services,
+    Job job,
+    Request.Write request,
+    Execution execution,
+    Program.Write<PlannedQuery> program,
+    Layout layout,
+    Changes changes,
+    Execution.View view,
+    long stamp) {
 
-  Relation table() { return execution.statement().slots().get(program.target()); }
-  long position() { return request.call().position(); }
-  long epoch() { return request.draft() != null ? request.draft().epoch() : request.target().head().route().epoch(); }
+  Relation table() {
+    return execution.statement().slots().get(program.target());
+  }
 
-  boolean locksOnly() { return program.command().locksOnly(); }
+  long position() {
+    return request.call().position();
+  }
 
-  String operation() { return locksOnly() ? Writer.LOCK : program.command().name().toLowerCase(Locale.ROOT); }
+  long epoch() {
+    return request.draft() != null
+        ? request.draft().epoch()
+        : request.target().head().route().epoch();
+  }
+
+  boolean locksOnly() {
+    return program.command().locksOnly();
+  }
+
+  String operation() {
+    return locksOnly() ? Writer.LOCK : program.command().name().toLowerCase(Locale.ROOT);
+  }
 
   /** Runs the {@code changes} query at the read point. */
   BatchStream open() {
     EngineProtocol.Supply supply = request.supply();
-    if (supply == null) { return execution.open(program.changes()); }
-    Source source = execution.statement().sources().stream().filter(each -> each.role() == Source.Role.SUPPLIED).findFirst().orElseThrow();
-    return execution.open(program.changes(), Source.Role.SUPPLIED, new SuppliedRows(services.transport(), job, source.types(), supply));
+    if (supply == null) {
+      return execution.open(program.changes());
+    }
+    Source source =
+        execution.statement().sources().stream()
+            .filter(each -> each.role() == Source.Role.SUPPLIED)
+            .findFirst()
+            .orElseThrow();
+    return execution.open(
+        program.changes(),
+        Source.Role.SUPPLIED,
+        new SuppliedRows(services.transport(), job, source.types(), supply));
   }
 
   /** What the write would do if its target held these rows. Other tables stay at the read point. */
-  List<Proposal> recheck(DataSource target) { return proposals(execution.open(program.changes(), Source.Role.TARGET, target)); }
+  List<Proposal> recheck(DataSource target) {
+    return proposals(execution.open(program.changes(), Source.Role.TARGET, target));
+  }
 
   /** What ON CONFLICT DO UPDATE does to a stored row; null if its condition fails. */
   @Nullable Proposal resolve(PlannedQuery update, Row stored, Proposal proposed) {
     int width = layout.columns();
     @Nullable Object[] both = Arrays.copyOf(layout.fields(stored), 2 * width + 2);
     System.arraycopy(proposed.changed(), 0, both, width + 2, width);
-    List<Proposal> updates = proposals(over(update, Source.Role.CONFLICTS, Collections.singletonList(both)));
+    List<Proposal> updates =
+        proposals(over(update, Source.Role.CONFLICTS, Collections.singletonList(both)));
     return updates.isEmpty() ? null : updates.getFirst();
   }
 
   private List<Proposal> proposals(BatchStream stream) {
-    try (stream) { return toProposals(Batches.rows(stream)); }
+    try (stream) {
+      return toProposals(Batches.rows(stream));
+    }
   }
 
   List<Proposal> toProposals(List<@Nullable Object[]> rows) {
@@ -71,26 +107,43 @@ record WriteRun(Services services, Job job, Request.Write request, Execution exe
   BatchStream over(PlannedQuery query, Source.Role role, List<@Nullable Object[]> rows) {
     List<SqlType> types = List.of();
     for (Source source : execution.statement().sources()) {
-      if (source.role() == role) { types = source.types(); }
+      if (source.role() == role) {
+        types = source.types();
+      }
     }
     return execution.open(query, role, MemorySource.ofRows(types, rows));
   }
 
-  /** A row that the statement read has changed since. Only READ COMMITTED goes on with its new state. */
+  /**
+   * A row that the statement read has changed since. Only READ COMMITTED goes on with its new
+   * state.
+   */
   void noteConcurrentChange() {
     if (request.mode() == Request.Mode.REPEATABLE_READ) {
-      throw new SqlException(SqlState.SERIALIZATION_FAILURE, "could not serialize access due to concurrent update");
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE, "could not serialize access due to concurrent update");
     }
   }
 
-  StagedPart stage(StagedPart.Kind kind, Version base, Change change, Expectations expectations, long rowDelta) {
-    return new StagedPart(stamp, kind, epoch(), base.number(), base.position(), changes.encode(change), expectations.toBytes(),
-        rowDelta, operation(), execution.statement().shape());
+  StagedPart stage(
+      StagedPart.Kind kind, Version base, Change change, Expectations expectations, long rowDelta) {
+    return new StagedPart(
+        stamp,
+        kind,
+        epoch(),
+        base.number(),
+        base.position(),
+        changes.encode(change),
+        expectations.toBytes(),
+        rowDelta,
+        operation(),
+        execution.statement().shape());
   }
 
   /** Stages a change to a table that the transaction has to itself. */
   StagedPart stageAlone(Change change, long rowDelta) {
-    StagedPart.Kind kind = request.mode() == Request.Mode.REPLACE ? StagedPart.Kind.REPLACE : StagedPart.Kind.ALONE;
+    StagedPart.Kind kind =
+        request.mode() == Request.Mode.REPLACE ? StagedPart.Kind.REPLACE : StagedPart.Kind.ALONE;
     return stage(kind, Version.of(request.target()), change, new Expectations(), rowDelta);
   }
 }

@@ -1,52 +1,60 @@
 package turntable.engine.write;
 
 import static java.util.Objects.requireNonNullElse;
-import turntable.net.Address;
-import java.util.function.BiConsumer;
-import turntable.table.Change;
-import turntable.catalog.api.CommitId;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import turntable.kernel.DataSource;
-import turntable.sql.schema.Definition;
+
 import java.time.Duration;
-import turntable.engineapi.EngineProtocol;
-import turntable.engine.run.Execution;
-import turntable.engine.run.Job;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import turntable.catalog.api.Outcome;
-import turntable.engine.run.PlannedQuery;
-import turntable.sql.plan.Program;
-import turntable.catalog.api.ReadPoint;
-import turntable.sql.schema.Relation;
-import turntable.engineapi.Reply;
-import turntable.engineapi.Request;
-import turntable.table.Row;
-import turntable.engine.run.Services;
-import turntable.table.Snapshot;
-import turntable.sql.plan.Source;
-import turntable.sql.SqlException;
-import turntable.sql.SqlState;
-import turntable.sql.type.SqlType;
-import turntable.engineapi.StagedPart;
-import turntable.catalog.api.TableHead;
-import turntable.net.Transport;
-
-import turntable.kernel.MemorySource;
-import turntable.kernel.vector.Batches;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import turntable.catalog.api.CommitId;
+import turntable.catalog.api.Outcome;
+import turntable.catalog.api.ReadPoint;
+import turntable.catalog.api.TableHead;
+import turntable.engine.run.Execution;
+import turntable.engine.run.Job;
+import turntable.engine.run.PlannedQuery;
+import turntable.engine.run.Services;
+import turntable.engineapi.EngineProtocol;
+import turntable.engineapi.Reply;
+import turntable.engineapi.Request;
+import turntable.engineapi.StagedPart;
+import turntable.kernel.DataSource;
+import turntable.kernel.MemorySource;
+import turntable.net.Address;
+import turntable.net.Transport;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.plan.Program;
+import turntable.sql.plan.Source;
+import turntable.sql.schema.Definition;
+import turntable.sql.schema.Relation;
+import turntable.sql.type.SqlType;
+import turntable.table.Change;
+import turntable.table.Row;
+import turntable.table.Snapshot;
+
 /** The writer of every table that proxies send to this node. Its calls block. */
 public final class Writer {
   static final String LOCK = "lock";
   private static final Logger LOG = LoggerFactory.getLogger(Writer.class);
 
-  private static final Locks.Region WHOLE_TABLE = new Locks.Region() {
-    @Override public boolean covers(RowKey key) { return true; }
-    @Override public boolean overlaps(Locks.Region other) { return true; }
-  };
+  private static final Locks.Region WHOLE_TABLE =
+      new Locks.Region() {
+        @Override
+        public boolean covers(RowKey key) {
+          return true;
+        }
+
+        @Override
+        public boolean overlaps(Locks.Region other) {
+          return true;
+        }
+      };
 
   private final Services services;
   private final Deadlocks deadlocks;
@@ -59,30 +67,57 @@ public final class Writer {
   }
 
   public CompletableFuture<Reply> write(Job job, Request.Write request, Execution execution) {
-    Program.Write<PlannedQuery> program = (Program.Write<PlannedQuery>) execution.statement().program();
+    Program.Write<PlannedQuery> program =
+        (Program.Write<PlannedQuery>) execution.statement().program();
     Relation table = execution.statement().slots().get(program.target());
     Definition.Table definition = (Definition.Table) table.definition();
     if (request.mode() == Request.Mode.ALONE || request.mode() == Request.Mode.REPLACE) {
       boolean replaces = request.mode() == Request.Mode.REPLACE;
       execution.loadTables(replaces ? program.target() : -1);
       Snapshot empty = services.tables().empty(table.id(), definition);
-      Execution.View view = replaces ? new Execution.View(empty, empty, false) : execution.view(program.target());
+      Execution.View view =
+          replaces ? new Execution.View(empty, empty, false) : execution.view(program.target());
       Layout layout = new Layout(definition);
       Changes changes = new Changes(services.tables(), table.id(), layout);
-      return new WriteRequest(new WriteRun(services, job, request, execution, program, layout, changes, view, services.ids().next()), null).reply();
+      return new WriteRequest(
+              new WriteRun(
+                  services,
+                  job,
+                  request,
+                  execution,
+                  program,
+                  layout,
+                  changes,
+                  view,
+                  services.ids().next()),
+              null)
+          .reply();
     }
     Locking locking = locking(job, request.step(), request.target(), definition);
     boolean keepLocks = false;
     try {
       execution.loadTables(-1);
       TableWriter writer = locking.writer();
-      WriteRun run = new WriteRun(services, job, request, execution, program, writer.layout(), writer.changes(), execution.view(program.target()), services.ids().next());
+      WriteRun run =
+          new WriteRun(
+              services,
+              job,
+              request,
+              execution,
+              program,
+              writer.layout(),
+              writer.changes(),
+              execution.view(program.target()),
+              services.ids().next());
       CompletableFuture<Reply> reply = new WriteRequest(run, locking).reply();
       keepLocks = reply.getNow(null) instanceof Reply.Written written && written.staged() != null;
       return reply;
     } finally {
-      if (!keepLocks && request.commitId() != null) { end(locking.transaction()); }
-      else if (!keepLocks) { locking.releaseStep(); }
+      if (!keepLocks && request.commitId() != null) {
+        end(locking.transaction());
+      } else if (!keepLocks) {
+        locking.releaseStep();
+      }
     }
   }
 
@@ -90,8 +125,20 @@ public final class Writer {
     Locking locking = locking(job, request.step(), request.target(), request.definition());
     try {
       Version base = locking.claim(WHOLE_TABLE);
-      return new Reply.Written(0, Reply.Rows.NONE, new StagedPart(services.ids().next(), StagedPart.Kind.TABLE_LOCK,
-          request.target().head().route().epoch(), base.number(), base.position(), new byte[0], new byte[0], 0, LOCK, 0));
+      return new Reply.Written(
+          0,
+          Reply.Rows.NONE,
+          new StagedPart(
+              services.ids().next(),
+              StagedPart.Kind.TABLE_LOCK,
+              request.target().head().route().epoch(),
+              base.number(),
+              base.position(),
+              new byte[0],
+              new byte[0],
+              0,
+              LOCK,
+              0));
     } catch (RuntimeException failure) {
       locking.releaseStep();
       throw failure;
@@ -100,7 +147,9 @@ public final class Writer {
 
   public Reply seal(Job job, Request.Seal request) {
     Sealing sealing = new Sealing(services, request);
-    if (request.target().head().definedAt() == 0) { return new Reply.Sealed(sealing.sealNew()); }
+    if (request.target().head().definedAt() == 0) {
+      return new Reply.Sealed(sealing.sealNew());
+    }
     Locking locking = locking(job, request.step(), request.target(), request.before());
     try {
       return new Reply.Sealed(sealing.seal(locking));
@@ -112,21 +161,41 @@ public final class Writer {
 
   /** Reads a committed write's answer back from the table's history, where that holds all of it. */
   public Reply recall(Request.Recall request, Execution execution) {
-    Program.Write<PlannedQuery> program = (Program.Write<PlannedQuery>) execution.statement().program();
+    Program.Write<PlannedQuery> program =
+        (Program.Write<PlannedQuery>) execution.statement().program();
     Relation table = execution.statement().slots().get(program.target());
     Layout layout = new Layout((Definition.Table) table.definition());
     Map<Long, Row> rows = new LinkedHashMap<>();
-    new Changes(services.tables(), table.id(), layout).visitBetween(request.version() - 1, new Version(request.version(), request.position()),
-        row -> rows.merge(row.id(), row, (one, other) -> one.deleted() ? other : one));
+    new Changes(services.tables(), table.id(), layout)
+        .visitBetween(
+            request.version() - 1,
+            new Version(request.version(), request.position()),
+            row -> rows.merge(row.id(), row, (one, other) -> one.deleted() ? other : one));
     PlannedQuery returning = program.returning();
-    if (returning == null) { return new Reply.Written(rows.size(), Reply.Rows.NONE, null); }
-    List<SqlType> types = execution.statement().sources().stream().filter(source -> source.role() == Source.Role.CHANGED).findFirst().orElseThrow().types();
-    if (types.size() != layout.columns() || (program.command() != Program.Command.INSERT && program.command() != Program.Command.UPDATE)) {
-      throw new SqlException(SqlState.TRANSACTION_RESOLUTION_UNKNOWN, "the statement was committed, but the rows that it returned were lost");
+    if (returning == null) {
+      return new Reply.Written(rows.size(), Reply.Rows.NONE, null);
+    }
+    List<SqlType> types =
+        execution.statement().sources().stream()
+            .filter(source -> source.role() == Source.Role.CHANGED)
+            .findFirst()
+            .orElseThrow()
+            .types();
+    if (types.size() != layout.columns()
+        || (program.command() != Program.Command.INSERT
+            && program.command() != Program.Command.UPDATE)) {
+      throw new SqlException(
+          SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+          "the statement was committed, but the rows that it returned were lost");
     }
     execution.loadTables(-1);
-    DataSource changed = MemorySource.ofRows(types, rows.values().stream().map(Row::values).toList());
-    return new Reply.Written(rows.size(), execution.answer(execution.open(returning, Source.Role.CHANGED, changed), returning.types()), null);
+    DataSource changed =
+        MemorySource.ofRows(types, rows.values().stream().map(Row::values).toList());
+    return new Reply.Written(
+        rows.size(),
+        execution.answer(
+            execution.open(returning, Source.Role.CHANGED, changed), returning.types()),
+        null);
   }
 
   private Locking locking(Job job, int step, Request.Target target, Definition.Table definition) {
@@ -138,20 +207,28 @@ public final class Writer {
     }
     writer.touch();
     writer.head().catchUp(Version.of(target));
-    OpenTransaction transaction = transactions.computeIfAbsent(job.owner(), id -> new OpenTransaction(id, job.caller()));
+    OpenTransaction transaction =
+        transactions.computeIfAbsent(job.owner(), id -> new OpenTransaction(id, job.caller()));
     Locks.Holder holder = transaction.holderIn(writer);
     return new Locking(transaction, writer, holder, new Waiting(job, step, holder, deadlocks));
   }
 
   public void release(EngineProtocol.Release release) {
     OpenTransaction transaction = transactions.get(release.transaction());
-    if (transaction != null) { transaction.release(release.first(), release.last()); }
+    if (transaction != null) {
+      transaction.release(release.first(), release.last());
+    }
   }
 
-  /** Locks are freed only once the head shows what they guarded, so that the next holder builds on it. */
+  /**
+   * Locks are freed only once the head shows what they guarded, so that the next holder builds on
+   * it.
+   */
   public void finish(EngineProtocol.Finish finish) {
     OpenTransaction transaction = transactions.get(finish.transaction());
-    if (transaction == null) { return; }
+    if (transaction == null) {
+      return;
+    }
     try {
       for (TableWriter writer : transaction.holders().keySet()) {
         Long number = finish.versions().get(writer.tableId());
@@ -159,7 +236,9 @@ public final class Writer {
           Version version = new Version(number, finish.position());
           Change change = transaction.sealedChange(finish.commit(), writer.tableId());
           writer.head().settle();
-          if (change != null) { writer.changes().committed(version, change); }
+          if (change != null) {
+            writer.changes().committed(version, change);
+          }
           writer.head().catchUp(version);
         }
       }
@@ -168,17 +247,30 @@ public final class Writer {
     }
   }
 
-  /** Ends a transaction whose proxy has gone, first making sure that its commit is no longer on its way. */
+  /**
+   * Ends a transaction whose proxy has gone, first making sure that its commit is no longer on its
+   * way.
+   */
   public void abandon(long owner) {
     OpenTransaction transaction = transactions.get(owner);
-    if (transaction == null) { return; }
+    if (transaction == null) {
+      return;
+    }
     try {
       CommitId commit = transaction.sealedAs();
-      if (commit != null && services.catalog().resolve(commit, Services.catalogDeadline()).join() instanceof Outcome.Committed) {
+      if (commit != null
+          && services.catalog().resolve(commit, Services.catalogDeadline()).join()
+              instanceof Outcome.Committed) {
         for (TableWriter writer : transaction.holders().keySet()) {
-          ReadPoint point = Transport.await(services.catalog().readPoint(new long[] {writer.tableId()}, Services.catalogDeadline()));
+          ReadPoint point =
+              Transport.await(
+                  services
+                      .catalog()
+                      .readPoint(new long[] {writer.tableId()}, Services.catalogDeadline()));
           TableHead head = point.tables().get(writer.tableId());
-          if (head != null) { writer.head().catchUp(new Version(head.version(), point.position())); }
+          if (head != null) {
+            writer.head().catchUp(new Version(head.version(), point.position()));
+          }
         }
       }
     } catch (RuntimeException failure) {
@@ -196,7 +288,9 @@ public final class Writer {
   /** Tells of each transaction older than {@code age}, with its proxy. */
   public void forEachOpen(Duration age, BiConsumer<Address, Long> visitor) {
     for (OpenTransaction transaction : transactions.values()) {
-      if (transaction.olderThan(age)) { visitor.accept(transaction.caller(), transaction.id()); }
+      if (transaction.olderThan(age)) {
+        visitor.accept(transaction.caller(), transaction.id());
+      }
     }
   }
 

@@ -1,26 +1,29 @@
 package turntable.proxy.dispatch;
 
-import java.util.ArrayList;
-import turntable.catalog.api.Commit;
-import turntable.catalog.api.CommitId;
-import turntable.net.Deadline;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import turntable.catalog.api.Member;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Commit;
+import turntable.catalog.api.CommitId;
+import turntable.catalog.api.Member;
 import turntable.catalog.api.Outcome;
 import turntable.catalog.api.Part;
 import turntable.catalog.api.ReadPoint;
+import turntable.catalog.api.TableHead;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
+import turntable.net.Deadline;
 import turntable.net.RpcException;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
-import turntable.catalog.api.TableHead;
 
-/** Has each table's present writer seal a transaction's parts, and submits them as one entry. After a flip that is the hand-over. */
+/**
+ * Has each table's present writer seal a transaction's parts, and submits them as one entry. After
+ * a flip that is the hand-over.
+ */
 final class Committing {
   /** A commit id ages with the log, so it is made from a position no older than this. */
   private static final Duration FRESH = Duration.ofSeconds(1);
@@ -34,7 +37,8 @@ final class Committing {
   private Deadline stale;
 
   /** {@code position} is from a read point that is good until {@code stale}. */
-  Committing(Links links, Owner owner, StagedWork work, Patience patience, long position, Deadline stale) {
+  Committing(
+      Links links, Owner owner, StagedWork work, Patience patience, long position, Deadline stale) {
     this.links = links;
     this.owner = owner;
     this.work = work;
@@ -44,22 +48,31 @@ final class Committing {
     this.tables = work.written();
   }
 
-  static Deadline freshUntil() { return Deadline.after(FRESH); }
+  static Deadline freshUntil() {
+    return Deadline.after(FRESH);
+  }
 
-  static SqlException distrusted() { return Patience.refusal("the table was moved to another engine by force"); }
+  static SqlException distrusted() {
+    return Patience.refusal("the table was moved to another engine by force");
+  }
 
   /** Returns the commit's position, having told the writers. */
   long commit() {
-    if (stale.passed()) { refresh(); }
+    if (stale.passed()) {
+      refresh();
+    }
     while (true) {
       CommitId id = new CommitId(position, links.newId());
       List<Part> parts = seal(id);
       if (parts != null && !stale.passed()) {
         Commit commit = new Commit(id, parts, List.copyOf(work.changes()));
-        Outcome outcome = links.submit(id, deadline -> links.catalog().commit(commit, deadline), patience);
+        Outcome outcome =
+            links.submit(id, deadline -> links.catalog().commit(commit, deadline), patience);
         if (outcome instanceof Outcome.Committed committed) {
           Map<Long, Long> versions = new HashMap<>();
-          for (int i = 0; i < parts.size(); i++) { versions.put(parts.get(i).tableId(), committed.versions()[i]); }
+          for (int i = 0; i < parts.size(); i++) {
+            versions.put(parts.get(i).tableId(), committed.versions()[i]);
+          }
           owner.finish(id.unique(), committed.position(), versions);
           return committed.position();
         }
@@ -74,31 +87,48 @@ final class Committing {
     switch (rejected.reason()) {
       case FENCE, ROWS, FLOOR, ORDER, TAIL_FULL, CANCELLED -> {}
       case DISTRUSTED -> throw distrusted();
-      case FILES -> throw Patience.refusal("the transaction's files are older than clean-up allows");
+      case FILES ->
+          throw Patience.refusal("the transaction's files are older than clean-up allows");
       case NAME_TAKEN, NOT_EMPTY -> throw new StalePlanException();
       case SCHEMA -> {
         // Without changes to entries, the next read point shows which table was redefined.
-        if (!work.changes().isEmpty()) { throw new StalePlanException(); }
+        if (!work.changes().isEmpty()) {
+          throw new StalePlanException();
+        }
       }
     }
   }
 
   /** Null if some writer could not be had. */
   private @Nullable List<Part> seal(CommitId id) {
-    if (tables.stream().anyMatch(StagedTable::distrusted)) { throw distrusted(); }
+    if (tables.stream().anyMatch(StagedTable::distrusted)) {
+      throw distrusted();
+    }
     int step = owner.nextStep();
     List<Exchange> exchanges = new ArrayList<>(tables.size());
     for (StagedTable table : tables) {
       TableHead head = table.target().head();
       Member node = links.nodes().writer(head.route().engine(), head.id());
       if (node != null) {
-        exchanges.add(owner.send(node, links.newId(), new Request.Seal(table.target(), table.definition(), work.definitionAtCommit(table), step, id, List.copyOf(table.parts()))));
+        exchanges.add(
+            owner.send(
+                node,
+                links.newId(),
+                new Request.Seal(
+                    table.target(),
+                    table.definition(),
+                    work.definitionAtCommit(table),
+                    step,
+                    id,
+                    List.copyOf(table.parts()))));
       }
     }
     List<Part> parts = new ArrayList<>(tables.size());
     for (Exchange exchange : exchanges) {
       Part part = sealed(exchange);
-      if (part != null) { parts.add(part); }
+      if (part != null) {
+        parts.add(part);
+      }
     }
     return parts.size() == tables.size() ? parts : null;
   }
@@ -109,8 +139,12 @@ final class Committing {
       return switch (exchange.await(never, patience)) {
         case Reply.Sealed(Part part) -> part;
         case Reply.Again _ -> null;
-        case Reply.Failed failed when failed.state() == SqlState.SERIALIZATION_FAILURE || failed.state() == SqlState.DEADLOCK_DETECTED ->
-            throw new LockLostException(Patience.refusal(failed.message()).with('D', "The transaction lost its locks when the table changed writers."));
+        case Reply.Failed failed
+            when failed.state() == SqlState.SERIALIZATION_FAILURE
+                || failed.state() == SqlState.DEADLOCK_DETECTED ->
+            throw new LockLostException(
+                Patience.refusal(failed.message())
+                    .with('D', "The transaction lost its locks when the table changed writers."));
         case Reply other -> throw Exchange.errorOf(other, never);
       };
     } catch (RpcException _) {
@@ -119,10 +153,14 @@ final class Committing {
   }
 
   private void refresh() {
-    List<StagedTable> committed = tables.stream().filter(table -> table.target().head().definedAt() != 0).toList();
-    ReadPoint point = links.readPoint(committed.stream().mapToLong(table -> table.target().head().id()).toArray(), patience);
+    List<StagedTable> committed =
+        tables.stream().filter(table -> table.target().head().definedAt() != 0).toList();
+    ReadPoint point =
+        links.readPoint(
+            committed.stream().mapToLong(table -> table.target().head().id()).toArray(), patience);
     stale = freshUntil();
     position = point.position();
-    committed.forEach(table -> table.update(point.tables().get(table.target().head().id()), point.position()));
+    committed.forEach(
+        table -> table.update(point.tables().get(table.target().head().id()), point.position()));
   }
 }

@@ -1,24 +1,31 @@
 package turntable.proxy.dispatch;
 
-import java.util.concurrent.CompletableFuture;
-import turntable.net.Deadline;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import turntable.catalog.api.Member;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Futures;
-import turntable.catalog.api.Member;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
-import turntable.net.RpcException;
-import turntable.sql.SqlState;
-import turntable.net.Transport;
-
+import turntable.net.Deadline;
 import turntable.net.Method;
-/** One request to one node. Work may take any time, so a node has failed only if it also stops answering probes. */
+import turntable.net.RpcException;
+import turntable.net.Transport;
+import turntable.sql.SqlState;
+
+/**
+ * One request to one node. Work may take any time, so a node has failed only if it also stops
+ * answering probes.
+ */
 final class Exchange {
   static final long SLICE_NANOS = Duration.ofMillis(50).toNanos();
   private static final Duration LONGEST_WORK = Duration.ofDays(7);
-  /** Longer than a garbage collection. Long work is worth more patience, up to the longest fault. */
-  private static final long MIN_SILENCE_NANOS = Duration.ofMillis(1_000).toNanos();
+
+  /**
+   * Longer than a garbage collection. Long work is worth more patience, up to the longest fault.
+   */
+  private static final long MIN_SILENCE_NANOS = Duration.ofSeconds(1).toNanos();
+
   private static final long PROBE_EVERY_NANOS = Duration.ofMillis(500).toNanos();
   private static final Duration PROBE_WAIT = Duration.ofSeconds(1);
 
@@ -29,8 +36,12 @@ final class Exchange {
   private final long started = System.nanoTime();
   private final CompletableFuture<Reply> reply;
   private long heardAtLastSlice;
-  /** Counted in slices and not by the clock, so that a proxy which was itself frozen blames no one. */
+
+  /**
+   * Counted in slices and not by the clock, so that a proxy which was itself frozen blames no one.
+   */
   private int silentSlices;
+
   private long lastProbe = started;
   private boolean cancelSent;
   private volatile boolean probing;
@@ -42,40 +53,68 @@ final class Exchange {
     this.id = id;
     this.health = links.nodes().health(node);
     this.heardAtLastSlice = health.lastHeard();
-    this.reply = links.transport().call(node.address(), method, request, Deadline.after(LONGEST_WORK));
+    this.reply =
+        links.transport().call(node.address(), method, request, Deadline.after(LONGEST_WORK));
     Nodes.Health counted = health;
     counted.sent();
-    var _ = reply.whenComplete((_, failure) -> {
-      counted.ended();
-      if (failure == null) { counted.heard(); }
-    });
+    var _ =
+        reply.whenComplete((_, failure) -> {
+          counted.ended();
+          if (failure == null) {
+            counted.heard();
+          }
+        });
   }
 
   static Exchange start(Links links, Member node, long id, long owner, Request.Work work) {
-    return new Exchange(links, node, id, EngineProtocol.RUN, new Request(id, owner, links.self(), work));
+    return new Exchange(
+        links, node, id, EngineProtocol.RUN, new Request(id, owner, links.self(), work));
   }
 
   /** Asks for the next rows of this request's answer. */
-  Exchange fetch() { return new Exchange(links, node, id, EngineProtocol.FETCH, new EngineProtocol.Id(id)); }
+  Exchange fetch() {
+    return new Exchange(links, node, id, EngineProtocol.FETCH, new EngineProtocol.Id(id));
+  }
 
-  Member node() { return node; }
-  CompletableFuture<Reply> reply() { return reply; }
-  long silentNanos() { return silentSlices * SLICE_NANOS; }
-  long elapsedNanos() { return System.nanoTime() - started; }
+  Member node() {
+    return node;
+  }
+
+  CompletableFuture<Reply> reply() {
+    return reply;
+  }
+
+  long silentNanos() {
+    return silentSlices * SLICE_NANOS;
+  }
+
+  long elapsedNanos() {
+    return System.nanoTime() - started;
+  }
 
   /** False once the node has promised not to commit under the request's commit id. */
-  boolean mayCommit() { return mayCommit; }
+  boolean mayCommit() {
+    return mayCommit;
+  }
 
-  /** Waits for the reply. A cancel is passed on, and the node's reply still awaited, as it may have committed. */
+  /**
+   * Waits for the reply. A cancel is passed on, and the node's reply still awaited, as it may have
+   * committed.
+   */
   Reply await(Cancellation cancellation, Patience patience) {
     while (!Futures.awaitFor(reply, SLICE_NANOS)) {
-      if (cancellation.cancelled()) { cancel(); }
+      if (cancellation.cancelled()) {
+        cancel();
+      }
       tend();
     }
     return take(patience);
   }
 
-  /** Call it after each slice without a reply. It ends the exchange if the node has been silent for too long. */
+  /**
+   * Call it after each slice without a reply. It ends the exchange if the node has been silent for
+   * too long.
+   */
   void tend() {
     long heard = health.lastHeard();
     silentSlices = heard == heardAtLastSlice ? silentSlices + 1 : 0;
@@ -85,21 +124,35 @@ final class Exchange {
       lastProbe = now;
       probe();
     }
-    long allowed = Math.clamp(elapsedNanos() / 4, MIN_SILENCE_NANOS, Patience.LONGEST_FAULT_IN_ATTEMPT.toNanos());
+    long allowed =
+        Math.clamp(
+            elapsedNanos() / 4, MIN_SILENCE_NANOS, Patience.LONGEST_FAULT_IN_ATTEMPT.toNanos());
     if (silentNanos() > allowed) {
       cancel();
-      reply.completeExceptionally(new RpcException(RpcException.Reason.TIMED_OUT, node.name() + " does not answer"));
+      reply.completeExceptionally(
+          new RpcException(RpcException.Reason.TIMED_OUT, node.name() + " does not answer"));
     }
   }
 
   private void probe() {
     probing = true;
-    var _ = links.transport().call(node.address(), EngineProtocol.PROBE, new EngineProtocol.Id(id), Deadline.after(PROBE_WAIT))
-        .whenComplete((progress, _) -> {
-          if (progress != null) { health.heard(); }
-          if (progress == EngineProtocol.Progress.RUNNING_WITHOUT_COMMIT) { mayCommit = false; }
-          probing = false;
-        });
+    var _ =
+        links
+            .transport()
+            .call(
+                node.address(),
+                EngineProtocol.PROBE,
+                new EngineProtocol.Id(id),
+                Deadline.after(PROBE_WAIT))
+            .whenComplete((progress, _) -> {
+              if (progress != null) {
+                health.heard();
+              }
+              if (progress == EngineProtocol.Progress.RUNNING_WITHOUT_COMMIT) {
+                mayCommit = false;
+              }
+              probing = false;
+            });
   }
 
   /** The reply of an exchange that has ended. Throws RpcException if the node failed. */
@@ -108,7 +161,9 @@ final class Exchange {
     try {
       return Transport.await(reply);
     } catch (RpcException failure) {
-      if (failure.reason() != RpcException.Reason.HANDLER_FAILED) { links.nodes().suspect(node); }
+      if (failure.reason() != RpcException.Reason.HANDLER_FAILED) {
+        links.nodes().suspect(node);
+      }
       throw failure;
     }
   }
@@ -123,7 +178,9 @@ final class Exchange {
   /** The client's error for a reply that is not the one hoped for. */
   static RuntimeException errorOf(Reply reply, Cancellation cancellation) {
     if (reply instanceof Reply.Failed failed) {
-      if (failed.state() == SqlState.QUERY_CANCELED) { cancellation.throwIfCancelled(); }
+      if (failed.state() == SqlState.QUERY_CANCELED) {
+        cancellation.throwIfCancelled();
+      }
       return failed.toException();
     }
     return new IllegalStateException("unexpected reply " + reply.getClass().getSimpleName());

@@ -1,66 +1,99 @@
 package turntable.proxy.dispatch;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
-import turntable.catalog.api.IdSource;
 
-import turntable.net.Address;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import turntable.catalog.api.Catalog;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import turntable.net.Deadline;
-import java.time.Duration;
-import turntable.catalog.api.Engine;
-import turntable.engineapi.EngineProtocol;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import turntable.catalog.api.Catalog;
+import turntable.catalog.api.Engine;
+import turntable.catalog.api.IdSource;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.ReadPoint;
-import turntable.sql.schema.Relation;
-import turntable.engineapi.Request;
-import turntable.sql.plan.Rewritten;
-import turntable.net.RpcException;
-import turntable.engineapi.StatementText;
 import turntable.catalog.api.TableHead;
 import turntable.catalog.api.TableLog;
-import turntable.net.Transport;
-import static java.util.Objects.requireNonNull;
-
+import turntable.engineapi.EngineProtocol;
+import turntable.engineapi.Request;
+import turntable.engineapi.StatementText;
+import turntable.net.Address;
+import turntable.net.Deadline;
 import turntable.net.Method;
-/** The dispatcher over a real fleet. One serves a whole node, whose transport must be listening at {@code self}. */
+import turntable.net.RpcException;
+import turntable.net.Transport;
+import turntable.sql.plan.Rewritten;
+import turntable.sql.schema.Relation;
+
+/**
+ * The dispatcher over a real fleet. One serves a whole node, whose transport must be listening at
+ * {@code self}.
+ */
 public final class FleetDispatcher implements Dispatcher {
   private static final Duration COUNT_WAIT = Duration.ofSeconds(2);
 
   private final Links links;
 
-  /** {@code onBlocker} is told each time that a statement is kept from engine B. It must not block. */
-  public FleetDispatcher(Transport transport, Catalog catalog, IdSource ids, Address self, Consumer<Blocker> onBlocker) {
-    this.links = new Links(transport, catalog, ids, self, new Nodes(transport, catalog), new OpenWork(transport), onBlocker);
+  /**
+   * {@code onBlocker} is told each time that a statement is kept from engine B. It must not block.
+   */
+  public FleetDispatcher(
+      Transport transport,
+      Catalog catalog,
+      IdSource ids,
+      Address self,
+      Consumer<Blocker> onBlocker) {
+    this.links =
+        new Links(
+            transport,
+            catalog,
+            ids,
+            self,
+            new Nodes(transport, catalog),
+            new OpenWork(transport),
+            onBlocker);
   }
 
-  @Override public ReadPoint readPoint(long[] tableIds) { return links.readPoint(tableIds, new Patience()); }
+  @Override
+  public ReadPoint readPoint(long[] tableIds) {
+    return links.readPoint(tableIds, new Patience());
+  }
 
-  @Override public Result run(Statement statement, Invocation invocation, ReadPoint point) {
+  @Override
+  public Result run(Statement statement, Invocation invocation, ReadPoint point) {
     Relation target = statement.target();
-    return target == null ? new Reading(links, statement, invocation, Scope.of(point)).run() : write(statement, invocation, point, target);
+    return target == null
+        ? new Reading(links, statement, invocation, Scope.of(point)).run()
+        : write(statement, invocation, point, target);
   }
 
-  /** A short write is committed by its writer. A long one comes back staged, and is committed like a transaction. */
-  private Result write(Statement statement, Invocation invocation, ReadPoint point, Relation target) {
-    Writing writing = new Writing(links, statement, invocation, Scope.of(point), Request.Mode.READ_COMMITTED);
+  /**
+   * A short write is committed by its writer. A long one comes back staged, and is committed like a
+   * transaction.
+   */
+  private Result write(
+      Statement statement, Invocation invocation, ReadPoint point, Relation target) {
+    Writing writing =
+        new Writing(links, statement, invocation, Scope.of(point), Request.Mode.READ_COMMITTED);
     Owner owner = new Owner(links);
     try {
       while (true) {
         Writing.Done done = writing.run(owner, true);
-        if (done.staged() == null) { return done.result(); }
+        if (done.staged() == null) {
+          return done.result();
+        }
         StagedWork work = new StagedWork();
-        work.add(owner.step(), done.target(), StagedTransaction.definitionOf(target), done.staged());
+        work.add(
+            owner.step(), done.target(), StagedTransaction.definitionOf(target), done.staged());
         writing.patience().renew();
         try {
-          new Committing(links, owner, work, writing.patience(), 0, Deadline.after(Duration.ZERO)).commit();
+          new Committing(links, owner, work, writing.patience(), 0, Deadline.after(Duration.ZERO))
+              .commit();
           return done.result();
         } catch (LockLostException _) {
           owner.releaseAfter(0);
@@ -72,58 +105,116 @@ public final class FleetDispatcher implements Dispatcher {
     }
   }
 
-  @Override public Transaction begin(Transaction.Isolation isolation) { return new StagedTransaction(links, isolation); }
+  @Override
+  public Transaction begin(Transaction.Isolation isolation) {
+    return new StagedTransaction(links, isolation);
+  }
 
-  @Override public void flip(long[] tableIds, Engine to, boolean force) { links.flip(tableIds, to, force, new Patience()); }
+  @Override
+  public void flip(long[] tableIds, Engine to, boolean force) {
+    links.flip(tableIds, to, force, new Patience());
+  }
 
-  @Override public void warm(List<Relation> tables, Engine engine) {
+  @Override
+  public void warm(List<Relation> tables, Engine engine) {
     Patience patience = new Patience();
     long position = links.readPoint(new long[0], patience).position();
     Map<Member, List<Relation>> byWriter = new HashMap<>();
     for (Relation table : tables) {
       Member writer = links.nodes().writer(engine, table.id());
-      if (writer != null) { byWriter.computeIfAbsent(writer, _ -> new ArrayList<>()).add(table); }
+      if (writer != null) {
+        byWriter.computeIfAbsent(writer, _ -> new ArrayList<>()).add(table);
+      }
     }
     byWriter.entrySet().stream()
-        .map(each -> links.transport().call(each.getKey().address(), EngineProtocol.WARM, new EngineProtocol.Warm(position, each.getValue()), patience.deadline()))
-        .toList().forEach(reply -> reply.exceptionally(_ -> Method.NOTHING).join());
+        .map(each ->
+            links
+                .transport()
+                .call(
+                    each.getKey().address(),
+                    EngineProtocol.WARM,
+                    new EngineProtocol.Warm(position, each.getValue()),
+                    patience.deadline()))
+        .toList()
+        .forEach(reply -> reply.exceptionally(_ -> Method.NOTHING).join());
   }
 
-  @Override public Routing explain(Statement statement, Invocation invocation, ReadPoint point) {
+  @Override
+  public Routing explain(Statement statement, Invocation invocation, ReadPoint point) {
     Relation target = statement.target();
     TableHead written = target == null ? null : point.tables().get(target.id());
     boolean committed = Arrays.stream(statement.tableIds()).allMatch(point.tables()::containsKey);
-    Engine engine = written != null ? written.route().engine()
-        : committed ? new Reading(links, statement, invocation, Scope.of(point)).preferredEngine() : requireNonNullElse(invocation.forced(), Engine.A);
-    Statement.ForB forB = engine == Engine.B ? statement.forB(invocation.zone()) : new Statement.ForB(null, null);
-    if (forB.blocker() != null) { return new Routing(invocation.forced() == Engine.B ? Engine.B : Engine.A, null, forB.blocker().getMessage()); }
-    return new Routing(engine, forB.shipment() != null && forB.shipment().text().dialect() instanceof StatementText.Spark(Rewritten text) ? text : null, null);
+    Engine engine =
+        written != null
+            ? written.route().engine()
+            : committed
+                ? new Reading(links, statement, invocation, Scope.of(point)).preferredEngine()
+                : requireNonNullElse(invocation.forced(), Engine.A);
+    Statement.ForB forB =
+        engine == Engine.B ? statement.forB(invocation.zone()) : new Statement.ForB(null, null);
+    if (forB.blocker() != null) {
+      return new Routing(
+          invocation.forced() == Engine.B ? Engine.B : Engine.A, null, forB.blocker().getMessage());
+    }
+    return new Routing(
+        engine,
+        forB.shipment() != null
+                && forB.shipment().text().dialect() instanceof StatementText.Spark(Rewritten text)
+            ? text
+            : null,
+        null);
   }
 
-  @Override public Result dryRun(Statement write, Invocation invocation, ReadPoint point) { return new Reading(links, write, invocation, Scope.of(point)).run(); }
+  @Override
+  public Result dryRun(Statement write, Invocation invocation, ReadPoint point) {
+    return new Reading(links, write, invocation, Scope.of(point)).run();
+  }
 
-  @Override public Map<Engine, Long> statementCounts() {
+  @Override
+  public Map<Engine, Long> statementCounts() {
     Deadline deadline = Deadline.after(COUNT_WAIT);
     Map<Engine, Long> counts = new EnumMap<>(Engine.class);
     for (Engine engine : Engine.values()) {
-      List<CompletableFuture<Long>> replies = links.nodes().all(engine).stream()
-          .map(node -> links.transport().call(node.address(), EngineProtocol.STATEMENTS, Method.NOTHING, deadline).exceptionally(_ -> 0L)).toList();
+      List<CompletableFuture<Long>> replies =
+          links.nodes().all(engine).stream()
+              .map(node ->
+                  links
+                      .transport()
+                      .call(node.address(), EngineProtocol.STATEMENTS, Method.NOTHING, deadline)
+                      .exceptionally(_ -> 0L))
+              .toList();
       counts.put(engine, replies.stream().mapToLong(CompletableFuture::join).sum());
     }
     return counts;
   }
 
-  @Override public List<TableLog.Version> history(long tableId) {
+  @Override
+  public List<TableLog.Version> history(long tableId) {
     Patience patience = new Patience();
     while (true) {
       ReadPoint point = links.readPoint(new long[] {tableId}, patience);
       TableHead head = point.tables().get(tableId);
-      if (head == null) { return List.of(); }
+      if (head == null) {
+        return List.of();
+      }
       Member node = links.nodes().writer(head.route().engine(), tableId);
-      node = node != null ? node : links.nodes().writer(head.route().engine() == Engine.A ? Engine.B : Engine.A, tableId);
+      node =
+          node != null
+              ? node
+              : links
+                  .nodes()
+                  .writer(head.route().engine() == Engine.A ? Engine.B : Engine.A, tableId);
       try {
         if (node != null) {
-          return Transport.await(links.transport().call(node.address(), EngineProtocol.HISTORY, new EngineProtocol.HistoryOf(tableId, point.position()), patience.deadline())).versions();
+          return Transport.await(
+                  links
+                      .transport()
+                      .call(
+                          node.address(),
+                          EngineProtocol.HISTORY,
+                          new EngineProtocol.HistoryOf(tableId, point.position()),
+                          patience.deadline()))
+              .versions();
         }
       } catch (RpcException _) {
         links.nodes().suspect(requireNonNull(node));
@@ -132,5 +223,8 @@ public final class FleetDispatcher implements Dispatcher {
     }
   }
 
-  @Override public long oldestOpenPosition() { return links.open().oldestPosition(); }
+  @Override
+  public long oldestOpenPosition() {
+    return links.open().oldestPosition();
+  }
 }

@@ -2,7 +2,10 @@ package turntable.proxy.dispatch;
 
 import turntable.sql.SqlException;
 
-/** A transaction's rows changed after it had lost its locks on them, to a flip or a writer's death. It had no effect. */
+/**
+ * A transaction's rows changed after it had lost its locks on them, to a flip or a writer's death.
+ * It had no effect.
+ */
 final class LockLostException extends RuntimeException {
   private final SqlException error;
 
@@ -11,5 +14,7 @@ final class LockLostException extends RuntimeException {
     this.error = error;
   }
 
-  SqlException error() { return error; }
+  SqlException error() {
+    return error;
+  }
 }

@@ -1,28 +1,29 @@
 package turntable.proxy.dispatch;
 
-import turntable.net.Address;
-import turntable.catalog.api.Catalog;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import turntable.net.Deadline;
 import java.time.Duration;
-import turntable.catalog.api.Engine;
-import turntable.engineapi.EngineProtocol;
-import turntable.catalog.api.Fleet;
 import java.util.List;
 import java.util.Map;
-import turntable.catalog.api.Member;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Catalog;
+import turntable.catalog.api.Engine;
+import turntable.catalog.api.Fleet;
+import turntable.catalog.api.Member;
+import turntable.engineapi.EngineProtocol;
+import turntable.net.Address;
+import turntable.net.Deadline;
 import turntable.net.Transport;
 
-import java.util.concurrent.atomic.AtomicInteger;
 /** Chooses among the engine nodes. It stops using one that fails before the catalog has noticed. */
 final class Nodes {
   /** Below this many requests at once, a node keeps its tables' reads, and its caches stay hot. */
   private static final int BUSY_REQUESTS = 16;
+
   private static final Duration RECHECK_WAIT = Duration.ofMillis(250);
 
   /** What this proxy knows of one node. */
@@ -30,10 +31,21 @@ final class Nodes {
     private final AtomicInteger inFlight = new AtomicInteger();
     private volatile long lastHeard;
 
-    long lastHeard() { return lastHeard; }
-    void heard() { lastHeard = System.nanoTime(); }
-    void sent() { inFlight.incrementAndGet(); }
-    void ended() { inFlight.decrementAndGet(); }
+    long lastHeard() {
+      return lastHeard;
+    }
+
+    void heard() {
+      lastHeard = System.nanoTime();
+    }
+
+    void sent() {
+      inFlight.incrementAndGet();
+    }
+
+    void ended() {
+      inFlight.decrementAndGet();
+    }
   }
 
   private final Transport transport;
@@ -46,17 +58,33 @@ final class Nodes {
     this.catalog = catalog;
   }
 
-  Health health(Member node) { return health.computeIfAbsent(node.address(), _ -> new Health()); }
+  Health health(Member node) {
+    return health.computeIfAbsent(node.address(), _ -> new Health());
+  }
 
-  List<Member> all(Engine engine) { return catalog.fleet().withRole(engine == Engine.A ? Member.Role.ENGINE_A : Member.Role.ENGINE_B); }
+  List<Member> all(Engine engine) {
+    return catalog
+        .fleet()
+        .withRole(engine == Engine.A ? Member.Role.ENGINE_A : Member.Role.ENGINE_B);
+  }
 
-  /** Proxies that suspect the same nodes choose the same stand-in. Null if the engine has no usable node. */
-  @Nullable Member writer(Engine engine, long tableId) { return writer(engine, tableId, List.of()); }
+  /**
+   * Proxies that suspect the same nodes choose the same stand-in. Null if the engine has no usable
+   * node.
+   */
+  @Nullable Member writer(Engine engine, long tableId) {
+    return writer(engine, tableId, List.of());
+  }
 
   private @Nullable Member writer(Engine engine, long tableId, List<Member> avoided) {
     Fleet fleet = catalog.fleet();
     if (!suspects.isEmpty() || !avoided.isEmpty()) {
-      fleet = new Fleet(fleet.version(), fleet.members().stream().filter(node -> !suspects.contains(node) && !avoided.contains(node)).toList());
+      fleet =
+          new Fleet(
+              fleet.version(),
+              fleet.members().stream()
+                  .filter(node -> !suspects.contains(node) && !avoided.contains(node))
+                  .toList());
     }
     return fleet.writer(engine, tableId);
   }
@@ -65,25 +93,37 @@ final class Nodes {
   @Nullable Member reader(Engine engine, long tableId, List<Member> avoided) {
     Member preferred = writer(engine, tableId, avoided);
     int load = preferred == null ? 0 : health(preferred).inFlight.get();
-    if (preferred == null || load < BUSY_REQUESTS) { return preferred; }
+    if (preferred == null || load < BUSY_REQUESTS) {
+      return preferred;
+    }
     // The further the load is over the mark, the more nodes the table may spill to.
-    Member spare = writer(engine, tableId + 1 + ThreadLocalRandom.current().nextInt(load / 2), avoided);
+    Member spare =
+        writer(engine, tableId + 1 + ThreadLocalRandom.current().nextInt(load / 2), avoided);
     return spare != null && health(spare).inFlight.get() < load / 2 ? spare : preferred;
   }
 
   /** Avoids a node until it answers again or leaves the fleet. */
   void suspect(Member node) {
-    if (suspects.add(node)) { recheck(node); }
+    if (suspects.add(node)) {
+      recheck(node);
+    }
   }
 
   private void recheck(Member node) {
-    var _ = transport.call(node.address(), EngineProtocol.PROBE, new EngineProtocol.Id(0), Deadline.after(RECHECK_WAIT))
-        .whenComplete((_, failure) -> {
-          if (failure == null || !catalog.fleet().members().contains(node)) {
-            suspects.remove(node);
-          } else {
-            CompletableFuture.delayedExecutor(RECHECK_WAIT.toMillis(), TimeUnit.MILLISECONDS).execute(() -> recheck(node));
-          }
-        });
+    var _ =
+        transport
+            .call(
+                node.address(),
+                EngineProtocol.PROBE,
+                new EngineProtocol.Id(0),
+                Deadline.after(RECHECK_WAIT))
+            .whenComplete((_, failure) -> {
+              if (failure == null || !catalog.fleet().members().contains(node)) {
+                suspects.remove(node);
+              } else {
+                CompletableFuture.delayedExecutor(RECHECK_WAIT.toMillis(), TimeUnit.MILLISECONDS)
+                    .execute(() -> recheck(node));
+              }
+            });
   }
 }

@@ -1,11 +1,11 @@
 package turntable.proxy.dispatch;
 
-import turntable.engineapi.EngineProtocol;
 import java.util.HashSet;
 import java.util.Map;
-import turntable.catalog.api.Member;
-import turntable.engineapi.Request;
 import java.util.Set;
+import turntable.catalog.api.Member;
+import turntable.engineapi.EngineProtocol;
+import turntable.engineapi.Request;
 
 /** One transaction, or one lone write, as the engines know it: an id that locks are held under. */
 final class Owner {
@@ -14,16 +14,25 @@ final class Owner {
   private long id;
   private int step;
 
-  Owner(Links links) { this.links = links; }
+  Owner(Links links) {
+    this.links = links;
+  }
 
   /** From now on engines may hold locks for it, and clean-up stays behind {@code position}. */
   void open(long position) {
-    if (id == 0) { id = links.newId(); }
+    if (id == 0) {
+      id = links.newId();
+    }
     links.open().open(id, position);
   }
 
-  int step() { return step; }
-  int nextStep() { return ++step; }
+  int step() {
+    return step;
+  }
+
+  int nextStep() {
+    return ++step;
+  }
 
   Exchange send(Member node, long requestId, Request.Work work) {
     contacted.add(node);
@@ -31,19 +40,35 @@ final class Owner {
   }
 
   /** For when a node has said that it holds nothing for a lone write. */
-  void forget(Member node) { contacted.remove(node); }
+  void forget(Member node) {
+    contacted.remove(node);
+  }
 
   void releaseAfter(int kept) {
-    contacted.forEach(node -> links.transport().send(node.address(), EngineProtocol.RELEASE, new EngineProtocol.Release(id, kept + 1, step)));
+    contacted.forEach(node ->
+        links
+            .transport()
+            .send(
+                node.address(),
+                EngineProtocol.RELEASE,
+                new EngineProtocol.Release(id, kept + 1, step)));
   }
 
   /** If a message is lost, the node finds out when it next asks what is still open. */
   void finish(long commit, long position, Map<Long, Long> versions) {
-    contacted.forEach(node -> links.transport().send(node.address(), EngineProtocol.FINISH, new EngineProtocol.Finish(id, commit, position, versions)));
+    contacted.forEach(node ->
+        links
+            .transport()
+            .send(
+                node.address(),
+                EngineProtocol.FINISH,
+                new EngineProtocol.Finish(id, commit, position, versions)));
     contacted.clear();
     links.open().close(id);
     id = 0;
   }
 
-  void abort() { finish(0, 0, Map.of()); }
+  void abort() {
+    finish(0, 0, Map.of());
+  }
 }

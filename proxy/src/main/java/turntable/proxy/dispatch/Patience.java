@@ -1,54 +1,80 @@
 package turntable.proxy.dispatch;
 
-import turntable.net.Deadline;
 import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import turntable.net.Deadline;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
-import java.util.concurrent.ThreadLocalRandom;
 
-import java.util.concurrent.locks.LockSupport;
-/** One statement's allowance for waiting on faults and trying again. Time that an engine spends working for it does not count. */
+/**
+ * One statement's allowance for waiting on faults and trying again. Time that an engine spends
+ * working for it does not count.
+ */
 final class Patience {
   /** Leaves a second of the promised ten to tell the client. */
   private static final Duration ALLOWANCE = Duration.ofSeconds(9);
+
   /** No engine waits longer on a fault before it says so, so the rest of an attempt was work. */
   static final Duration LONGEST_FAULT_IN_ATTEMPT = Duration.ofSeconds(4);
+
   /** A flip costs one retry and a lost race another, and neither is helped by waiting. */
   private static final int FREE_RETRIES = 2;
+
   private static final long FIRST_BACKOFF_NANOS = 500_000;
   private static final int MAX_DOUBLINGS = 8;
- private static final Duration LAST_CHANCE = Duration.ofMillis(700);
+  private static final Duration LAST_CHANCE = Duration.ofMillis(700);
 
   private Deadline deadline = Deadline.after(ALLOWANCE);
   private int retries;
 
-  Deadline deadline() { return deadline; }
+  Deadline deadline() {
+    return deadline;
+  }
 
-  /** An outcome is worth asking for even when the allowance is spent, as after this proxy was frozen. */
-  Deadline deadlineToResolve() { return deadline.remainingNanos() > LAST_CHANCE.toNanos() ? deadline : Deadline.after(LAST_CHANCE); }
+  /**
+   * An outcome is worth asking for even when the allowance is spent, as after this proxy was
+   * frozen.
+   */
+  Deadline deadlineToResolve() {
+    return deadline.remainingNanos() > LAST_CHANCE.toNanos()
+        ? deadline
+        : Deadline.after(LAST_CHANCE);
+  }
 
   void noteAttempt(long nanos) {
     long worked = nanos - LONGEST_FAULT_IN_ATTEMPT.toNanos();
-    if (worked > 0) { deadline = new Deadline(deadline.nanoTime() + worked); }
+    if (worked > 0) {
+      deadline = new Deadline(deadline.nanoTime() + worked);
+    }
   }
 
   /** For when an engine has shown progress that will not be lost. */
-  void renew() { deadline = Deadline.after(ALLOWANCE); }
+  void renew() {
+    deadline = Deadline.after(ALLOWANCE);
+  }
 
   /** Waits before the next attempt, or refuses the statement. */
   void backOff(String trouble) {
-    if (!pause()) { throw refusal(trouble); }
+    if (!pause()) {
+      throw refusal(trouble);
+    }
   }
 
   /** Waits before the next attempt, or returns false if there is no time for one. */
   boolean pause() {
-    if (deadline.passed()) { return false; }
+    if (deadline.passed()) {
+      return false;
+    }
     if (++retries > FREE_RETRIES) {
       long most = FIRST_BACKOFF_NANOS << Math.min(retries - FREE_RETRIES, MAX_DOUBLINGS);
-      LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(most / 2, most)); } return true;
+      LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(most / 2, most));
+    }
+    return true;
   }
 
   static SqlException refusal(String trouble) {
-    return new SqlException(SqlState.SERIALIZATION_FAILURE, trouble).with('H', "Nothing was changed. Send it again.");
+    return new SqlException(SqlState.SERIALIZATION_FAILURE, trouble)
+        .with('H', "Nothing was changed. Send it again.");
   }
 }

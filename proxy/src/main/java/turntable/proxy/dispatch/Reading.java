@@ -1,19 +1,22 @@
 package turntable.proxy.dispatch;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
 import java.time.Duration;
-import turntable.catalog.api.Engine;
-import turntable.engineapi.Futures;
+import java.util.ArrayList;
 import java.util.List;
-import turntable.catalog.api.Member;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Engine;
+import turntable.catalog.api.Member;
+import turntable.catalog.api.TableHead;
+import turntable.engineapi.Futures;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.net.RpcException;
-import turntable.catalog.api.TableHead;
 
-/** Runs one read. It goes to other nodes, at the same read point, if its node fails or falls silent before the first rows. */
+/**
+ * Runs one read. It goes to other nodes, at the same read point, if its node fails or falls silent
+ * before the first rows.
+ */
 final class Reading {
   /** A node that has answered nothing for this long may be frozen, so a second one is asked too. */
   private static final long HEDGE_AFTER_NANOS = Duration.ofMillis(200).toNanos();
@@ -44,7 +47,9 @@ final class Reading {
 
   /** The engine that should run it, blockers aside. */
   Engine preferredEngine() {
-    if (invocation.forced() != null) { return invocation.forced(); }
+    if (invocation.forced() != null) {
+      return invocation.forced();
+    }
     return largest != null ? largest.route().engine() : Engine.A;
   }
 
@@ -64,16 +69,24 @@ final class Reading {
       return result;
     } finally {
       attempts.forEach(attempt -> attempt.exchange().cancel());
-      if (!(result instanceof StreamedResult)) { links.open().close(owner); }
+      if (!(result instanceof StreamedResult)) {
+        links.open().close(owner);
+      }
     }
   }
 
   private @Nullable Result awaitSlice(long owner) {
-    CompletableFuture<?> any = attempts.size() == 1 ? attempts.getFirst().exchange().reply()
-        : CompletableFuture.anyOf(attempts.get(0).exchange().reply(), attempts.get(1).exchange().reply());
+    CompletableFuture<?> any =
+        attempts.size() == 1
+            ? attempts.getFirst().exchange().reply()
+            : CompletableFuture.anyOf(
+                attempts.get(0).exchange().reply(), attempts.get(1).exchange().reply());
     if (!Futures.awaitFor(any, Exchange.SLICE_NANOS)) {
       attempts.forEach(attempt -> attempt.exchange().tend());
-      if (attempts.size() == 1 && attempts.getFirst().exchange().silentNanos() >= HEDGE_AFTER_NANOS) { startAttempt(owner); }
+      if (attempts.size() == 1
+          && attempts.getFirst().exchange().silentNanos() >= HEDGE_AFTER_NANOS) {
+        startAttempt(owner);
+      }
       return null;
     }
     Attempt ended = attempts.remove(attempts.getFirst().exchange().reply().isDone() ? 0 : 1);
@@ -85,29 +98,49 @@ final class Reading {
     }
     if (reply instanceof Reply.Again(Reply.Why why)) {
       resend |= why == Reply.Why.NOT_CACHED;
-      if (attempts.isEmpty()) { patience.backOff("no engine could read the tables in time"); }
+      if (attempts.isEmpty()) {
+        patience.backOff("no engine could read the tables in time");
+      }
       return null;
     }
-    if (!(reply instanceof Reply.Rows rows)) { throw Exchange.errorOf(reply, invocation.cancellation()); }
+    if (!(reply instanceof Reply.Rows rows)) {
+      throw Exchange.errorOf(reply, invocation.cancellation());
+    }
     scope.noteCached(statement, ended.shipment(), ended.exchange().node());
     return rows.more()
-        ? new StreamedResult(ended.exchange(), rows, invocation.cancellation(), ended.engine(), () -> links.open().close(owner))
+        ? new StreamedResult(
+            ended.exchange(),
+            rows,
+            invocation.cancellation(),
+            ended.engine(),
+            () -> links.open().close(owner))
         : HeldResult.of(rows, rows.count(), ended.engine());
   }
 
   /** Any engine can read any table, so the other one stands in unless the session forbids it. */
   private boolean startAttempt(long owner) {
     Engine preferred = preferredEngine();
-    return startOn(preferred, owner) || (invocation.forced() == null && startOn(preferred == Engine.A ? Engine.B : Engine.A, owner));
+    return startOn(preferred, owner)
+        || (invocation.forced() == null
+            && startOn(preferred == Engine.A ? Engine.B : Engine.A, owner));
   }
 
   private boolean startOn(Engine engine, long owner) {
     Shipment shipment = engine == Engine.A ? statement.forA() : shipmentForB();
-    List<Member> avoided = attempts.isEmpty() ? List.of() : List.of(attempts.getFirst().exchange().node());
-    Member node = shipment == null ? null : links.nodes().reader(engine, largest != null ? largest.id() : shipment.hash().low(), avoided);
-    if (shipment == null || node == null) { return false; }
+    List<Member> avoided =
+        attempts.isEmpty() ? List.of() : List.of(attempts.getFirst().exchange().node());
+    Member node =
+        shipment == null
+            ? null
+            : links
+                .nodes()
+                .reader(engine, largest != null ? largest.id() : shipment.hash().low(), avoided);
+    if (shipment == null || node == null) {
+      return false;
+    }
     Request.Read read = new Request.Read(scope.call(statement, shipment, invocation, node, resend));
-    attempts.add(new Attempt(Exchange.start(links, node, links.newId(), owner, read), engine, shipment));
+    attempts.add(
+        new Attempt(Exchange.start(links, node, links.newId(), owner, read), engine, shipment));
     return true;
   }
 
@@ -115,7 +148,9 @@ final class Reading {
     Statement.ForB forB = statement.forB(invocation.zone());
     if (forB.blocker() != null) {
       links.onBlocker().accept(new Blocker(statement, forB.blocker().getMessage()));
-      if (invocation.forced() == Engine.B || links.nodes().all(Engine.A).isEmpty()) { throw forB.blocker(); }
+      if (invocation.forced() == Engine.B || links.nodes().all(Engine.A).isEmpty()) {
+        throw forB.blocker();
+      }
     }
     return forB.shipment();
   }

@@ -1,14 +1,13 @@
 package turntable.proxy.dispatch;
 
-import java.util.Arrays;
-
 import java.util.ArrayList;
-import turntable.engineapi.Call;
+import java.util.Arrays;
 import java.util.List;
-import turntable.catalog.api.Member;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Member;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableHead;
+import turntable.engineapi.Call;
 import turntable.engineapi.Values;
 
 /**
@@ -21,7 +20,8 @@ import turntable.engineapi.Values;
  */
 record Scope(ReadPoint point, ReadPoint snapshot, boolean pinned, @Nullable StagedWork work) {
   static boolean sameDefinitions(Statement statement, ReadPoint one, ReadPoint other) {
-    return Arrays.stream(statement.tableIds()).allMatch(id -> definedAt(one, id) == definedAt(other, id));
+    return Arrays.stream(statement.tableIds())
+        .allMatch(id -> definedAt(one, id) == definedAt(other, id));
   }
 
   private static long definedAt(ReadPoint point, long tableId) {
@@ -29,29 +29,49 @@ record Scope(ReadPoint point, ReadPoint snapshot, boolean pinned, @Nullable Stag
     return head == null ? 0 : head.definedAt();
   }
 
-  static Scope of(ReadPoint point) { return new Scope(point, point, false, null); }
+  static Scope of(ReadPoint point) {
+    return new Scope(point, point, false, null);
+  }
 
   TableHead head(long tableId) {
     TableHead head = point.tables().get(tableId);
-    if (head == null && work != null) { head = work.newTable(tableId); }
-    if (head == null) { throw new StalePlanException(); }
+    if (head == null && work != null) {
+      head = work.newTable(tableId);
+    }
+    if (head == null) {
+      throw new StalePlanException();
+    }
     return head;
   }
 
   /** With {@code resend}, the call relies on nothing that the node should have cached. */
-  Call call(Statement statement, Shipment shipment, Invocation invocation, Member node, boolean resend) {
+  Call call(
+      Statement statement, Shipment shipment, Invocation invocation, Member node, boolean resend) {
     List<Call.Table> tables = new ArrayList<>(statement.tableIds().length);
     for (long id : statement.tableIds()) {
       TableHead head = head(id);
       TableHead seen = snapshot.tables().get(id);
-      long version = head.definedAt() == 0 ? Call.Table.UNCOMMITTED : seen != null ? seen.version() : Call.Table.AT_POSITION;
+      long version =
+          head.definedAt() == 0
+              ? Call.Table.UNCOMMITTED
+              : seen != null ? seen.version() : Call.Table.AT_POSITION;
       Call.Table table = new Call.Table(id, version, snapshot.position(), 0, List.of());
       StagedTable staged = work == null ? null : work.table(id);
-      if (staged != null) { staged.update(head, point.position()); }
+      if (staged != null) {
+        staged.update(head, point.position());
+      }
       tables.add(staged == null ? table : staged.over(table, node, resend));
     }
-    return new Call(shipment.hash(), resend ? shipment.text() : shipment.textFor(node), Values.encode(invocation.parameters()), invocation.binary(),
-        invocation.zone().getId(), invocation.transactionTime(), invocation.statementTime(), snapshot.position(), tables);
+    return new Call(
+        shipment.hash(),
+        resend ? shipment.text() : shipment.textFor(node),
+        Values.encode(invocation.parameters()),
+        invocation.binary(),
+        invocation.zone().getId(),
+        invocation.transactionTime(),
+        invocation.statementTime(),
+        snapshot.position(),
+        tables);
   }
 
   /** For when the node has answered a call. */
@@ -59,7 +79,9 @@ record Scope(ReadPoint point, ReadPoint snapshot, boolean pinned, @Nullable Stag
     shipment.noteCachedOn(node);
     for (long id : statement.tableIds()) {
       StagedTable staged = work == null ? null : work.table(id);
-      if (staged != null) { staged.noteSentTo(node); }
+      if (staged != null) {
+        staged.noteSentTo(node);
+      }
     }
   }
 }

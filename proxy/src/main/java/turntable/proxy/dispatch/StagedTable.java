@@ -1,23 +1,25 @@
 package turntable.proxy.dispatch;
 
 import java.util.ArrayList;
-import turntable.engineapi.Call;
-import turntable.sql.schema.Definition;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import turntable.catalog.api.Member;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Member;
+import turntable.catalog.api.TableHead;
+import turntable.engineapi.Call;
 import turntable.engineapi.Request;
 import turntable.engineapi.StagedPart;
-import turntable.catalog.api.TableHead;
+import turntable.sql.schema.Definition;
 
 /** A transaction's parts for one table. */
 final class StagedTable {
   private final Definition.Table definition;
   private final List<StagedPart> parts = new ArrayList<>();
+
   /** For each node, how many of the parts it was last known to have. */
   private final Map<Member, Integer> cached = new HashMap<>(0);
+
   private Request.Target target;
   private int firstVisible;
   private boolean emptied;
@@ -29,20 +31,36 @@ final class StagedTable {
     this.definition = definition;
   }
 
-  Definition.Table definition() { return definition; }
-  List<StagedPart> parts() { return parts; }
-  Request.Target target() { return target; }
-  boolean locked() { return lock != null; }
+  Definition.Table definition() {
+    return definition;
+  }
+
+  List<StagedPart> parts() {
+    return parts;
+  }
+
+  Request.Target target() {
+    return target;
+  }
+
+  boolean locked() {
+    return lock != null;
+  }
 
   /** Notes the table's newest route, and refuses a transaction whose parts can no longer commit. */
   void update(@Nullable TableHead head, long position) {
     if (head == null || head.definedAt() != target.head().definedAt()) {
-      throw Patience.refusal("could not serialize access due to concurrent change of a table's definition");
+      throw Patience.refusal(
+          "could not serialize access due to concurrent change of a table's definition");
     }
-    if (position >= target.position()) { target = new Request.Target(head, position); }
+    if (position >= target.position()) {
+      target = new Request.Target(head, position);
+    }
   }
 
-  boolean distrusted() { return parts.stream().anyMatch(part -> part.epoch() < target.head().route().trustedSince()); }
+  boolean distrusted() {
+    return parts.stream().anyMatch(part -> part.epoch() < target.head().route().trustedSince());
+  }
 
   void add(StagedPart part) {
     if (part.kind() == StagedPart.Kind.REPLACE) {
@@ -68,15 +86,26 @@ final class StagedTable {
     }
   }
 
-  /** Lays the parts over what a statement would otherwise see. Without {@code resend}, those that the node has are left out. */
+  /**
+   * Lays the parts over what a statement would otherwise see. Without {@code resend}, those that
+   * the node has are left out.
+   */
   Call.Table over(Call.Table committed, Member node, boolean resend) {
     int from = resend ? firstVisible : cached.getOrDefault(node, firstVisible);
-    long version = emptied ? Call.Table.UNCOMMITTED : lock != null ? lock.baseVersion() : committed.version();
+    long version =
+        emptied ? Call.Table.UNCOMMITTED : lock != null ? lock.baseVersion() : committed.version();
     long position = lock != null ? lock.basePosition() : committed.position();
-    return new Call.Table(committed.id(), version, position, from > firstVisible ? parts.get(from - 1).id() : 0, List.copyOf(parts.subList(from, parts.size())));
+    return new Call.Table(
+        committed.id(),
+        version,
+        position,
+        from > firstVisible ? parts.get(from - 1).id() : 0,
+        List.copyOf(parts.subList(from, parts.size())));
   }
 
   void noteSentTo(Member node) {
-    if (parts.size() - firstVisible > Call.Table.UNCACHED_PARTS) { cached.put(node, parts.size()); }
+    if (parts.size() - firstVisible > Call.Table.UNCACHED_PARTS) {
+      cached.put(node, parts.size());
+    }
   }
 }

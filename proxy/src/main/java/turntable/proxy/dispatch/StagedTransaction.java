@@ -1,20 +1,24 @@
 package turntable.proxy.dispatch;
 
-import turntable.net.Deadline;
-import turntable.sql.schema.Definition;
-import java.time.Duration;
-import turntable.catalog.api.EntryChange;
-import turntable.catalog.api.Member;
-import org.jspecify.annotations.Nullable;
-import turntable.catalog.api.ReadPoint;
-import turntable.sql.schema.Relation;
-import turntable.engineapi.Reply;
-import turntable.engineapi.Request;
-import turntable.net.RpcException;
-import turntable.engineapi.StagedPart;
 import static java.util.Objects.requireNonNull;
 
-/** A transaction whose staged parts are held here, so that it outlives any engine node. One thread uses it at a time. */
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.EntryChange;
+import turntable.catalog.api.Member;
+import turntable.catalog.api.ReadPoint;
+import turntable.engineapi.Reply;
+import turntable.engineapi.Request;
+import turntable.engineapi.StagedPart;
+import turntable.net.Deadline;
+import turntable.net.RpcException;
+import turntable.sql.schema.Definition;
+import turntable.sql.schema.Relation;
+
+/**
+ * A transaction whose staged parts are held here, so that it outlives any engine node. One thread
+ * uses it at a time.
+ */
 final class StagedTransaction implements Transaction {
   private final Links links;
   private final boolean repeatable;
@@ -33,7 +37,10 @@ final class StagedTransaction implements Transaction {
     this.replay = new Replay(!repeatable);
   }
 
-  @Override public ReadPoint readPoint(long[] tableIds) { return readPoint(tableIds, new Patience()); }
+  @Override
+  public ReadPoint readPoint(long[] tableIds) {
+    return readPoint(tableIds, new Patience());
+  }
 
   private ReadPoint readPoint(long[] tableIds, Patience patience) {
     ReadPoint point = links.readPoint(tableIds, patience);
@@ -43,7 +50,9 @@ final class StagedTransaction implements Transaction {
   }
 
   private Scope scopeAt(ReadPoint point) {
-    if (over) { throw new IllegalStateException("the transaction is over"); }
+    if (over) {
+      throw new IllegalStateException("the transaction is over");
+    }
     if (repeatable && pinned == null) {
       owner.open(point.position());
       pinned = point;
@@ -51,7 +60,8 @@ final class StagedTransaction implements Transaction {
     return new Scope(point, pinned != null ? pinned : point, repeatable, work);
   }
 
-  @Override public Result run(Statement statement, Invocation invocation, ReadPoint point) {
+  @Override
+  public Result run(Statement statement, Invocation invocation, ReadPoint point) {
     long started = System.nanoTime();
     Relation target = statement.target();
     Result result;
@@ -59,22 +69,40 @@ final class StagedTransaction implements Transaction {
       result = new Reading(links, statement, invocation, scopeAt(point)).run();
     } else {
       Request.Mode shared = repeatable ? Request.Mode.REPEATABLE_READ : Request.Mode.READ_COMMITTED;
-      result = write(statement, invocation, point, work.hasAlone(target.id()) ? Request.Mode.ALONE : shared);
+      result =
+          write(
+              statement,
+              invocation,
+              point,
+              work.hasAlone(target.id()) ? Request.Mode.ALONE : shared);
     }
-    if (!work.isEmpty()) { replay.record(statement, invocation, point, result, System.nanoTime() - started); }
+    if (!work.isEmpty()) {
+      replay.record(statement, invocation, point, result, System.nanoTime() - started);
+    }
     return result;
   }
 
-  @Override public long rewrite(Statement insert, Invocation invocation, ReadPoint point) {
-    if (!work.hasAlone(requireNonNull(insert.target()).id())) { throw new IllegalStateException("the table is not locked"); }
+  @Override
+  public long rewrite(Statement insert, Invocation invocation, ReadPoint point) {
+    if (!work.hasAlone(requireNonNull(insert.target()).id())) {
+      throw new IllegalStateException("the table is not locked");
+    }
     return write(insert, invocation, point, Request.Mode.REPLACE).count();
   }
 
-  private Result write(Statement statement, Invocation invocation, ReadPoint point, Request.Mode mode) {
+  private Result write(
+      Statement statement, Invocation invocation, ReadPoint point, Request.Mode mode) {
     int before = owner.step();
     try {
-      Writing.Done done = new Writing(links, statement, invocation, scopeAt(point), mode).run(owner, false);
-      if (done.staged() != null) { work.add(owner.step(), done.target(), definitionOf(requireNonNull(statement.target())), done.staged()); }
+      Writing.Done done =
+          new Writing(links, statement, invocation, scopeAt(point), mode).run(owner, false);
+      if (done.staged() != null) {
+        work.add(
+            owner.step(),
+            done.target(),
+            definitionOf(requireNonNull(statement.target())),
+            done.staged());
+      }
       return done.result();
     } catch (RuntimeException failure) {
       owner.releaseAfter(before);
@@ -82,33 +110,49 @@ final class StagedTransaction implements Transaction {
     }
   }
 
-  static Definition.Table definitionOf(Relation table) { return (Definition.Table) table.definition(); }
+  static Definition.Table definitionOf(Relation table) {
+    return (Definition.Table) table.definition();
+  }
 
-  @Override public void stage(EntryChange change) {
+  @Override
+  public void stage(EntryChange change) {
     replay.giveUp();
     work.add(owner.nextStep(), change);
   }
 
-  @Override public void lockTable(Relation table, Cancellation cancellation) {
+  @Override
+  public void lockTable(Relation table, Cancellation cancellation) {
     replay.giveUp();
     Patience patience = new Patience();
     while (!work.hasAlone(table.id())) {
       cancellation.throwIfCancelled();
-      if (!tryLockTable(table, cancellation, patience)) { patience.backOff("the table's writer is not available"); }
+      if (!tryLockTable(table, cancellation, patience)) {
+        patience.backOff("the table's writer is not available");
+      }
     }
   }
 
   private boolean tryLockTable(Relation table, Cancellation cancellation, Patience patience) {
     ReadPoint point = readPoint(new long[] {table.id()}, patience);
-    Request.Target target = new Request.Target(new Scope(point, point, false, work).head(table.id()), point.position());
+    Request.Target target =
+        new Request.Target(new Scope(point, point, false, work).head(table.id()), point.position());
     Member node = links.nodes().writer(target.head().route().engine(), table.id());
-    if (node == null) { return false; }
+    if (node == null) {
+      return false;
+    }
     owner.open(point.position());
     int step = owner.nextStep();
     try {
-      Reply reply = owner.send(node, links.newId(), new Request.LockTable(target, definitionOf(table), step)).await(cancellation, patience);
-      if (reply instanceof Reply.Again) { return false; }
-      if (!(reply instanceof Reply.Written written)) { throw Exchange.errorOf(reply, cancellation); }
+      Reply reply =
+          owner
+              .send(node, links.newId(), new Request.LockTable(target, definitionOf(table), step))
+              .await(cancellation, patience);
+      if (reply instanceof Reply.Again) {
+        return false;
+      }
+      if (!(reply instanceof Reply.Written written)) {
+        throw Exchange.errorOf(reply, cancellation);
+      }
       work.add(step, target, definitionOf(table), requireNonNull(written.staged()));
       return true;
     } catch (RpcException _) {
@@ -116,23 +160,33 @@ final class StagedTransaction implements Transaction {
     }
   }
 
-  @Override public void truncate(Relation table, Cancellation cancellation) {
+  @Override
+  public void truncate(Relation table, Cancellation cancellation) {
     lockTable(table, cancellation);
     StagedTable staged = work.table(table.id());
     if (staged != null) {
-      work.add(owner.nextStep(), staged.target(), staged.definition(), StagedPart.truncation(links.newId(), staged.target().head().route().epoch()));
+      work.add(
+          owner.nextStep(),
+          staged.target(),
+          staged.definition(),
+          StagedPart.truncation(links.newId(), staged.target().head().route().epoch()));
     }
   }
 
-  @Override public Savepoint savepoint() { return new Savepoint(owner.step()); }
+  @Override
+  public Savepoint savepoint() {
+    return new Savepoint(owner.step());
+  }
 
-  @Override public void rollbackTo(Savepoint savepoint) {
+  @Override
+  public void rollbackTo(Savepoint savepoint) {
     replay.giveUp();
     work.undoAfter(savepoint.step());
     owner.releaseAfter(savepoint.step());
   }
 
-  @Override public long commit() {
+  @Override
+  public long commit() {
     Patience patience = new Patience();
     try {
       return commitOnce(patience);
@@ -140,7 +194,9 @@ final class StagedTransaction implements Transaction {
       while (replay.possible() && patience.pause()) {
         StagedTransaction again = new StagedTransaction(links, Isolation.READ_COMMITTED);
         try {
-          if (!replay.runOn(again)) { break; }
+          if (!replay.runOn(again)) {
+            break;
+          }
           return again.commitOnce(patience);
         } catch (LockLostException _) {
           // The table has changed writers once more.
@@ -154,13 +210,16 @@ final class StagedTransaction implements Transaction {
 
   private long commitOnce(Patience patience) {
     try {
-      return work.isEmpty() || over ? 0 : new Committing(links, owner, work, patience, lastPosition, lastPositionStale).commit();
+      return work.isEmpty() || over
+          ? 0
+          : new Committing(links, owner, work, patience, lastPosition, lastPositionStale).commit();
     } finally {
       rollback();
     }
   }
 
-  @Override public void rollback() {
+  @Override
+  public void rollback() {
     over = true;
     owner.abort();
   }

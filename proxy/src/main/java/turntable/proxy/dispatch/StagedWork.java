@@ -1,38 +1,52 @@
 package turntable.proxy.dispatch;
 
 import java.util.ArrayList;
-import turntable.sql.schema.Definition;
-import turntable.catalog.api.EntryChange;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import turntable.engineapi.Request;
+import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.Route;
-import turntable.engineapi.StagedPart;
-import turntable.sql.schema.StoredObject;
 import turntable.catalog.api.TableHead;
+import turntable.engineapi.Request;
+import turntable.engineapi.StagedPart;
+import turntable.sql.schema.Definition;
+import turntable.sql.schema.StoredObject;
 
-/** All that a transaction has staged, with the step that staged each piece so that it can be undone. */
+/**
+ * All that a transaction has staged, with the step that staged each piece so that it can be undone.
+ */
 final class StagedWork {
   private record Undo(int step, Runnable action) {}
 
   private final Map<Long, StagedTable> tables = new HashMap<>(4);
   private final List<EntryChange> changes = new ArrayList<>();
   private final Map<Long, EntryChange.Create> created = new HashMap<>(0);
+
   /** By id, the last change that made, redefined or dropped an entry. */
   private final Map<Long, EntryChange> latest = new HashMap<>(0);
+
   private final List<Undo> undo = new ArrayList<>();
 
-  boolean isEmpty() { return undo.isEmpty(); }
-  List<EntryChange> changes() { return changes; }
-  @Nullable StagedTable table(long id) { return tables.get(id); }
+  boolean isEmpty() {
+    return undo.isEmpty();
+  }
+
+  List<EntryChange> changes() {
+    return changes;
+  }
+
+  @Nullable StagedTable table(long id) {
+    return tables.get(id);
+  }
 
   /** The tables with parts to commit. */
   List<StagedTable> written() {
     List<StagedTable> written = new ArrayList<>(tables.size());
     tables.forEach((id, table) -> {
-      if (!(latest.get(id) instanceof EntryChange.Drop)) { written.add(table); }
+      if (!(latest.get(id) instanceof EntryChange.Drop)) {
+        written.add(table);
+      }
     });
     return written;
   }
@@ -44,12 +58,15 @@ final class StagedWork {
   }
 
   /** Whether no other transaction can be writing the table. */
-  boolean hasAlone(long id) { return created.containsKey(id) || (tables.containsKey(id) && tables.get(id).locked()); }
+  boolean hasAlone(long id) {
+    return created.containsKey(id) || (tables.containsKey(id) && tables.get(id).locked());
+  }
 
   Definition.Table definitionAtCommit(StagedTable table) {
     return switch (latest.get(table.target().head().id())) {
       case EntryChange.Create create -> StoredObject.tableDefinition(create.entry().definition());
-      case EntryChange.Replace replace -> StoredObject.tableDefinition(replace.entry().definition());
+      case EntryChange.Replace replace ->
+          StoredObject.tableDefinition(replace.entry().definition());
       case null, default -> table.definition();
     };
   }
@@ -59,10 +76,15 @@ final class StagedWork {
     StagedTable table = tables.computeIfAbsent(id, _ -> new StagedTable(target, definition));
     table.update(target.head(), target.position());
     table.add(part);
-    undo.add(new Undo(step, () -> {
-      table.removeLast();
-      if (table.parts().isEmpty()) { tables.remove(id); }
-    }));
+    undo.add(
+        new Undo(
+            step,
+            () -> {
+              table.removeLast();
+              if (table.parts().isEmpty()) {
+                tables.remove(id);
+              }
+            }));
   }
 
   void add(int step, EntryChange change) {
@@ -85,6 +107,8 @@ final class StagedWork {
   }
 
   void undoAfter(int step) {
-    while (!undo.isEmpty() && undo.getLast().step() > step) { undo.removeLast().action().run(); }
+    while (!undo.isEmpty() && undo.getLast().step() > step) {
+      undo.removeLast().action().run();
+    }
   }
 }

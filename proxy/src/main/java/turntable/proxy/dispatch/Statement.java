@@ -1,23 +1,26 @@
 package turntable.proxy.dispatch;
 
-import turntable.sql.plan.BoundStatement;
-import java.util.concurrent.ConcurrentHashMap;
-import turntable.sql.schema.Definition;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
-import turntable.sql.plan.Plan;
-import turntable.sql.plan.Program;
-import turntable.sql.schema.Relation;
-import turntable.sql.function.ScalarFunction;
+import turntable.engineapi.StatementText;
+import turntable.rewrite.Rewriter;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
-import turntable.engineapi.StatementText;
-import java.time.ZoneId;
+import turntable.sql.function.ScalarFunction;
+import turntable.sql.plan.BoundStatement;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Program;
+import turntable.sql.schema.Definition;
+import turntable.sql.schema.Relation;
 
-import java.time.ZoneOffset;
-import turntable.rewrite.Rewriter;
-/** A bound query or write, ready to be sent to either engine. Cache it and share it between sessions. */
+/**
+ * A bound query or write, ready to be sent to either engine. Cache it and share it between
+ * sessions.
+ */
 public final class Statement {
   private static final int MAX_ZONES = 8;
 
@@ -36,48 +39,89 @@ public final class Statement {
    * @param text what engine A binds again, with {@code bound}'s parameter types and dependencies
    * @param searchPath as Namespace.searchPath gave it
    */
-  public Statement(String text, List<String> searchPath, BoundStatement bound) { this(new StatementText.Plain(text), text, searchPath, bound); }
+  public Statement(String text, List<String> searchPath, BoundStatement bound) {
+    this(new StatementText.Plain(text), text, searchPath, bound);
+  }
 
-  private Statement(StatementText.Form form, String text, List<String> searchPath, BoundStatement bound) {
+  private Statement(
+      StatementText.Form form, String text, List<String> searchPath, BoundStatement bound) {
     this.form = form;
     this.text = text;
     this.searchPath = List.copyOf(searchPath);
     this.bound = bound;
-    this.tableIds = bound.relations().stream().filter(relation -> relation.definition() instanceof Definition.Table)
-        .mapToLong(Relation::id).distinct().toArray();
+    this.tableIds =
+        bound.relations().stream()
+            .filter(relation -> relation.definition() instanceof Definition.Table)
+            .mapToLong(Relation::id)
+            .distinct()
+            .toArray();
   }
 
   /** For what Binder.bindCopy made of this table and these columns. */
-  public static Statement copyInto(Relation table, List<String> columns, List<String> searchPath, BoundStatement bound) {
-    return new Statement(new StatementText.CopyInto(table, columns), "COPY " + table.name() + " FROM STDIN", searchPath, bound);
+  public static Statement copyInto(
+      Relation table, List<String> columns, List<String> searchPath, BoundStatement bound) {
+    return new Statement(
+        new StatementText.CopyInto(table, columns),
+        "COPY " + table.name() + " FROM STDIN",
+        searchPath,
+        bound);
   }
 
   /** For what Binder.bindInsertInto made of this table and the query with this text. */
-  public static Statement insertInto(Relation table, String query, List<String> searchPath, BoundStatement bound) {
-    return new Statement(new StatementText.InsertInto(table, query), "INSERT INTO " + table.name() + " " + query, searchPath, bound);
+  public static Statement insertInto(
+      Relation table, String query, List<String> searchPath, BoundStatement bound) {
+    return new Statement(
+        new StatementText.InsertInto(table, query),
+        "INSERT INTO " + table.name() + " " + query,
+        searchPath,
+        bound);
   }
 
-  public String text() { return text; }
-  public List<String> searchPath() { return searchPath; }
-  public BoundStatement bound() { return bound; }
+  public String text() {
+    return text;
+  }
+
+  public List<String> searchPath() {
+    return searchPath;
+  }
+
+  public BoundStatement bound() {
+    return bound;
+  }
+
   /** The stored tables that it reads or writes. The array must not be changed. */
-  public long[] tableIds() { return tableIds; }
+  public long[] tableIds() {
+    return tableIds;
+  }
 
   /** The table that it writes or locks; null for a plain read. */
-  @Nullable Relation target() { return bound.program() instanceof Program.Write<Plan> write ? bound.relations().get(write.target()) : null; }
+  @Nullable Relation target() {
+    return bound.program() instanceof Program.Write<Plan> write
+        ? bound.relations().get(write.target())
+        : null;
+  }
 
   Shipment forA() {
     Shipment shipment = forA;
-    if (shipment == null) { forA = shipment = ship(new StatementText.Postgres(form, searchPath, bound.dependencies(), bound.parameters())); }
+    if (shipment == null) {
+      forA =
+          shipment =
+              ship(
+                  new StatementText.Postgres(
+                      form, searchPath, bound.dependencies(), bound.parameters()));
+    }
     return shipment;
   }
 
   ForB forB(ZoneId sessionZone) {
-    ZoneId zone = bound.volatility() == ScalarFunction.Volatility.IMMUTABLE ? ZoneOffset.UTC : sessionZone;
+    ZoneId zone =
+        bound.volatility() == ScalarFunction.Volatility.IMMUTABLE ? ZoneOffset.UTC : sessionZone;
     ForB known = forB.get(zone);
     if (known == null) {
       known = rewrite(zone);
-      if (forB.size() >= MAX_ZONES) { forB.clear(); }
+      if (forB.size() >= MAX_ZONES) {
+        forB.clear();
+      }
       forB.put(zone, known);
     }
     return known;
@@ -87,10 +131,14 @@ public final class Statement {
     try {
       return new ForB(ship(new StatementText.Spark(Rewriter.rewrite(bound, zone))), null);
     } catch (SqlException refusal) {
-      if (refusal.state() != SqlState.FEATURE_NOT_SUPPORTED) { throw refusal; }
+      if (refusal.state() != SqlState.FEATURE_NOT_SUPPORTED) {
+        throw refusal;
+      }
       return new ForB(null, refusal);
     }
   }
 
-  private Shipment ship(StatementText.Dialect dialect) { return new Shipment(new StatementText(dialect, bound.relations(), text.hashCode())); }
+  private Shipment ship(StatementText.Dialect dialect) {
+    return new Shipment(new StatementText(dialect, bound.relations(), text.hashCode()));
+  }
 }

@@ -1,7 +1,7 @@
 package turntable.proxy.dispatch;
 
-import turntable.catalog.api.Engine;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Engine;
 import turntable.engineapi.Reply;
 import turntable.net.RpcException;
 
@@ -14,7 +14,12 @@ final class StreamedResult implements Result {
   private @Nullable Exchange coming;
   private long count;
 
-  StreamedResult(Exchange exchange, Reply.Rows first, Cancellation cancellation, Engine engine, Runnable onClose) {
+  StreamedResult(
+      Exchange exchange,
+      Reply.Rows first,
+      Cancellation cancellation,
+      Engine engine,
+      Runnable onClose) {
     this.first = first;
     this.cancellation = cancellation;
     this.engine = engine;
@@ -22,10 +27,13 @@ final class StreamedResult implements Result {
     this.coming = exchange.fetch();
   }
 
-  @Override public @Nullable Chunk next() {
+  @Override
+  public @Nullable Chunk next() {
     Reply.Rows rows = first != null ? first : coming != null ? receive(coming) : null;
     first = null;
-    if (rows == null) { return null; }
+    if (rows == null) {
+      return null;
+    }
     count += rows.count();
     return new Chunk(rows.dataRows(), rows.count());
   }
@@ -43,15 +51,28 @@ final class StreamedResult implements Result {
       return rows;
     }
     cancellation.throwIfCancelled();
-    // Another node might give the rows in another order, so it cannot carry on where this one stopped.
-    throw reply instanceof Reply.Again ? Patience.refusal("the engine failed part way through the rows") : Exchange.errorOf(reply, cancellation);
+    // Another node might give the rows in another order, so it cannot carry on where this one
+    // stopped.
+    throw reply instanceof Reply.Again
+        ? Patience.refusal("the engine failed part way through the rows")
+        : Exchange.errorOf(reply, cancellation);
   }
 
-  @Override public long count() { return count; }
-  @Override public Engine engine() { return engine; }
+  @Override
+  public long count() {
+    return count;
+  }
 
-  @Override public void close() {
-    if (coming != null) { coming.cancel(); }
+  @Override
+  public Engine engine() {
+    return engine;
+  }
+
+  @Override
+  public void close() {
+    if (coming != null) {
+      coming.cancel();
+    }
     coming = null;
     onClose.run();
   }

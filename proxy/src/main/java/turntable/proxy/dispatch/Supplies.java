@@ -1,8 +1,8 @@
 package turntable.proxy.dispatch;
 
-import turntable.engineapi.EngineProtocol;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
+import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Values;
 
 /** The rows that a client streams into one statement. Only the first chunk can be sent twice. */
@@ -20,16 +20,22 @@ final class Supplies {
     this.first = read();
   }
 
-  private EngineProtocol.Supply read() { return new EngineProtocol.Supply(Values.encodeRows(rows, CHUNK_BYTES), rows.hasNext()); }
+  private EngineProtocol.Supply read() {
+    return new EngineProtocol.Supply(Values.encodeRows(rows, CHUNK_BYTES), rows.hasNext());
+  }
 
   synchronized EngineProtocol.Supply first() {
-    if (pastFirst) { throw Patience.refusal("the engine that was loading the rows failed"); }
+    if (pastFirst) {
+      throw Patience.refusal("the engine that was loading the rows failed");
+    }
     stopped = false;
     return first;
   }
 
   synchronized EngineProtocol.Supply next() {
-    if (stopped) { throw new IllegalStateException("the request is over"); }
+    if (stopped) {
+      throw new IllegalStateException("the request is over");
+    }
     pastFirst = true;
     try {
       return read();
@@ -42,6 +48,8 @@ final class Supplies {
   /** Waits until no other thread reads the rows, and throws what reading them threw. */
   synchronized void stop() {
     stopped = true;
-    if (failure != null) { throw failure; }
+    if (failure != null) {
+      throw failure;
+    }
   }
 }

@@ -1,24 +1,25 @@
 package turntable.proxy.dispatch;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
-import turntable.catalog.api.CommitId;
-import turntable.engineapi.Draft;
-import turntable.catalog.api.Engine;
 import java.util.List;
-import turntable.catalog.api.Member;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.CommitId;
+import turntable.catalog.api.Engine;
+import turntable.catalog.api.Member;
 import turntable.catalog.api.Outcome;
 import turntable.catalog.api.ReadPoint;
-import turntable.sql.schema.Relation;
+import turntable.catalog.api.TableHead;
+import turntable.engineapi.Draft;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
+import turntable.engineapi.StagedPart;
+import turntable.engineapi.StatementText;
 import turntable.net.RpcException;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
-import turntable.engineapi.StagedPart;
-import turntable.engineapi.StatementText;
-import turntable.catalog.api.TableHead;
-import static java.util.Objects.requireNonNull;
+import turntable.sql.schema.Relation;
 
 /** Gets one write run by its table's writer, following the table through flips and failures. */
 final class Writing {
@@ -47,7 +48,9 @@ final class Writing {
     this.patience = new Patience();
   }
 
-  Patience patience() { return patience; }
+  Patience patience() {
+    return patience;
+  }
 
   /** With {@code lone}, the writer may commit the change itself. */
   Done run(Owner owner, boolean lone) {
@@ -55,33 +58,56 @@ final class Writing {
     while (true) {
       invocation.cancellation().throwIfCancelled();
       Done done = attempt(owner, lone);
-      if (done != null) { return done; }
+      if (done != null) {
+        return done;
+      }
     }
   }
 
   private @Nullable Done attempt(Owner owner, boolean lone) {
     Request.Target target = new Request.Target(scope.head(table.id()), scope.point().position());
-    if (draft != null && draft.epoch() < target.head().route().trustedSince()) { throw Committing.distrusted(); }
+    if (draft != null && draft.epoch() < target.head().route().trustedSince()) {
+      throw Committing.distrusted();
+    }
     Engine engine = engineFor(target.head());
     Member node = engine == null ? null : links.nodes().writer(engine, table.id());
     if (engine == null || node == null) {
       retry("no node of engine " + target.head().route().engine() + " is available");
       return null;
     }
-    Shipment shipment = engine == Engine.A ? statement.forA() : requireNonNull(statement.forB(invocation.zone()).shipment());
+    Shipment shipment =
+        engine == Engine.A
+            ? statement.forA()
+            : requireNonNull(statement.forB(invocation.zone()).shipment());
     long id = links.newId();
     CommitId commitId = lone ? new CommitId(target.position(), id) : null;
     int step = owner.nextStep();
-    Request.Write write = new Request.Write(scope.call(statement, shipment, invocation, node, resend), target, step, mode, commitId, draft,
-        supplies == null || draft != null ? null : supplies.first());
-    if (supplies != null) { links.open().startSupplying(id, supplies); }
+    Request.Write write =
+        new Request.Write(
+            scope.call(statement, shipment, invocation, node, resend),
+            target,
+            step,
+            mode,
+            commitId,
+            draft,
+            supplies == null || draft != null ? null : supplies.first());
+    if (supplies != null) {
+      links.open().startSupplying(id, supplies);
+    }
     Exchange exchange = owner.send(node, id, write);
     Reply reply = await(exchange, id, commitId, shipment);
-    if (lone && !exchange.reply().isCompletedExceptionally() && !(reply instanceof Reply.Written written && written.staged() != null)) { owner.forget(node); }
+    if (lone
+        && !exchange.reply().isCompletedExceptionally()
+        && !(reply instanceof Reply.Written written && written.staged() != null)) {
+      owner.forget(node);
+    }
     switch (reply) {
       case Reply.Written written -> {
         scope.noteCached(statement, shipment, node);
-        return new Done(collect(exchange, written, engine, lone && written.staged() == null), target, written.staged());
+        return new Done(
+            collect(exchange, written, engine, lone && written.staged() == null),
+            target,
+            written.staged());
       }
       case Reply.Drafted drafted -> {
         draft = drafted.draft();
@@ -90,10 +116,13 @@ final class Writing {
       }
       case Reply.Again(Reply.Why why) when why == Reply.Why.NOT_CACHED && !resend -> resend = true;
       case Reply.Again _ -> {
-        if (!lone) { owner.releaseAfter(step - 1); }
+        if (!lone) {
+          owner.releaseAfter(step - 1);
+        }
         retry("the table's writer could not commit in time");
       }
-      case Reply.Failed _, Reply.InDoubt _, Reply.Rows _, Reply.Sealed _ -> throw Exchange.errorOf(reply, invocation.cancellation());
+      case Reply.Failed _, Reply.InDoubt _, Reply.Rows _, Reply.Sealed _ ->
+          throw Exchange.errorOf(reply, invocation.cancellation());
     }
     return null;
   }
@@ -102,10 +131,16 @@ final class Writing {
   private Reply await(Exchange exchange, long id, @Nullable CommitId commitId, Shipment shipment) {
     try {
       Reply reply = exchange.await(invocation.cancellation(), patience);
-      if (!(reply instanceof Reply.InDoubt(Reply.Written answer))) { return reply; }
-      return links.resolve(requireNonNull(commitId), patience) instanceof Outcome.Committed ? answer : new Reply.Again(Reply.Why.UNAVAILABLE);
+      if (!(reply instanceof Reply.InDoubt(Reply.Written answer))) {
+        return reply;
+      }
+      return links.resolve(requireNonNull(commitId), patience) instanceof Outcome.Committed
+          ? answer
+          : new Reply.Again(Reply.Why.UNAVAILABLE);
     } catch (RpcException failure) {
-      if (commitId != null && failure.reason() != RpcException.Reason.NOT_SENT && exchange.mayCommit()
+      if (commitId != null
+          && failure.reason() != RpcException.Reason.NOT_SENT
+          && exchange.mayCommit()
           && links.resolve(commitId, patience) instanceof Outcome.Committed committed) {
         return recall(committed, shipment);
       }
@@ -118,22 +153,40 @@ final class Writing {
     }
   }
 
-  /** The write committed, but its writer died before it answered. Any node can read the answer back. */
+  /**
+   * The write committed, but its writer died before it answered. Any node can read the answer back.
+   */
   private Reply recall(Outcome.Committed committed, Shipment sent) {
     do {
       Shipment shipment = sent;
-      Member node = links.nodes().writer(sent.text().dialect() instanceof StatementText.Spark ? Engine.B : Engine.A, table.id());
+      Member node =
+          links
+              .nodes()
+              .writer(
+                  sent.text().dialect() instanceof StatementText.Spark ? Engine.B : Engine.A,
+                  table.id());
       if (node == null) {
         shipment = statement.forA();
         node = links.nodes().writer(Engine.A, table.id());
       }
-      if (node == null) { break; }
+      if (node == null) {
+        break;
+      }
       long id = links.newId();
-      Request.Recall recall = new Request.Recall(scope.call(statement, shipment, invocation, node, true), committed.versions()[0], committed.position());
+      Request.Recall recall =
+          new Request.Recall(
+              scope.call(statement, shipment, invocation, node, true),
+              committed.versions()[0],
+              committed.position());
       try {
-        Reply reply = Exchange.start(links, node, id, id, recall).await(new Cancellation(), patience);
-        if (reply instanceof Reply.Written written && !written.returned().more()) { return reply; }
-        if (!(reply instanceof Reply.Again)) { break; }
+        Reply reply =
+            Exchange.start(links, node, id, id, recall).await(new Cancellation(), patience);
+        if (reply instanceof Reply.Written written && !written.returned().more()) {
+          return reply;
+        }
+        if (!(reply instanceof Reply.Again)) {
+          break;
+        }
       } catch (RpcException _) {
         // The node is now suspect, so the next turn asks another.
       }
@@ -142,27 +195,45 @@ final class Writing {
   }
 
   private static SqlException answerLost() {
-    return new SqlException(SqlState.TRANSACTION_RESOLUTION_UNKNOWN, "the statement was committed, but its answer was lost");
+    return new SqlException(
+        SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+        "the statement was committed, but its answer was lost");
   }
 
-  private HeldResult collect(Exchange exchange, Reply.Written written, Engine engine, boolean committed) {
-    if (!written.returned().more()) { return HeldResult.of(written.returned(), written.count(), engine); }
+  private HeldResult collect(
+      Exchange exchange, Reply.Written written, Engine engine, boolean committed) {
+    if (!written.returned().more()) {
+      return HeldResult.of(written.returned(), written.count(), engine);
+    }
     List<Result.Chunk> chunks = new ArrayList<>();
-    try (Result rows = new StreamedResult(exchange, written.returned(), new Cancellation(), engine, () -> {})) {
-      for (Result.Chunk chunk = rows.next(); chunk != null; chunk = rows.next()) { chunks.add(chunk); }
+    try (Result rows =
+        new StreamedResult(exchange, written.returned(), new Cancellation(), engine, () -> {})) {
+      for (Result.Chunk chunk = rows.next(); chunk != null; chunk = rows.next()) {
+        chunks.add(chunk);
+      }
     } catch (SqlException failure) {
       throw committed ? answerLost() : failure;
     }
     return new HeldResult(chunks, written.count(), engine);
   }
 
-  /** The table's owner. If that is B and cannot run the write, the table is flipped back, and this returns null. */
+  /**
+   * The table's owner. If that is B and cannot run the write, the table is flipped back, and this
+   * returns null.
+   */
   private @Nullable Engine engineFor(TableHead head) {
-    SqlException blocker = head.route().engine() == Engine.B ? statement.forB(invocation.zone()).blocker() : null;
-    if (blocker == null) { return head.route().engine(); }
+    SqlException blocker =
+        head.route().engine() == Engine.B ? statement.forB(invocation.zone()).blocker() : null;
+    if (blocker == null) {
+      return head.route().engine();
+    }
     links.onBlocker().accept(new Blocker(statement, blocker.getMessage()));
-    if (invocation.forced() != null || links.nodes().all(Engine.A).isEmpty()) { throw blocker; }
-    if (head.definedAt() == 0) { return Engine.A; }
+    if (invocation.forced() != null || links.nodes().all(Engine.A).isEmpty()) {
+      throw blocker;
+    }
+    if (head.definedAt() == 0) {
+      return Engine.A;
+    }
     links.flip(new long[] {table.id()}, Engine.A, false, patience);
     return null;
   }
@@ -177,8 +248,15 @@ final class Writing {
   private void refresh() {
     ReadPoint point = links.readPoint(statement.tableIds(), patience);
     if (!Scope.sameDefinitions(statement, scope.point(), point)) {
-      throw supplies == null ? new StalePlanException() : Patience.refusal("the table's definition changed while it was being loaded");
+      throw supplies == null
+          ? new StalePlanException()
+          : Patience.refusal("the table's definition changed while it was being loaded");
     }
-    scope = new Scope(point, draft != null || scope.pinned() ? scope.snapshot() : point, scope.pinned(), scope.work());
+    scope =
+        new Scope(
+            point,
+            draft != null || scope.pinned() ? scope.snapshot() : point,
+            scope.pinned(),
+            scope.work());
   }
 }
