@@ -1,0 +1,112 @@
+package turntable.sql.bind;
+
+import turntable.sql.schema.Access;
+import turntable.sql.plan.Column;
+import turntable.sql.schema.Definition;
+import turntable.sql.plan.Expr;
+import turntable.sql.syntax.FromItem;
+import java.util.function.Function;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.parse.Parser;
+import turntable.sql.plan.Plan;
+import turntable.sql.syntax.Query;
+import turntable.sql.schema.Relation;
+import turntable.sql.plan.Source;
+import turntable.sql.SqlException;
+import java.util.stream.Stream;
+import static java.util.Objects.requireNonNull;
+
+/** The items of FROM. Tables are read through {@code tables}, which a write or a locking read replaces for its target. */
+final class FromBinder {
+  static final Plan ONE_ROW = new Plan.Values(List.of(List.of()), List.of());
+
+  private final Scope scope;
+  private final Function<FromItem.Named, Rows> tables;
+
+  FromBinder(Scope scope, Function<FromItem.Named, Rows> tables) {
+    this.scope = scope;
+    this.tables = tables;
+  }
+
+  FromBinder(Scope scope) { this(scope, table -> read(table, scope)); }
+
+  Rows list(List<FromItem> items) {
+Rows rows = null;
+scope.binding().descend(items.size());
+for (FromItem item : items) { rows = rows == null ? item(item, List.of()) : JoinBinder.cross(rows, item(item, rows.ranges())); }
+scope.binding().ascend(items.size());
+    return rows != null ? rows : new Rows(ONE_ROW, List.of(), false);
+  }
+
+  /** Binds one item, which can see the ranges {@code before} it if it is lateral. */
+  Rows item(FromItem item, List<Range> before) {
+    return switch (item) {
+      case FromItem.Named table -> tables.apply(table);
+      case FromItem.Derived(var query, var lateral, var alias) -> {
+        Plan plan = QueryBinder.bind(query, scope.with(lateral ? before : List.of()));
+        yield rows(plan, Range.aliased(alias, Field.of(plan.output())), lateral, scope);
+      }
+      case FromItem.FunctionRows functions -> SetFunctions.inFrom(functions, scope.with(before));
+      case FromItem.Joined join -> {
+        scope.binding().descend(1);
+        Rows left = item(join.left(), before);
+        Rows right = item(join.right(), Stream.concat(before.stream(), left.ranges().stream()).toList());
+        scope.binding().ascend(1);
+        yield JoinBinder.bind(join, left, right, scope);
+      }
+    };
+  }
+
+  static Rows rows(Plan plan, Range range, boolean lateral, Scope scope) {
+    scope.block().addInputs(requireNonNull(range.name()), plan.output());
+    return new Rows(plan, List.of(range), lateral);
+  }
+
+  static Rows read(FromItem.Named table, Scope scope) {
+    Plan common = CommonTables.read(table.name(), scope);
+    if (common != null) {
+      FromItem.Alias alias = table.alias() != null ? table.alias() : new FromItem.Alias(table.name().name(), List.of());
+      return rows(common, Range.aliased(alias, Field.of(common.output())), false, scope);
+    }
+    Binding binding = scope.binding();
+    Relation relation = binding.slots().find(table.name());
+    binding.slots().need(relation, Access.Privilege.SELECT);
+    return switch (relation.definition()) {
+      case Definition.Table stored -> {
+        int slot = binding.slots().forReading(relation, () -> Slots.stored(Source.Role.TABLE, stored));
+        List<Column> columns = binding.storedColumns(slot, stored.columns());
+        yield rows(Slots.scan(slot, columns), storedRange(relation, table.alias(), columns, scope.block()), false, scope);
+      }
+      case Definition.SystemView system -> {
+        List<Column> columns = binding.columns(system.columns());
+        int slot = binding.slots().forReading(relation, () -> Slots.keyless(Source.Role.SYSTEM, columns));
+        yield rows(Slots.scan(slot, columns), Range.ofRelation(relation, table.alias(), Field.of(columns)), false, scope);
+      }
+      case Definition.View view -> {
+        Plan plan = binding.slots().insideView(relation, () -> QueryBinder.bind((Query) Parser.parseStatement(view.query()), Scope.root(binding)));
+        yield rows(plan, Range.ofRelation(relation, table.alias(), viewFields(relation, view, plan.output())), false, scope);
+      }
+      case Definition.Sequence _ -> throw SqlException.unsupported("reading a sequence as a table").at(table.name().position());
+    };
+  }
+
+  static Range storedRange(Relation relation, FromItem.@Nullable Alias alias, List<Column> columns, Block block) {
+    Definition.Table table = WriteTarget.definition(relation);
+    if (table.primaryKey() != null) { block.keyedTables.add(new Block.KeyedTable(Slots.primaryKey(table).stream().map(columns::get).toList(), columns)); }
+    Expr witness = null;
+    for (int i = 0; i < columns.size() && witness == null; i++) {
+      if (table.columns().get(i).notNull()) { witness = new Expr.Reference(columns.get(i)); }
+    }
+    return Range.ofRelation(relation, alias, Field.of(columns)).with(new Range.WholeRow(witness, false, false));
+  }
+
+  /** A view keeps the columns that it was made with, though a star in it may by now give more. */
+  private static List<Field> viewFields(Relation relation, Definition.View view, List<Column> output) {
+    List<String> names = view.columns().stream().map(Definition.TableColumn::name).toList();
+    if (output.size() == names.size()) { return Field.renamed(Field.of(output), names, "view"); }
+    List<Field> fields = Field.of(output).stream().filter(field -> names.contains(field.name())).toList();
+    if (fields.stream().map(Field::name).toList().equals(names)) { return fields; }
+    throw SqlException.unsupported("reading view \"" + relation.name() + "\", whose star has changed its meaning,").with('H', "Create the view again.");
+  }
+}
