@@ -1,21 +1,26 @@
 package turntable.sql.bind;
 
-import turntable.sql.plan.AggregateCall;
-import turntable.sql.function.AggregateFunction;
 import java.util.ArrayList;
-import turntable.sql.plan.Expr;
-import turntable.sql.syntax.Expression;
-import turntable.sql.function.Functions;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import turntable.sql.syntax.Query;
-import turntable.sql.plan.SortKey;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.function.AggregateFunction;
+import turntable.sql.function.Functions;
+import turntable.sql.plan.AggregateCall;
+import turntable.sql.plan.Expr;
+import turntable.sql.plan.Exprs;
+import turntable.sql.plan.Plans;
+import turntable.sql.plan.SortKey;
+import turntable.sql.syntax.Expression;
+import turntable.sql.syntax.Expression.FunctionCall;
+import turntable.sql.syntax.Query;
 import turntable.sql.type.SqlType;
 
-import turntable.sql.syntax.Expression.FunctionCall;
-/** Aggregate calls and GROUPING. Each is left with its query level, and stands in its expression as a column. */
+/**
+ * Aggregate calls and GROUPING. Each is left with its query level, and stands in its expression as
+ * a column.
+ */
 final class AggregateBinder {
   private static final int MAX_GROUPING_ARGUMENTS = 31;
 
@@ -33,63 +38,115 @@ final class AggregateBinder {
     } else {
       function = plain(name, call, arguments);
     }
-    if (call.distinct()) { requireSortedByArguments(Exprs.map(arguments, value -> Coercions.comparable(binding, value, false)), order); }
+    if (call.distinct()) {
+      requireSortedByArguments(
+          Exprs.map(arguments, value -> Coercions.comparable(binding, value, false)), order);
+    }
     List<Expr> converted = Coercions.arguments(binding, arguments, function.parameters());
-    List<SortKey> keys = Plans.mapKeys(order, key -> arguments.contains(key) && (call.distinct() || call.withinGroup()) ? converted.get(arguments.indexOf(key)) : key);
+    List<SortKey> keys =
+        Plans.mapKeys(
+            order,
+            key ->
+                arguments.contains(key) && (call.distinct() || call.withinGroup())
+                    ? converted.get(arguments.indexOf(key))
+                    : key);
     Expr filter = filter(call, scope);
     List<Expr> inputs = new ArrayList<>(converted);
     keys.forEach(key -> inputs.add(key.value()));
-    if (filter != null) { inputs.add(filter); }
+    if (filter != null) {
+      inputs.add(filter);
+    }
     Block block = owner(inputs, scope, "aggregate functions");
     for (AggregateCall known : block.aggregates) {
-      if (known.equals(new AggregateCall(known.output(), function, converted, call.distinct(), filter, keys)) && inputs.stream().noneMatch(binding::isVolatile)) {
+      if (known.equals(
+              new AggregateCall(known.output(), function, converted, call.distinct(), filter, keys))
+          && inputs.stream().noneMatch(binding::isVolatile)) {
         return new Expr.Reference(known.output());
       }
     }
-    block.aggregates.add(new AggregateCall(binding.column(name, function.result()), function, converted, call.distinct(), filter, keys));
+    block.aggregates.add(
+        new AggregateCall(
+            binding.column(name, function.result()),
+            function,
+            converted,
+            call.distinct(),
+            filter,
+            keys));
     return new Expr.Reference(block.aggregates.getLast().output());
   }
 
   static AggregateFunction plain(String name, FunctionCall call, List<Expr> arguments) {
     AggregateFunction function = Functions.aggregate(name, Coercions.types(arguments));
-    if (call.withinGroup()) { throw new SqlException(SqlState.WRONG_OBJECT_TYPE, name + " is not an ordered-set aggregate, so it cannot have WITHIN GROUP"); }
-    if (arguments.isEmpty() && !call.star()) { throw new SqlException(SqlState.WRONG_OBJECT_TYPE, name + "(*) must be used to call a parameterless aggregate function"); }
+    if (call.withinGroup()) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE,
+          name + " is not an ordered-set aggregate, so it cannot have WITHIN GROUP");
+    }
+    if (arguments.isEmpty() && !call.star()) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE,
+          name + "(*) must be used to call a parameterless aggregate function");
+    }
     return function;
   }
 
-  private static AggregateFunction orderedSet(String name, FunctionCall call, List<Expr> direct, List<SortKey> order) {
+  private static AggregateFunction orderedSet(
+      String name, FunctionCall call, List<Expr> direct, List<SortKey> order) {
     if (!call.withinGroup() || order.size() != 1) {
-      throw new SqlException(SqlState.UNDEFINED_FUNCTION, "function " + name + " does not exist without WITHIN GROUP and one sort key");
+      throw new SqlException(
+          SqlState.UNDEFINED_FUNCTION,
+          "function " + name + " does not exist without WITHIN GROUP and one sort key");
     }
     return Functions.orderedSet(name, order.getFirst().value().type(), Coercions.types(direct));
   }
 
   private static void requireConstantInGroup(List<Expr> direct, Scope scope) {
-    if (direct.stream().anyMatch(value -> scope.block().readsInput(value) || scope.binding().isVolatile(value))) {
-      throw SqlException.unsupported("a direct argument of an ordered-set aggregate that varies from row to row");
+    if (direct.stream()
+        .anyMatch(value -> scope.block().readsInput(value) || scope.binding().isVolatile(value))) {
+      throw SqlException.unsupported(
+          "a direct argument of an ordered-set aggregate that varies from row to row");
     }
   }
 
   private static void requireSortedByArguments(List<Expr> arguments, List<SortKey> order) {
     if (!order.stream().allMatch(key -> arguments.contains(key.value()))) {
-      throw new SqlException(SqlState.INVALID_COLUMN_REFERENCE, "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
+      throw new SqlException(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
     }
   }
 
-  static @Nullable Expr filter(FunctionCall call, Scope scope) { return call.filter() == null ? null : scope.in(Clause.FILTER).condition(call.filter()); }
+  static @Nullable Expr filter(FunctionCall call, Scope scope) {
+    return call.filter() == null ? null : scope.in(Clause.FILTER).condition(call.filter());
+  }
 
   static List<SortKey> sortKeys(List<Query.Ordering> order, Scope scope) {
-    return order.stream().map(key -> new SortKey(Coercions.comparable(scope.binding(), scope.bind(key.value()), true), key.descending(), key.nullsFirst())).toList();
+    return order.stream()
+        .map(key ->
+            new SortKey(
+                Coercions.comparable(scope.binding(), scope.bind(key.value()), true),
+                key.descending(),
+                key.nullsFirst()))
+        .toList();
   }
 
   static Expr grouping(Expression.SpecialForm form, Scope scope) {
-    if (form.arguments().size() > MAX_GROUPING_ARGUMENTS) { throw new SqlException(SqlState.TOO_MANY_ARGUMENTS, "GROUPING must have fewer than 32 arguments"); }
+    if (form.arguments().size() > MAX_GROUPING_ARGUMENTS) {
+      throw new SqlException(
+          SqlState.TOO_MANY_ARGUMENTS, "GROUPING must have fewer than 32 arguments");
+    }
     List<Expr> arguments = scope.bind(form.arguments());
     Block block = owner(arguments, scope, "grouping operations");
     if (block.groupingUses.stream().noneMatch(use -> use.arguments().equals(arguments))) {
-      block.groupingUses.add(new Block.GroupingUse(scope.binding().column("grouping", SqlType.INT4), arguments));
+      block.groupingUses.add(
+          new Block.GroupingUse(scope.binding().column("grouping", SqlType.INT4), arguments));
     }
-    return new Expr.Reference(block.groupingUses.stream().filter(use -> use.arguments().equals(arguments)).findFirst().orElseThrow().result());
+    return new Expr.Reference(
+        block.groupingUses.stream()
+            .filter(use -> use.arguments().equals(arguments))
+            .findFirst()
+            .orElseThrow()
+            .result());
   }
 
   /** An aggregate belongs to the innermost query level whose columns it reads. */
@@ -101,9 +158,16 @@ final class AggregateBinder {
         break;
       }
     }
-    if (!owner.clause().allowsAggregates()) { throw owner.clause().forbids(things, SqlState.GROUPING_ERROR, 0); }
-    if (inputs.stream().anyMatch(owner.block()::hasAggregate)) { throw new SqlException(SqlState.GROUPING_ERROR, "aggregate function calls cannot be nested"); }
-    if (inputs.stream().anyMatch(scope.block()::hasWindow)) { throw new SqlException(SqlState.GROUPING_ERROR, "aggregate function calls cannot contain window function calls"); }
+    if (!owner.clause().allowsAggregates()) {
+      throw owner.clause().forbids(things, SqlState.GROUPING_ERROR, 0);
+    }
+    if (inputs.stream().anyMatch(owner.block()::hasAggregate)) {
+      throw new SqlException(SqlState.GROUPING_ERROR, "aggregate function calls cannot be nested");
+    }
+    if (inputs.stream().anyMatch(scope.block()::hasWindow)) {
+      throw new SqlException(
+          SqlState.GROUPING_ERROR, "aggregate function calls cannot contain window function calls");
+    }
     scope.block().rejectSetFunctions(inputs, "aggregate function calls", 0);
     return owner.block();
   }

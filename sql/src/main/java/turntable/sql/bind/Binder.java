@@ -1,33 +1,42 @@
 package turntable.sql.bind;
 
+import java.util.List;
+import java.util.Set;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Column;
-import turntable.sql.schema.Definition;
 import turntable.sql.plan.Expr;
-import turntable.sql.syntax.Expression;
-import java.util.List;
-import turntable.sql.syntax.Modification;
+import turntable.sql.plan.Exprs;
+import turntable.sql.schema.Definition;
 import turntable.sql.schema.Namespace;
-import turntable.sql.syntax.Query;
 import turntable.sql.schema.Relation;
-import java.util.Set;
-import turntable.sql.type.SqlType;
+import turntable.sql.syntax.Expression;
+import turntable.sql.syntax.Modification;
+import turntable.sql.syntax.Query;
 import turntable.sql.syntax.Statement;
 import turntable.sql.syntax.TypeName;
+import turntable.sql.type.SqlType;
 
-/** The entry points of the binder. A statement that PostgreSQL would reject throws SqlException with the same SQLSTATE. */
+/**
+ * The entry points of the binder. A statement that PostgreSQL would reject throws SqlException with
+ * the same SQLSTATE.
+ */
 public final class Binder {
   private Binder() {}
 
   /**
    * Binds a query or a write.
    *
-   * @param declared the types of the first parameters; those that are UNKNOWN or missing are inferred
+   * @param declared the types of the first parameters; those that are UNKNOWN or missing are
+   *     inferred
    */
-  public static BoundStatement bind(Statement.Plannable statement, Namespace namespace, List<SqlType> declared) {
+  public static BoundStatement bind(
+      Statement.Plannable statement, Namespace namespace, List<SqlType> declared) {
     Scope scope = Scope.root(new Binding(namespace, declared));
     return switch (statement) {
-      case Query query -> query.locking().isEmpty() ? scope.binding().read(QueryBinder.bind(query, scope)) : LockBinder.bind(query, scope);
+      case Query query ->
+          query.locking().isEmpty()
+              ? scope.binding().read(QueryBinder.bind(query, scope))
+              : LockBinder.bind(query, scope);
       case Modification.Insert insert -> InsertBinder.bind(insert, scope);
       case Modification.Update update -> UpdateBinder.update(update, scope);
       case Modification.Delete delete -> UpdateBinder.delete(delete, scope);
@@ -35,31 +44,48 @@ public final class Binder {
     };
   }
 
-  /** Binds an insert of the rows in the SUPPLIED slot, which has the named columns in order, or all columns if none is named. */
+  /**
+   * Binds an insert of the rows in the SUPPLIED slot, which has the named columns in order, or all
+   * columns if none is named.
+   */
   public static BoundStatement bindCopy(Relation table, List<String> columns, Namespace namespace) {
     return InsertBinder.supplied(table, columns, Scope.root(new Binding(namespace, List.of())));
   }
 
-  /** Binds an insert of a query's rows into all columns of a table that need not be in the namespace. Identity columns take the query's values. */
-  public static BoundStatement bindInsertInto(Relation table, Query query, Namespace namespace, List<SqlType> declared) {
+  /**
+   * Binds an insert of a query's rows into all columns of a table that need not be in the
+   * namespace. Identity columns take the query's values.
+   */
+  public static BoundStatement bindInsertInto(
+      Relation table, Query query, Namespace namespace, List<SqlType> declared) {
     return InsertBinder.fill(table, query, Scope.root(new Binding(namespace, declared)));
   }
 
-  /** Checks a column's default, and returns a query of one row that computes it in the column's type. */
-  public static BoundStatement bindDefault(Expression value, String column, SqlType type, Namespace namespace) {
+  /**
+   * Checks a column's default, and returns a query of one row that computes it in the column's
+   * type.
+   */
+  public static BoundStatement bindDefault(
+      Expression value, String column, SqlType type, Namespace namespace) {
     Binding binding = new Binding(namespace, List.of());
-    Expr assigned = Coercions.assign(binding, Scope.root(binding).in(Clause.DEFAULT).bind(value), column, type);
+    Expr assigned =
+        Coercions.assign(binding, Scope.root(binding).in(Clause.DEFAULT).bind(value), column, type);
     return binding.read(binding.project(FromBinder.ONE_ROW, List.of(new Field(column, assigned))));
   }
 
   /** Checks a CHECK constraint, and returns the columns that it reads. */
-  public static List<Definition.TableColumn> checkConstraint(Expression condition, Relation table, Namespace namespace) {
+  public static List<Definition.TableColumn> checkConstraint(
+      Expression condition, Relation table, Namespace namespace) {
     Scope scope = Scope.root(new Binding(namespace, List.of()));
     List<Definition.TableColumn> columns = WriteTarget.definition(table).columns();
     List<Column> row = scope.binding().columns(columns);
-    Set<Column> read = Exprs.freeColumns(scope.with(List.of(Range.of(table.name(), row))).in(Clause.CHECK).condition(condition));
+    Set<Column> read =
+        Exprs.freeColumns(
+            scope.with(List.of(Range.of(table.name(), row))).in(Clause.CHECK).condition(condition));
     return read.stream().map(column -> columns.get(row.indexOf(column))).toList();
   }
 
-  public static SqlType resolveType(TypeName name) { return Coercions.type(name); }
+  public static SqlType resolveType(TypeName name) {
+    return Coercions.type(name);
+  }
 }

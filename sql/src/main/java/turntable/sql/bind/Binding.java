@@ -1,30 +1,29 @@
 package turntable.sql.bind;
 
-import turntable.sql.plan.Exprs;
-import turntable.sql.plan.Plans;
-
 import java.util.ArrayList;
-import turntable.sql.plan.BoundStatement;
-import turntable.sql.plan.Column;
-import turntable.sql.schema.Definition;
-import turntable.sql.plan.Expr;
-import turntable.sql.function.Functions;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import turntable.sql.schema.Namespace;
 import org.jspecify.annotations.Nullable;
-import turntable.sql.plan.Plan;
-import turntable.sql.plan.Program;
-import turntable.sql.function.ScalarFunction;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
-import turntable.sql.type.SqlType;
 import turntable.sql.StatementLimits;
+import turntable.sql.function.Functions;
+import turntable.sql.function.ScalarFunction;
+import turntable.sql.function.ScalarFunction.Volatility;
+import turntable.sql.plan.BoundStatement;
+import turntable.sql.plan.BoundStatement.ResultColumn;
+import turntable.sql.plan.Column;
+import turntable.sql.plan.Expr;
+import turntable.sql.plan.Exprs;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Plans;
+import turntable.sql.plan.Program;
+import turntable.sql.schema.Definition;
+import turntable.sql.schema.Namespace;
+import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 
-import turntable.sql.function.ScalarFunction.Volatility;
-import turntable.sql.plan.BoundStatement.ResultColumn;
 /** Everything that accumulates while one statement is bound. */
 final class Binding {
   private final Slots slots;
@@ -44,27 +43,39 @@ final class Binding {
     this.parameters = new Parameters(declared);
   }
 
-  Slots slots() { return slots; }
+  Slots slots() {
+    return slots;
+  }
 
-  Parameters parameters() { return parameters; }
+  Parameters parameters() {
+    return parameters;
+  }
 
-  int newId() { return nextId++; }
+  int newId() {
+    return nextId++;
+  }
 
-  Column column(String name, SqlType type) { return new Column(newId(), name, type); }
+  Column column(String name, SqlType type) {
+    return new Column(newId(), name, type);
+  }
 
   /** A new column to hold a value, which keeps what is known about the value. */
   Column column(String name, Expr value) {
     Column column = column(name, value.type());
-    if (value instanceof Expr.Reference(var source) && origins.containsKey(source.id())) { origins.put(column.id(), origins.get(source.id())); }
+    if (value instanceof Expr.Reference(var source) && origins.containsKey(source.id())) {
+      origins.put(column.id(), origins.get(source.id()));
+    }
     shareFields(value, new Expr.Reference(column));
-return column;
-}
+    return column;
+  }
 
-/** Notes that {@code other} has the fields of {@code value}, if that is a record. */
-void shareFields(Expr value, Expr other) {
-List<Column> fields = fieldsOf(value);
-if (fields != null) { recordFields.put(other, fields); }
-}
+  /** Notes that {@code other} has the fields of {@code value}, if that is a record. */
+  void shareFields(Expr value, Expr other) {
+    List<Column> fields = fieldsOf(value);
+    if (fields != null) {
+      recordFields.put(other, fields);
+    }
+  }
 
   List<Column> columns(List<Definition.TableColumn> definitions) {
     List<Column> columns = new ArrayList<>(definitions.size());
@@ -73,16 +84,22 @@ if (fields != null) { recordFields.put(other, fields); }
   }
 
   /** New columns with the names and types of these. */
-  List<Column> copies(List<Column> columns) { return columns.stream().map(column -> column(column.name(), column.type())).toList(); }
+  List<Column> copies(List<Column> columns) {
+    return columns.stream().map(column -> column(column.name(), column.type())).toList();
+  }
 
   /** New columns for a table's own, which clients can trace back to it. */
   List<Column> storedColumns(int slot, List<Definition.TableColumn> definitions) {
     List<Column> columns = columns(definitions);
-    for (int i = 0; i < columns.size(); i++) { origins.put(columns.get(i).id(), new Origin(slot, definitions.get(i).id())); }
+    for (int i = 0; i < columns.size(); i++) {
+      origins.put(columns.get(i).id(), new Origin(slot, definitions.get(i).id()));
+    }
     return columns;
   }
 
-  Plan.Assignment assignment(String name, Expr value) { return new Plan.Assignment(column(name, value), value); }
+  Plan.Assignment assignment(String name, Expr value) {
+    return new Plan.Assignment(column(name, value), value);
+  }
 
   Plan project(Plan input, List<Field> fields) {
     List<Plan.Assignment> assignments = new ArrayList<>(fields.size());
@@ -92,38 +109,59 @@ if (fields != null) { recordFields.put(other, fields); }
 
   /** Every call is made here, so that the statement's volatility is known. */
   Expr call(ScalarFunction function, List<Expr> arguments) {
-    if (function.volatility().compareTo(volatility) > 0) { volatility = function.volatility(); }
+    if (function.volatility().compareTo(volatility) > 0) {
+      volatility = function.volatility();
+    }
     return new Expr.Call(function, arguments);
   }
 
-  boolean isVolatile(Expr expr) { return volatility == Volatility.VOLATILE && Exprs.any(expr, Binding::isVolatileCall); }
+  boolean isVolatile(Expr expr) {
+    return volatility == Volatility.VOLATILE && Exprs.any(expr, Binding::isVolatileCall);
+  }
 
-  boolean isVolatile(Plan plan) { return volatility == Volatility.VOLATILE && Plans.anyExpression(plan, Binding::isVolatileCall); }
+  boolean isVolatile(Plan plan) {
+    return volatility == Volatility.VOLATILE && Plans.anyExpression(plan, Binding::isVolatileCall);
+  }
 
-  private static boolean isVolatileCall(Expr expr) { return expr instanceof Expr.Call call && call.function().volatility() == Volatility.VOLATILE; }
+  private static boolean isVolatileCall(Expr expr) {
+    return expr instanceof Expr.Call call && call.function().volatility() == Volatility.VOLATILE;
+  }
 
   /** Builds a record, and remembers its fields. */
   Expr row(List<Field> fields) {
     List<Column> shape = fields.stream().map(field -> column(field.name(), field.value())).toList();
-    Expr row = call(Functions.row(shape.stream().map(Column::name).toList(), Plans.types(shape)), Field.values(fields));
+    Expr row =
+        call(
+            Functions.row(shape.stream().map(Column::name).toList(), Plans.types(shape)),
+            Field.values(fields));
     recordFields.put(row, shape);
     return row;
   }
 
   /** The names and types of a record's fields, if they are known. */
-  @Nullable List<Column> fieldsOf(Expr value) { return value.type().kind() == TypeKind.RECORD ? recordFields.get(value) : null; }
+  @Nullable List<Column> fieldsOf(Expr value) {
+    return value.type().kind() == TypeKind.RECORD ? recordFields.get(value) : null;
+  }
 
   void descend(int levels) {
     depth += levels;
-    if (depth > StatementLimits.MAX_DEPTH) { throw StatementLimits.tooDeep(); }
+    if (depth > StatementLimits.MAX_DEPTH) {
+      throw StatementLimits.tooDeep();
+    }
     if (++expressions > StatementLimits.MAX_EXPRESSIONS) {
-      throw new SqlException(SqlState.STATEMENT_TOO_COMPLEX, "statement expands to more than " + StatementLimits.MAX_EXPRESSIONS + " expressions");
+      throw new SqlException(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "statement expands to more than " + StatementLimits.MAX_EXPRESSIONS + " expressions");
     }
   }
 
-  void ascend(int levels) { depth -= levels; }
+  void ascend(int levels) {
+    depth -= levels;
+  }
 
-  BoundStatement read(Plan query) { return finish(new Program.Read<>(query), query.output()); }
+  BoundStatement read(Plan query) {
+    return finish(new Program.Read<>(query), query.output());
+  }
 
   BoundStatement finish(Program<Plan> program, List<Column> output) {
     List<ResultColumn> results = new ArrayList<>(output.size());
@@ -131,6 +169,14 @@ if (fields != null) { recordFields.put(other, fields); }
       Origin origin = origins.getOrDefault(column.id(), new Origin(-1, 0));
       results.add(new ResultColumn(column.name(), column.type(), origin.slot(), origin.columnId()));
     }
-    return new BoundStatement(program, slots.sources(), slots.relations(), slots.dependencies(), parameters.resolved(), results, volatility, slots.uses());
+    return new BoundStatement(
+        program,
+        slots.sources(),
+        slots.relations(),
+        slots.dependencies(),
+        parameters.resolved(),
+        results,
+        volatility,
+        slots.uses());
   }
 }

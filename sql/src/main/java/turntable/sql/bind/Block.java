@@ -1,18 +1,19 @@
 package turntable.sql.bind;
 
-import turntable.sql.plan.AggregateCall;
 import java.util.ArrayList;
-import turntable.sql.plan.Column;
-import turntable.sql.plan.Expr;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import turntable.sql.plan.Plan;
 import java.util.function.Predicate;
-import turntable.sql.plan.SortKey;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.plan.AggregateCall;
+import turntable.sql.plan.Column;
+import turntable.sql.plan.Expr;
+import turntable.sql.plan.Exprs;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.SortKey;
 import turntable.sql.plan.WindowCall;
 import turntable.sql.syntax.WindowSpec;
 
@@ -28,6 +29,7 @@ final class Block {
 
   /** For the id of each column that FROM makes, the name of its range. */
   final Map<Integer, String> inputs = new HashMap<>();
+
   final List<KeyedTable> keyedTables = new ArrayList<>();
   final List<AggregateCall> aggregates = new ArrayList<>();
   final List<GroupingUse> groupingUses = new ArrayList<>();
@@ -35,29 +37,51 @@ final class Block {
   final Map<WindowKey, List<WindowCall>> windows = new LinkedHashMap<>();
   final List<Plan.FunctionScan> setFunctions = new ArrayList<>();
 
-  void addInputs(String range, List<Column> columns) { columns.forEach(column -> inputs.put(column.id(), range)); }
+  void addInputs(String range, List<Column> columns) {
+    columns.forEach(column -> inputs.put(column.id(), range));
+  }
 
-  boolean isInput(Column column) { return inputs.containsKey(column.id()); }
+  boolean isInput(Column column) {
+    return inputs.containsKey(column.id());
+  }
 
-  boolean readsInput(Expr expr) { return reads(expr, this::isInput); }
+  boolean readsInput(Expr expr) {
+    return reads(expr, this::isInput);
+  }
 
   boolean hasAggregate(Expr expr) {
-    return (!aggregates.isEmpty() && reads(expr, column -> aggregates.stream().anyMatch(call -> call.output().id() == column.id())))
-        || (!groupingUses.isEmpty() && reads(expr, column -> groupingUses.stream().anyMatch(use -> use.result().id() == column.id())));
+    return (!aggregates.isEmpty()
+            && reads(
+                expr,
+                column -> aggregates.stream().anyMatch(call -> call.output().id() == column.id())))
+        || (!groupingUses.isEmpty()
+            && reads(
+                expr,
+                column -> groupingUses.stream().anyMatch(use -> use.result().id() == column.id())));
   }
 
   boolean hasWindow(Expr expr) {
-    return !windows.isEmpty() && reads(expr, column -> windows.values().stream().flatMap(List::stream).anyMatch(call -> call.output().id() == column.id()));
+    return !windows.isEmpty()
+        && reads(
+            expr,
+            column ->
+                windows.values().stream()
+                    .flatMap(List::stream)
+                    .anyMatch(call -> call.output().id() == column.id()));
   }
 
   boolean hasSetFunction(Expr expr) {
-    return !setFunctions.isEmpty() && reads(expr, column -> setFunctions.stream().anyMatch(scan -> scan.output().contains(column)));
+    return !setFunctions.isEmpty()
+        && reads(
+            expr, column -> setFunctions.stream().anyMatch(scan -> scan.output().contains(column)));
   }
 
   /** Refuses a set-returning function where only single values make sense. */
   void rejectSetFunctions(List<Expr> exprs, String place, int position) {
     if (exprs.stream().anyMatch(this::hasSetFunction)) {
-      throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "set-returning functions are not allowed in " + place).at(position);
+      throw new SqlException(
+              SqlState.FEATURE_NOT_SUPPORTED, "set-returning functions are not allowed in " + place)
+          .at(position);
     }
   }
 

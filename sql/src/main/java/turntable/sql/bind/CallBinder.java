@@ -1,47 +1,64 @@
 package turntable.sql.bind;
 
-import turntable.sql.schema.Access;
-import java.util.ArrayList;
-import turntable.sql.function.Casts;
-import turntable.sql.schema.Definition;
-import turntable.sql.plan.Expr;
-import turntable.sql.syntax.Expression;
-import turntable.sql.function.Functions;
-import java.util.HashMap;
-import java.util.List;
-import java.util.stream.LongStream;
-import java.util.Map;
-import turntable.sql.parse.Parser;
-import turntable.sql.syntax.QualifiedName;
-import turntable.sql.schema.Relation;
-import turntable.sql.function.ScalarFunction;
-import java.util.Set;
-import turntable.sql.SqlException;
-import turntable.sql.SqlState;
-import turntable.sql.type.SqlType;
-import turntable.sql.type.Types;
 import static java.util.Objects.requireNonNull;
 
-import turntable.sql.syntax.Expression.LiteralKind;
-import turntable.sql.syntax.Expression.Literal;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.LongStream;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.function.Casts;
+import turntable.sql.function.Functions;
+import turntable.sql.function.ScalarFunction;
+import turntable.sql.parse.Parser;
+import turntable.sql.plan.Expr;
+import turntable.sql.schema.Access;
+import turntable.sql.schema.Definition;
+import turntable.sql.schema.Relation;
+import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.Expression.Cast;
-import turntable.sql.syntax.Expression.NamedArgument;
 import turntable.sql.syntax.Expression.FunctionCall;
+import turntable.sql.syntax.Expression.Literal;
+import turntable.sql.syntax.Expression.LiteralKind;
+import turntable.sql.syntax.Expression.NamedArgument;
+import turntable.sql.syntax.QualifiedName;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.Types;
+
 /** Tells the kinds of function apart, and binds calls of the scalar ones. */
 final class CallBinder {
   private static final Set<String> BUILT_IN_SCHEMAS = Set.of("pg_catalog", "information_schema");
-  private static final Map<String, String> SYNONYMS = Map.of("current_timestamp", "now", "user", "current_user", "current_role", "current_user", "current_catalog", "current_database");
+  private static final Map<String, String> SYNONYMS =
+      Map.of(
+          "current_timestamp",
+          "now",
+          "user",
+          "current_user",
+          "current_role",
+          "current_user",
+          "current_catalog",
+          "current_database");
 
   private CallBinder() {}
 
   static Expr bind(FunctionCall call, Scope scope) {
     String name = name(call);
-    if (WindowBinder.isWindowFunction(name)) { return WindowBinder.function(name, call, scope); }
+    if (WindowBinder.isWindowFunction(name)) {
+      return WindowBinder.function(name, call, scope);
+    }
     Functions.Kind kind = Functions.kind(name);
     if (kind == Functions.Kind.AGGREGATE || kind == Functions.Kind.ORDERED_SET) {
-      return call.over() != null ? WindowBinder.aggregate(name, kind, call, scope) : AggregateBinder.bind(name, kind, call, scope);
+      return call.over() != null
+          ? WindowBinder.aggregate(name, kind, call, scope)
+          : AggregateBinder.bind(name, kind, call, scope);
     }
-    Expr result = kind == Functions.Kind.TABLE ? SetFunctions.inSelectList(call, scope) : plain(name, kind != null, call, scope);
+    Expr result =
+        kind == Functions.Kind.TABLE
+            ? SetFunctions.inSelectList(call, scope)
+            : plain(name, kind != null, call, scope);
     rejectAggregateSyntax(call);
     return result;
   }
@@ -49,30 +66,52 @@ final class CallBinder {
   /** The name under which the function library knows the function. */
   static String name(FunctionCall call) {
     QualifiedName name = call.name();
-    return name.schema() == null || BUILT_IN_SCHEMAS.contains(name.schema()) ? SYNONYMS.getOrDefault(name.name(), name.name()) : name.toString();
+    return name.schema() == null || BUILT_IN_SCHEMAS.contains(name.schema())
+        ? SYNONYMS.getOrDefault(name.name(), name.name())
+        : name.toString();
   }
 
   private static Expr plain(String name, boolean exists, FunctionCall call, Scope scope) {
     Binding binding = scope.binding();
-    if (name.equals("nextval") && call.arguments().size() == 1) { return nextValue(call.arguments().getFirst(), binding); }
+    if (name.equals("nextval") && call.arguments().size() == 1) {
+      return nextValue(call.arguments().getFirst(), binding);
+    }
     List<Expr> arguments = scope.bind(positional(name, call));
     if (!exists && arguments.size() == 1 && Types.exists(name)) {
-      Expr cast = Coercions.attempt(binding, arguments.getFirst(), Types.named(name, List.of()), Casts.Context.EXPLICIT);
-      if (cast != null) { return cast; }
+      Expr cast =
+          Coercions.attempt(
+              binding, arguments.getFirst(), Types.named(name, List.of()), Casts.Context.EXPLICIT);
+      if (cast != null) {
+        return cast;
+      }
     }
     return scalar(binding, name, arguments);
   }
 
-  static Expr scalar(Binding binding, String name, List<Expr> arguments) { return apply(binding, Functions.scalar(name, Coercions.types(arguments)), arguments); }
+  static Expr scalar(Binding binding, String name, List<Expr> arguments) {
+    return apply(binding, Functions.scalar(name, Coercions.types(arguments)), arguments);
+  }
 
   static Expr apply(Binding binding, ScalarFunction function, List<Expr> arguments) {
     return binding.call(function, Coercions.arguments(binding, arguments, function.parameters()));
   }
 
   static void rejectAggregateSyntax(FunctionCall call) {
-    String clause = call.star() ? call.name().name() + "(*)" : call.distinct() ? "DISTINCT" : call.withinGroup() ? "WITHIN GROUP"
-        : !call.order().isEmpty() ? "ORDER BY" : call.filter() != null ? "FILTER" : call.over() != null ? "OVER" : null;
-    if (clause != null) { throw new SqlException(SqlState.WRONG_OBJECT_TYPE, clause + " specified, but " + call.name().name() + " is not an aggregate function"); }
+    String clause =
+        call.star()
+            ? call.name().name() + "(*)"
+            : call.distinct()
+                ? "DISTINCT"
+                : call.withinGroup()
+                    ? "WITHIN GROUP"
+                    : !call.order().isEmpty()
+                        ? "ORDER BY"
+                        : call.filter() != null ? "FILTER" : call.over() != null ? "OVER" : null;
+    if (clause != null) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE,
+          clause + " specified, but " + call.name().name() + " is not an aggregate function");
+    }
   }
 
   /** Puts named arguments in their places, and fills in defaults. */
@@ -82,33 +121,56 @@ final class CallBinder {
     Map<String, Expression> named = new HashMap<>();
     for (Expression argument : call.arguments()) {
       if (argument instanceof NamedArgument(var key, var value, var _) && !parameters.isEmpty()) {
-        if (named.put(key, value) != null) { throw new SqlException(SqlState.SYNTAX_ERROR, "argument name \"" + key + "\" used more than once"); }
+        if (named.put(key, value) != null) {
+          throw new SqlException(
+              SqlState.SYNTAX_ERROR, "argument name \"" + key + "\" used more than once");
+        }
       } else if (named.isEmpty()) {
         arguments.add(argument);
       } else {
-        throw new SqlException(SqlState.SYNTAX_ERROR, "positional argument cannot follow named argument");
+        throw new SqlException(
+            SqlState.SYNTAX_ERROR, "positional argument cannot follow named argument");
       }
     }
     for (int i = arguments.size(); i < parameters.size(); i++) {
       Expression value = named.remove(parameters.get(i).name());
       String fallback = parameters.get(i).defaultText();
-      if (value == null && fallback == null) { break; }
-      arguments.add(value != null ? value : new Literal(LiteralKind.STRING, requireNonNull(fallback), call.position()));
+      if (value == null && fallback == null) {
+        break;
+      }
+      arguments.add(
+          value != null
+              ? value
+              : new Literal(LiteralKind.STRING, requireNonNull(fallback), call.position()));
     }
-    if (!named.isEmpty()) { throw new SqlException(SqlState.UNDEFINED_FUNCTION, "function " + name + " with these argument names does not exist"); }
+    if (!named.isEmpty()) {
+      throw new SqlException(
+          SqlState.UNDEFINED_FUNCTION,
+          "function " + name + " with these argument names does not exist");
+    }
     return arguments;
   }
 
   /** The sequence is found now, so that an engine needs no catalog to draw from it. */
   private static Expr nextValue(Expression argument, Binding binding) {
     Expression name = argument;
-    while (name instanceof Cast cast && Set.of("regclass", "text").contains(cast.type().name().name())) { name = cast.operand(); }
-    if (!(name instanceof Literal(var kind, var text, var _)) || kind != LiteralKind.STRING) { throw SqlException.unsupported("nextval of a sequence whose name is not a literal"); }
+    while (name instanceof Cast cast
+        && Set.of("regclass", "text").contains(cast.type().name().name())) {
+      name = cast.operand();
+    }
+    if (!(name instanceof Literal(var kind, var text, var _)) || kind != LiteralKind.STRING) {
+      throw SqlException.unsupported("nextval of a sequence whose name is not a literal");
+    }
     Relation relation = binding.slots().find(Parser.parseRelationName(text));
-    if (!(relation.definition() instanceof Definition.Sequence sequence)) { throw new SqlException(SqlState.WRONG_OBJECT_TYPE, '"' + relation.name() + "\" is not a sequence"); }
+    if (!(relation.definition() instanceof Definition.Sequence sequence)) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE, '"' + relation.name() + "\" is not a sequence");
+    }
     binding.slots().need(relation, Access.Privilege.USAGE);
     List<Expr> arguments = new ArrayList<>();
-    LongStream.of(relation.id(), sequence.start(), sequence.increment(), sequence.min(), sequence.max()).forEach(value -> arguments.add(new Expr.Constant(value, SqlType.INT8)));
+    LongStream.of(
+            relation.id(), sequence.start(), sequence.increment(), sequence.min(), sequence.max())
+        .forEach(value -> arguments.add(new Expr.Constant(value, SqlType.INT8)));
     arguments.add(new Expr.Constant(relation.name(), SqlType.TEXT));
     return binding.call(Functions.nextValue(), arguments);
   }

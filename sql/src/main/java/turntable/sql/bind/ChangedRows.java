@@ -1,20 +1,23 @@
 package turntable.sql.bind;
 
 import java.util.ArrayList;
-import turntable.sql.plan.Column;
 import java.util.Comparator;
-import turntable.sql.schema.Definition;
-import turntable.sql.plan.Expr;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.parse.Parser;
+import turntable.sql.plan.Column;
+import turntable.sql.plan.Expr;
+import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
-import turntable.sql.syntax.Query;
 import turntable.sql.plan.Source;
+import turntable.sql.schema.Definition;
+import turntable.sql.syntax.Query;
 import turntable.sql.type.SqlType;
-import java.util.stream.Stream;
 
-/** The queries that run over the rows that a write changed: RETURNING, and the CHECK constraints. */
+/**
+ * The queries that run over the rows that a write changed: RETURNING, and the CHECK constraints.
+ */
 final class ChangedRows {
   private final WriteTarget target;
   private final Binding binding;
@@ -27,7 +30,14 @@ final class ChangedRows {
   }
 
   private int slot() {
-    if (slot < 0) { slot = binding.slots().add(target.relation(), Slots.keyless(Source.Role.CHANGED, binding.columns(target.columns()))); }
+    if (slot < 0) {
+      slot =
+          binding
+              .slots()
+              .add(
+                  target.relation(),
+                  Slots.keyless(Source.Role.CHANGED, binding.columns(target.columns())));
+    }
     return slot;
   }
 
@@ -36,37 +46,72 @@ final class ChangedRows {
    *
    * @param others the statement's ranges besides its target
    */
-  List<Field> bindReturning(List<Query.Item> items, List<Range> others, CommonTables tables, Scope scope) {
-    if (items.isEmpty()) { return List.of(); }
+  List<Field> bindReturning(
+      List<Query.Item> items, List<Range> others, CommonTables tables, Scope scope) {
+    if (items.isEmpty()) {
+      return List.of();
+    }
     List<Column> row = binding.storedColumns(slot(), target.columns());
-    Scope inner = scope.with(Range.concat(List.of(target.range(row, scope)), others)).in(Clause.RETURNING);
-    List<Field> fields = SelectList.bind(items, inner).stream().map(field -> new Field(field.name(), Coercions.typed(binding, field.value()))).toList();
-    List<Column> needed = fields.stream().flatMap(field -> Exprs.freeColumns(field.value()).stream()).distinct().filter(scope.block()::isInput).toList();
+    Scope inner =
+        scope.with(Range.concat(List.of(target.range(row, scope)), others)).in(Clause.RETURNING);
+    List<Field> fields =
+        SelectList.bind(items, inner).stream()
+            .map(field -> new Field(field.name(), Coercions.typed(binding, field.value())))
+            .toList();
+    List<Column> needed =
+        fields.stream()
+            .flatMap(field -> Exprs.freeColumns(field.value()).stream())
+            .distinct()
+            .filter(scope.block()::isInput)
+            .toList();
     // Column ids need be unique only within one query, so the extra columns keep theirs.
     returning = tables.around(binding.project(scanWithExtras(row, needed), fields));
     return Field.of(needed);
   }
 
   /** Returns the extra columns themselves, as a locking read does. */
-  void returnExtras(List<Column> extras) { returning = binding.project(scanWithExtras(binding.columns(target.columns()), extras), Field.of(extras)); }
+  void returnExtras(List<Column> extras) {
+    returning =
+        binding.project(
+            scanWithExtras(binding.columns(target.columns()), extras), Field.of(extras));
+  }
 
   private Plan scanWithExtras(List<Column> row, List<Column> extras) {
     List<Column> stored = new ArrayList<>(row);
-    extras.forEach(extra -> stored.add(new Column(extra.id(), "_extra" + (stored.size() - row.size()), extra.type())));
+    extras.forEach(extra ->
+        stored.add(new Column(extra.id(), "_extra" + (stored.size() - row.size()), extra.type())));
     binding.slots().replace(slot(), Slots.keyless(Source.Role.CHANGED, stored));
     return Slots.scan(slot(), Stream.concat(row.stream(), extras.stream()).toList());
   }
 
-  @Nullable Plan returning() { return returning; }
+  @Nullable Plan returning() {
+    return returning;
+  }
 
   /** PostgreSQL tests constraints in the order of their names. */
   @Nullable Plan violations() {
-    if (target.table().checks().isEmpty()) { return null; }
+    if (target.table().checks().isEmpty()) {
+      return null;
+    }
     List<Column> row = binding.columns(target.columns());
-    Scope scope = Scope.root(binding).with(List.of(Range.of(target.relation().name(), row))).in(Clause.CHECK);
-    List<Expr.When> broken = target.table().checks().stream().sorted(Comparator.comparing(Definition.Check::name))
-        .map(check -> new Expr.When(new Expr.Not(scope.condition(Parser.parseExpression(check.expression()))), new Expr.Constant(check.name(), SqlType.TEXT))).toList();
-    Plan named = binding.project(Slots.scan(slot(), row), List.of(new Field("constraint", new Expr.Case(broken, Coercions.nullOf(SqlType.TEXT), SqlType.TEXT))));
-    return new Plan.Filter(named, new Expr.Not(new Expr.IsNull(new Expr.Reference(named.output().getFirst()))));
+    Scope scope =
+        Scope.root(binding).with(List.of(Range.of(target.relation().name(), row))).in(Clause.CHECK);
+    List<Expr.When> broken =
+        target.table().checks().stream()
+            .sorted(Comparator.comparing(Definition.Check::name))
+            .map(check ->
+                new Expr.When(
+                    new Expr.Not(scope.condition(Parser.parseExpression(check.expression()))),
+                    new Expr.Constant(check.name(), SqlType.TEXT)))
+            .toList();
+    Plan named =
+        binding.project(
+            Slots.scan(slot(), row),
+            List.of(
+                new Field(
+                    "constraint",
+                    new Expr.Case(broken, Coercions.nullOf(SqlType.TEXT), SqlType.TEXT))));
+    return new Plan.Filter(
+        named, new Expr.Not(new Expr.IsNull(new Expr.Reference(named.output().getFirst()))));
   }
 }

@@ -1,52 +1,83 @@
 package turntable.sql.bind;
 
-import java.util.ArrayList;
-import java.util.function.BiFunction;
-import turntable.sql.function.Casts;
-import turntable.sql.type.Environment;
-import turntable.sql.plan.Expr;
-import turntable.sql.type.IntervalModifier;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import turntable.sql.plan.Plan;
-import turntable.sql.function.ScalarFunction;
-import turntable.sql.SqlException;
-import turntable.sql.SqlState;
-import turntable.sql.type.SqlType;
-import turntable.sql.type.TypeKind;
-import turntable.sql.syntax.TypeName;
-import turntable.sql.type.Types;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import static java.util.Objects.requireNonNull;
 
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.function.Casts;
 import turntable.sql.function.Casts.Context;
-/** Converts values between types, and gives literals and parameters of unknown type the type that their place calls for. */
+import turntable.sql.function.ScalarFunction;
+import turntable.sql.plan.Expr;
+import turntable.sql.plan.Exprs;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Plans;
+import turntable.sql.syntax.TypeName;
+import turntable.sql.type.Environment;
+import turntable.sql.type.IntervalModifier;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeKind;
+import turntable.sql.type.Types;
+
+/**
+ * Converts values between types, and gives literals and parameters of unknown type the type that
+ * their place calls for.
+ */
 final class Coercions {
-  /** Enough to read a literal whose value depends on no session, and to check one whose value does. */
-  private static final Environment NO_SESSION = new Environment() {
-    @Override public ZoneId timeZone() { return ZoneOffset.UTC; }
-    @Override public long transactionTime() { return 0; }
-    @Override public long statementTime() { return 0; }
-  };
+  /**
+   * Enough to read a literal whose value depends on no session, and to check one whose value does.
+   */
+  private static final Environment NO_SESSION =
+      new Environment() {
+        @Override
+        public ZoneId timeZone() {
+          return ZoneOffset.UTC;
+        }
+
+        @Override
+        public long transactionTime() {
+          return 0;
+        }
+
+        @Override
+        public long statementTime() {
+          return 0;
+        }
+      };
 
   private Coercions() {}
 
   static SqlType type(TypeName name) {
     try {
       String schema = name.name().schema();
-      if (schema != null && !schema.equals("pg_catalog")) { throw new SqlException(SqlState.UNDEFINED_OBJECT, "type \"" + name.name() + "\" does not exist"); }
-      SqlType type = name.intervalFields() == null ? Types.named(name.name().name(), name.modifiers())
-          : IntervalModifier.type(name.intervalFields(), name.modifiers().isEmpty() ? -1 : name.modifiers().getFirst());
+      if (schema != null && !schema.equals("pg_catalog")) {
+        throw new SqlException(
+            SqlState.UNDEFINED_OBJECT, "type \"" + name.name() + "\" does not exist");
+      }
+      SqlType type =
+          name.intervalFields() == null
+              ? Types.named(name.name().name(), name.modifiers())
+              : IntervalModifier.type(
+                  name.intervalFields(),
+                  name.modifiers().isEmpty() ? -1 : name.modifiers().getFirst());
       return name.array() ? type.asArray() : type;
     } catch (SqlException e) {
       throw e.at(name.name().position());
     }
   }
 
-  static String name(SqlType type) { return Types.displayName(type.unmodified()); }
+  static String name(SqlType type) {
+    return Types.displayName(type.unmodified());
+  }
 
-  static boolean isUntyped(Expr value) { return value.type().kind() == TypeKind.UNKNOWN; }
+  static boolean isUntyped(Expr value) {
+    return value.type().kind() == TypeKind.UNKNOWN;
+  }
 
   static List<SqlType> types(List<Expr> values) {
     List<SqlType> types = new ArrayList<>(values.size());
@@ -54,14 +85,22 @@ final class Coercions {
     return types;
   }
 
-  static Expr nullOf(SqlType type) { return new Expr.Constant(null, type); }
+  static Expr nullOf(SqlType type) {
+    return new Expr.Constant(null, type);
+  }
 
-  static Expr int4(long value) { return new Expr.Constant(value, SqlType.INT4); }
+  static Expr int4(long value) {
+    return new Expr.Constant(value, SqlType.INT4);
+  }
 
-  static Expr typed(Binding binding, Expr value) { return isUntyped(value) ? exact(binding, value, SqlType.TEXT) : value; }
+  static Expr typed(Binding binding, Expr value) {
+    return isUntyped(value) ? exact(binding, value, SqlType.TEXT) : value;
+  }
 
   /** Converts implicitly to this very type, modifier included. */
-  static Expr exact(Binding binding, Expr value, SqlType type) { return convert(binding, value, type, Context.IMPLICIT); }
+  static Expr exact(Binding binding, Expr value, SqlType type) {
+    return convert(binding, value, type, Context.IMPLICIT);
+  }
 
   /** Converts an argument, which may keep its own modifier. */
   static Expr argument(Binding binding, Expr value, SqlType type) {
@@ -70,7 +109,9 @@ final class Coercions {
 
   static List<Expr> arguments(Binding binding, List<Expr> values, List<SqlType> types) {
     List<Expr> converted = new ArrayList<>(values.size());
-    for (int i = 0; i < values.size(); i++) { converted.add(argument(binding, values.get(i), types.get(i))); }
+    for (int i = 0; i < values.size(); i++) {
+      converted.add(argument(binding, values.get(i), types.get(i)));
+    }
     return converted;
   }
 
@@ -82,30 +123,51 @@ final class Coercions {
 
   static Expr convert(Binding binding, Expr value, SqlType type, Context context) {
     Expr converted = attempt(binding, value, type, context);
-    if (converted != null) { return converted; }
-    throw new SqlException(SqlState.CANNOT_COERCE, "cannot cast type " + name(value.type()) + " to " + name(type));
+    if (converted != null) {
+      return converted;
+    }
+    throw new SqlException(
+        SqlState.CANNOT_COERCE, "cannot cast type " + name(value.type()) + " to " + name(type));
   }
 
   static Expr assign(Binding binding, Expr value, String column, SqlType type) {
     Expr converted = attempt(binding, value, type, Context.ASSIGNMENT);
-    if (converted != null) { return converted; }
-    throw new SqlException(SqlState.DATATYPE_MISMATCH, "column \"" + column + "\" is of type " + name(type) + " but expression is of type " + name(value.type()))
+    if (converted != null) {
+      return converted;
+    }
+    throw new SqlException(
+            SqlState.DATATYPE_MISMATCH,
+            "column \""
+                + column
+                + "\" is of type "
+                + name(type)
+                + " but expression is of type "
+                + name(value.type()))
         .with('H', "You will need to rewrite or cast the expression.");
   }
 
   /** Null if the context allows no such conversion. */
   static @Nullable Expr attempt(Binding binding, Expr value, SqlType type, Context context) {
-    Expr source = isUntyped(value) && type.kind() != TypeKind.UNKNOWN ? resolve(binding, value, type) : value;
-    if (source.type().equals(type)) { return source; }
+    Expr source =
+        isUntyped(value) && type.kind() != TypeKind.UNKNOWN ? resolve(binding, value, type) : value;
+    if (source.type().equals(type)) {
+      return source;
+    }
     ScalarFunction cast = Casts.find(source.type(), type, context);
-    if (cast == null) { return null; }
+    if (cast == null) {
+      return null;
+    }
     Expr folded = source instanceof Expr.Constant constant ? fold(cast, constant.value()) : null;
     return folded != null ? folded : binding.call(cast, List.of(source));
   }
 
   private static @Nullable Expr fold(ScalarFunction cast, @Nullable Object value) {
-    if (value == null) { return nullOf(cast.result()); }
-    if (cast.volatility() != ScalarFunction.Volatility.IMMUTABLE) { return null; }
+    if (value == null) {
+      return nullOf(cast.result());
+    }
+    if (cast.volatility() != ScalarFunction.Volatility.IMMUTABLE) {
+      return null;
+    }
     try {
       return new Expr.Constant(cast.body().apply(new Object[] {value}, NO_SESSION), cast.result());
     } catch (SqlException _) {
@@ -115,21 +177,40 @@ final class Coercions {
   }
 
   private static Expr resolve(Binding binding, Expr value, SqlType type) {
-    if (value instanceof Expr.Parameter parameter) { return binding.parameters().infer(parameter.index(), type.unmodified()); }
-    if (!(value instanceof Expr.Constant constant)) { return value; }
-    if (!(constant.value() instanceof String text)) { return nullOf(type); }
+    if (value instanceof Expr.Parameter parameter) {
+      return binding.parameters().infer(parameter.index(), type.unmodified());
+    }
+    if (!(value instanceof Expr.Constant constant)) {
+      return value;
+    }
+    if (!(constant.value() instanceof String text)) {
+      return nullOf(type);
+    }
     // Only an interval's modifier changes how its text is read.
     SqlType input = type.kind() == TypeKind.INTERVAL ? type : type.unmodified();
     ScalarFunction.Volatility volatility = Casts.literalVolatility(text, input);
-    Object parsed = volatility == ScalarFunction.Volatility.SESSION ? null : Types.codec(input).fromText(text, NO_SESSION);
-    return volatility == ScalarFunction.Volatility.IMMUTABLE ? new Expr.Constant(parsed, input)
-        : binding.call(requireNonNull(Casts.find(SqlType.UNKNOWN, input, Context.IMPLICIT)), List.of(value));
+    Object parsed =
+        volatility == ScalarFunction.Volatility.SESSION
+            ? null
+            : Types.codec(input).fromText(text, NO_SESSION);
+    return volatility == ScalarFunction.Volatility.IMMUTABLE
+        ? new Expr.Constant(parsed, input)
+        : binding.call(
+            requireNonNull(Casts.find(SqlType.UNKNOWN, input, Context.IMPLICIT)), List.of(value));
   }
 
-  /** Changes a query's columns, in its last projection if it ends with one, which is the only place where a column can be untyped. */
+  /**
+   * Changes a query's columns, in its last projection if it ends with one, which is the only place
+   * where a column can be untyped.
+   */
   static Plan mapColumns(Binding binding, Plan query, BiFunction<Integer, Expr, Expr> change) {
-    if (query instanceof Plan.With with) { return new Plan.With(with.id(), with.definition(), mapColumns(binding, with.input(), change)); }
-    Plan.Project last = query instanceof Plan.Project project ? project : new Plan.Project(query, Plans.passOn(query.output()));
+    if (query instanceof Plan.With with) {
+      return new Plan.With(with.id(), with.definition(), mapColumns(binding, with.input(), change));
+    }
+    Plan.Project last =
+        query instanceof Plan.Project project
+            ? project
+            : new Plan.Project(query, Plans.passOn(query.output()));
     List<Plan.Assignment> assignments = new ArrayList<>(last.assignments());
     boolean changed = false;
     for (int i = 0; i < assignments.size(); i++) {
@@ -147,7 +228,12 @@ final class Coercions {
   static Expr comparable(Binding binding, Expr value, boolean ordering) {
     TypeKind kind = value.type().kind();
     if (kind == TypeKind.JSON || kind == TypeKind.VOID) {
-      throw new SqlException(SqlState.UNDEFINED_FUNCTION, "could not identify an " + (ordering ? "ordering" : "equality") + " operator for type " + name(value.type()));
+      throw new SqlException(
+          SqlState.UNDEFINED_FUNCTION,
+          "could not identify an "
+              + (ordering ? "ordering" : "equality")
+              + " operator for type "
+              + name(value.type()));
     }
     return typed(binding, value);
   }

@@ -1,40 +1,47 @@
 package turntable.sql.bind;
 
-import turntable.sql.plan.Exprs;
-import turntable.sql.plan.Plans;
+import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import turntable.sql.plan.Expr;
 import java.util.HashMap;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import turntable.sql.plan.Plan;
-import turntable.sql.syntax.QualifiedName;
-import turntable.sql.syntax.Query;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.plan.Expr;
+import turntable.sql.plan.Exprs;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Plans;
+import turntable.sql.syntax.QualifiedName;
+import turntable.sql.syntax.Query;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Types;
-import static java.util.Objects.requireNonNull;
 
-/** The queries of one WITH clause. Each use is a SharedScan, and {@link #around} later supplies the definitions. */
+/**
+ * The queries of one WITH clause. Each use is a SharedScan, and {@link #around} later supplies the
+ * definitions.
+ */
 final class CommonTables {
   private final Scope outer;
   private final boolean recursive;
   private final Map<String, Table> tables = new HashMap<>();
+
   /** Each comes after those that it reads. */
   private final List<Table> defined = new ArrayList<>();
+
   private final Deque<Table> open = new ArrayDeque<>();
 
   private static final class Table {
     final Query.CommonTable written;
     final int id;
+
     /** The id under which a recursive term reads the last round's rows. */
     final int roundId;
+
     @Nullable Plan plan;
     @Nullable Plan seed;
 
@@ -52,20 +59,29 @@ final class CommonTables {
     outer.binding().descend(written.size());
     List<Table> all = written.stream().map(table -> new Table(table, outer.binding())).toList();
     // Under RECURSIVE every name is visible from the start; otherwise only to later queries.
-    if (recursive) { all.forEach(this::declare); }
+    if (recursive) {
+      all.forEach(this::declare);
+    }
     for (Table table : all) {
       define(table);
-      if (!recursive) { declare(table); }
+      if (!recursive) {
+        declare(table);
+      }
     }
     outer.binding().ascend(written.size());
   }
 
   /** The enclosing scope, with these names visible. */
-  Scope scope() { return outer.with(this); }
+  Scope scope() {
+    return outer.with(this);
+  }
 
   private void declare(Table table) {
     if (tables.put(table.written.name(), table) != null) {
-      throw new SqlException(SqlState.DUPLICATE_ALIAS, "WITH query name \"" + table.written.name() + "\" specified more than once").at(table.written.position());
+      throw new SqlException(
+              SqlState.DUPLICATE_ALIAS,
+              "WITH query name \"" + table.written.name() + "\" specified more than once")
+          .at(table.written.position());
     }
   }
 
@@ -73,7 +89,12 @@ final class CommonTables {
     if (table.plan == null) {
       open.addLast(table);
       Query query = table.written.query();
-      table.plan = recursive && query.body() instanceof Query.Combination union && union.kind() == Plan.SetKind.UNION ? recursiveUnion(table, union) : QueryBinder.bind(query, scope());
+      table.plan =
+          recursive
+                  && query.body() instanceof Query.Combination union
+                  && union.kind() == Plan.SetKind.UNION
+              ? recursiveUnion(table, union)
+              : QueryBinder.bind(query, scope());
       open.removeLast();
       defined.add(table);
       scan(table, table.id, table.plan);
@@ -89,85 +110,152 @@ final class CommonTables {
     Plan step = QueryBinder.untyped(union.right(), inner.scope());
     Plan wholeStep = inner.around(step);
     int uses = uses(wholeStep, table.roundId);
-    if (uses == 0) { return QueryBinder.bind(query, scope()); }
-    if (uses > 1) { throw invalidRecursion(table, "must not appear more than once"); }
-    if (!query.order().isEmpty() || query.limit() != null || query.offset() != null) { throw SqlException.unsupported("ORDER BY, LIMIT or OFFSET in a recursive query"); }
-    if (!isLinear(wholeStep, table.roundId)) { throw invalidRecursion(table, "must not appear within a subquery, an outer join, INTERSECT, EXCEPT or an aggregate"); }
-    if (uses(step, table.roundId) == 0) { throw SqlException.unsupported("a recursive reference from a nested WITH"); }
-return inner.around(recursion(table, seed, step, union.all(), outer.binding()));
-}
+    if (uses == 0) {
+      return QueryBinder.bind(query, scope());
+    }
+    if (uses > 1) {
+      throw invalidRecursion(table, "must not appear more than once");
+    }
+    if (!query.order().isEmpty() || query.limit() != null || query.offset() != null) {
+      throw SqlException.unsupported("ORDER BY, LIMIT or OFFSET in a recursive query");
+    }
+    if (!isLinear(wholeStep, table.roundId)) {
+      throw invalidRecursion(
+          table,
+          "must not appear within a subquery, an outer join, INTERSECT, EXCEPT or an aggregate");
+    }
+    if (uses(step, table.roundId) == 0) {
+      throw SqlException.unsupported("a recursive reference from a nested WITH");
+    }
+    return inner.around(recursion(table, seed, step, union.all(), outer.binding()));
+  }
 
   private static Plan recursion(Table table, Plan seed, Plan step, boolean all, Binding binding) {
-    List<SqlType> types = SetOperations.commonTypes(Plan.SetKind.UNION, seed.output(), step.output());
+    List<SqlType> types =
+        SetOperations.commonTypes(Plan.SetKind.UNION, seed.output(), step.output());
     for (int i = 0; i < types.size(); i++) {
       SqlType first = seed.output().get(i).type();
       if (!first.equals(types.get(i))) {
-        throw new SqlException(SqlState.DATATYPE_MISMATCH, "recursive query \"" + table.written.name() + "\" column " + (i + 1) + " has type " + Types.displayName(first)
-            + " in non-recursive term but type " + Types.displayName(types.get(i)) + " overall").with('H', "Cast the output of the non-recursive term to the correct type.");
+        throw new SqlException(
+                SqlState.DATATYPE_MISMATCH,
+                "recursive query \""
+                    + table.written.name()
+                    + "\" column "
+                    + (i + 1)
+                    + " has type "
+                    + Types.displayName(first)
+                    + " in non-recursive term but type "
+                    + Types.displayName(types.get(i))
+                    + " overall")
+            .with('H', "Cast the output of the non-recursive term to the correct type.");
       }
     }
-    return new Plan.Recursive(table.roundId, all, seed, SetOperations.converted(step, types, binding), binding.copies(seed.output()));
+    return new Plan.Recursive(
+        table.roundId,
+        all,
+        seed,
+        SetOperations.converted(step, types, binding),
+        binding.copies(seed.output()));
   }
 
-  /** Whether the last round's rows reach the result only through operations that treat them one by one. */
+  /**
+   * Whether the last round's rows reach the result only through operations that treat them one by
+   * one.
+   */
   private static boolean isLinear(Plan plan, int id) {
-    List<Plan> inputs = switch (plan) {
-      case Plan.Join join -> switch (join.kind()) {
-        case INNER -> List.of(join.left(), join.right());
-        case LEFT -> List.of(join.left());
-        case RIGHT -> List.of(join.right());
-        case FULL -> List.of();
-      };
-      case Plan.SetOperation set when set.kind() == Plan.SetKind.EXCEPT && !set.all() -> List.of(set.left());
-      case Plan.SetOperation set when set.kind() != Plan.SetKind.UNION && set.all() -> List.of();
-      case Plan.Aggregate aggregate when !aggregate.calls().isEmpty() -> List.of();
-      default -> Plans.children(plan);
-    };
-    return (plan instanceof Plan.SharedScan scan && scan.id() == id) || inputs.stream().anyMatch(input -> isLinear(input, id));
+    List<Plan> inputs =
+        switch (plan) {
+          case Plan.Join join ->
+              switch (join.kind()) {
+                case INNER -> List.of(join.left(), join.right());
+                case LEFT -> List.of(join.left());
+                case RIGHT -> List.of(join.right());
+                case FULL -> List.of();
+              };
+          case Plan.SetOperation set when set.kind() == Plan.SetKind.EXCEPT && !set.all() ->
+              List.of(set.left());
+          case Plan.SetOperation set when set.kind() != Plan.SetKind.UNION && set.all() ->
+              List.of();
+          case Plan.Aggregate aggregate when !aggregate.calls().isEmpty() -> List.of();
+          default -> Plans.children(plan);
+        };
+    return (plan instanceof Plan.SharedScan scan && scan.id() == id)
+        || inputs.stream().anyMatch(input -> isLinear(input, id));
   }
 
   private static SqlException invalidRecursion(Table table, String problem) {
-    return new SqlException(SqlState.INVALID_RECURSION, "recursive reference to query \"" + table.written.name() + "\" " + problem).at(table.written.position());
+    return new SqlException(
+            SqlState.INVALID_RECURSION,
+            "recursive reference to query \"" + table.written.name() + "\" " + problem)
+        .at(table.written.position());
   }
 
   /** A scan of the common table that a name stands for, or null if it names none. */
   static @Nullable Plan read(QualifiedName name, Scope scope) {
-    for (CommonTables level = scope.tables(); level != null && name.schema() == null; level = level.outer.tables()) {
+    for (CommonTables level = scope.tables();
+        level != null && name.schema() == null;
+        level = level.outer.tables()) {
       Table table = level.tables.get(name.name());
-      if (table != null) { return level.read(table); }
+      if (table != null) {
+        return level.read(table);
+      }
     }
     return null;
   }
 
   private Plan read(Table table) {
-    if (!open.contains(table)) { return scan(table, table.id, define(table)); }
-    if (!open.getLast().equals(table)) { throw SqlException.unsupported("mutual recursion between WITH items"); }
-    if (table.seed == null) { throw invalidRecursion(table, "must appear only after UNION, in the recursive term"); }
+    if (!open.contains(table)) {
+      return scan(table, table.id, define(table));
+    }
+    if (!open.getLast().equals(table)) {
+      throw SqlException.unsupported("mutual recursion between WITH items");
+    }
+    if (table.seed == null) {
+      throw invalidRecursion(table, "must appear only after UNION, in the recursive term");
+    }
     return scan(table, table.roundId, table.seed);
   }
 
   private Plan scan(Table table, int id, Plan shape) {
-    List<Field> fields = Field.renamed(Field.of(shape.output()), table.written.columns(), "WITH query \"" + table.written.name() + '"');
-    return new Plan.SharedScan(id, fields.stream().map(field -> outer.binding().column(field.name(), field.value())).toList());
+    List<Field> fields =
+        Field.renamed(
+            Field.of(shape.output()),
+            table.written.columns(),
+            "WITH query \"" + table.written.name() + '"');
+    return new Plan.SharedScan(
+        id,
+        fields.stream().map(field -> outer.binding().column(field.name(), field.value())).toList());
   }
 
-  /** Gives a query the definitions that it reads. One that is read in one place goes there, so that filters can reach it. */
+  /**
+   * Gives a query the definitions that it reads. One that is read in one place goes there, so that
+   * filters can reach it.
+   */
   Plan around(Plan query) {
     Plan plan = query;
     for (Table table : defined.reversed()) {
       Plan definition = requireNonNull(table.plan);
       int uses = uses(plan, table.id);
-      Plan inlined = uses == 1 && !outer.binding().isVolatile(definition) ? inline(plan, table.id, definition) : plan;
-      if (uses > 0) { plan = uses(inlined, table.id) == 0 ? inlined : new Plan.With(table.id, definition, plan); }
+      Plan inlined =
+          uses == 1 && !outer.binding().isVolatile(definition)
+              ? inline(plan, table.id, definition)
+              : plan;
+      if (uses > 0) {
+        plan = uses(inlined, table.id) == 0 ? inlined : new Plan.With(table.id, definition, plan);
+      }
     }
     return plan;
   }
 
   private static int uses(Plan plan, int id) {
     List<Plan> scans = new ArrayList<>();
-    Plans.forEach(plan, node -> {
-      if (node instanceof Plan.SharedScan scan && scan.id() == id) { scans.add(scan); }
-    });
+    Plans.forEach(
+        plan,
+        node -> {
+          if (node instanceof Plan.SharedScan scan && scan.id() == id) {
+            scans.add(scan);
+          }
+        });
     return scans.size();
   }
 
@@ -175,8 +263,14 @@ return inner.around(recursion(table, seed, step, union.all(), outer.binding()));
   private static Plan inline(Plan plan, int id, Plan definition) {
     if (plan instanceof Plan.SharedScan(var scanned, var output) && scanned == id) {
       List<Expr> values = Exprs.references(definition.output());
-      return new Plan.Project(definition, IntStream.range(0, output.size()).mapToObj(i -> new Plan.Assignment(output.get(i), values.get(i))).toList());
+      return new Plan.Project(
+          definition,
+          IntStream.range(0, output.size())
+              .mapToObj(i -> new Plan.Assignment(output.get(i), values.get(i)))
+              .toList());
     }
-    return plan instanceof Plan.Recursive ? plan : Plans.mapChildren(plan, child -> inline(child, id, definition));
+    return plan instanceof Plan.Recursive
+        ? plan
+        : Plans.mapChildren(plan, child -> inline(child, id, definition));
   }
 }

@@ -1,41 +1,45 @@
 package turntable.sql.bind;
 
-import java.util.ArrayList;
-import java.util.function.BiFunction;
-import turntable.sql.function.Casts;
-import java.util.EnumSet;
-import turntable.sql.plan.Expr;
-import turntable.sql.syntax.Expression;
-import turntable.sql.function.Functions;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
-import java.util.LinkedHashSet;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import turntable.sql.function.ScalarFunction;
-import java.util.Set;
-import turntable.sql.SqlException;
-import turntable.sql.SqlState;
-import turntable.sql.type.SqlType;
-import java.util.function.Supplier;
-import turntable.sql.type.TypeKind;
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.function.Casts;
+import turntable.sql.function.Functions;
+import turntable.sql.function.ScalarFunction;
+import turntable.sql.plan.Expr;
 import turntable.sql.plan.Expr.Comparison;
-import turntable.sql.syntax.Expression.Star;
-import turntable.sql.syntax.Expression.Infix;
-import turntable.sql.syntax.Expression.Tested;
-import turntable.sql.syntax.Expression.Is;
-import turntable.sql.syntax.Expression.IsDistinct;
+import turntable.sql.plan.Exprs;
+import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.Expression.Between;
 import turntable.sql.syntax.Expression.In;
+import turntable.sql.syntax.Expression.Infix;
+import turntable.sql.syntax.Expression.Is;
+import turntable.sql.syntax.Expression.IsDistinct;
 import turntable.sql.syntax.Expression.QuantifiedArray;
-import turntable.sql.syntax.Expression.Subquery;
 import turntable.sql.syntax.Expression.RowOf;
+import turntable.sql.syntax.Expression.Star;
+import turntable.sql.syntax.Expression.Subquery;
+import turntable.sql.syntax.Expression.Tested;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeKind;
+
 /** Comparisons of values and of rows, and the predicates that are built from them. */
 final class ComparisonBinder {
-  private static final Set<TypeKind> INTEGERS = EnumSet.of(TypeKind.INT2, TypeKind.INT4, TypeKind.INT8);
-  private static final Set<TypeKind> TEXTS = EnumSet.of(TypeKind.TEXT, TypeKind.VARCHAR, TypeKind.NAME);
+  private static final Set<TypeKind> INTEGERS =
+      EnumSet.of(TypeKind.INT2, TypeKind.INT4, TypeKind.INT8);
+  private static final Set<TypeKind> TEXTS =
+      EnumSet.of(TypeKind.TEXT, TypeKind.VARCHAR, TypeKind.NAME);
 
   private ComparisonBinder() {}
 
@@ -52,38 +56,56 @@ final class ComparisonBinder {
   }
 
   static SqlType meetingType(Comparison comparison, SqlType left, SqlType right) {
-    String symbol = switch (comparison) {
-      case EQUAL, DISTINCT, NOT_DISTINCT -> "=";
-      case NOT_EQUAL -> "<>";
-      case LESS -> "<";
-      case LESS_OR_EQUAL -> "<=";
-      case GREATER -> ">";
-      case GREATER_OR_EQUAL -> ">=";
-    };
+    String symbol =
+        switch (comparison) {
+          case EQUAL, DISTINCT, NOT_DISTINCT -> "=";
+          case NOT_EQUAL -> "<>";
+          case LESS -> "<";
+          case LESS_OR_EQUAL -> "<=";
+          case GREATER -> ">";
+          case GREATER_OR_EQUAL -> ">=";
+        };
     return Casts.comparisonType(symbol, left, right);
   }
 
   static Expr compare(Binding binding, Comparison comparison, Expr left, Expr right) {
     SqlType type = meetingType(comparison, left.type(), right.type());
-    return new Expr.Compare(comparison, operand(binding, left, type), operand(binding, right, type));
+    return new Expr.Compare(
+        comparison, operand(binding, left, type), operand(binding, right, type));
   }
 
-  /** Integers of any width have one form and order, and so do most texts. They stay bare, so that a look-up can seek. */
+  /**
+   * Integers of any width have one form and order, and so do most texts. They stay bare, so that a
+   * look-up can seek.
+   */
   static Expr operand(Binding binding, Expr value, SqlType type) {
     TypeKind kind = value.type().kind();
-    boolean alike = (INTEGERS.contains(kind) && INTEGERS.contains(type.kind())) || (TEXTS.contains(kind) && TEXTS.contains(type.kind()));
-    return alike && !type.array() && !(value instanceof Expr.Constant) ? value : Coercions.argument(binding, value, type);
+    boolean alike =
+        (INTEGERS.contains(kind) && INTEGERS.contains(type.kind()))
+            || (TEXTS.contains(kind) && TEXTS.contains(type.kind()));
+    return alike && !type.array() && !(value instanceof Expr.Constant)
+        ? value
+        : Coercions.argument(binding, value, type);
   }
 
-  static Expr infix(Infix infix, Scope scope) { return compare(requireNonNull(comparison(infix.operator())), infix.left(), infix.right(), scope); }
+  static Expr infix(Infix infix, Scope scope) {
+    return compare(
+        requireNonNull(comparison(infix.operator())), infix.left(), infix.right(), scope);
+  }
 
-  private static Expr compare(Comparison comparison, Expression left, Expression right, Scope scope) {
-    if (left instanceof RowOf row && right instanceof RowOf other) { return rows(comparison, fields(row, scope), fields(other, scope), scope.binding()); }
-    if (left instanceof RowOf row && right instanceof Subquery subquery) { return SubqueryBinder.compareRow(comparison, row, subquery.query(), scope); }
+  private static Expr compare(
+      Comparison comparison, Expression left, Expression right, Scope scope) {
+    if (left instanceof RowOf row && right instanceof RowOf other) {
+      return rows(comparison, fields(row, scope), fields(other, scope), scope.binding());
+    }
+    if (left instanceof RowOf row && right instanceof Subquery subquery) {
+      return SubqueryBinder.compareRow(comparison, row, subquery.query(), scope);
+    }
     Expr first = scope.bind(left);
     Expr second = scope.bind(right);
     SqlType type = meetingType(comparison, first.type(), second.type());
-    return new Expr.Compare(comparison, operand(first, left, type, scope), operand(second, right, type, scope));
+    return new Expr.Compare(
+        comparison, operand(first, left, type, scope), operand(second, right, type, scope));
   }
 
   private static Expr operand(Expr value, Expression written, SqlType type, Scope scope) {
@@ -106,37 +128,67 @@ final class ComparisonBinder {
     return fields;
   }
 
-  static Expr rows(Comparison comparison, List<Supplier<Expr>> left, List<Supplier<Expr>> right, Binding binding) {
-    if (left.size() != right.size()) { throw new SqlException(SqlState.SYNTAX_ERROR, "unequal number of entries in row expressions"); }
-    if (left.isEmpty()) { throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "cannot compare rows of zero length"); }
-    BiFunction<Comparison, Integer, Expr> at = (how, i) -> compare(binding, how, left.get(i).get(), right.get(i).get());
+  static Expr rows(
+      Comparison comparison,
+      List<Supplier<Expr>> left,
+      List<Supplier<Expr>> right,
+      Binding binding) {
+    if (left.size() != right.size()) {
+      throw new SqlException(SqlState.SYNTAX_ERROR, "unequal number of entries in row expressions");
+    }
+    if (left.isEmpty()) {
+      throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "cannot compare rows of zero length");
+    }
+    BiFunction<Comparison, Integer, Expr> at =
+        (how, i) -> compare(binding, how, left.get(i).get(), right.get(i).get());
     IntFunction<Expr> same = i -> at.apply(comparison, i);
     return switch (comparison) {
-      case EQUAL, NOT_DISTINCT -> Exprs.and(IntStream.range(0, left.size()).mapToObj(same).toList());
+      case EQUAL, NOT_DISTINCT ->
+          Exprs.and(IntStream.range(0, left.size()).mapToObj(same).toList());
       case NOT_EQUAL, DISTINCT -> or(IntStream.range(0, left.size()).mapToObj(same).toList());
       case LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL -> {
-        Comparison strict = comparison == Comparison.LESS || comparison == Comparison.LESS_OR_EQUAL ? Comparison.LESS : Comparison.GREATER;
+        Comparison strict =
+            comparison == Comparison.LESS || comparison == Comparison.LESS_OR_EQUAL
+                ? Comparison.LESS
+                : Comparison.GREATER;
         binding.descend(left.size());
         binding.ascend(left.size());
         Expr rest = same.apply(left.size() - 1);
         for (int i = left.size() - 2; i >= 0; i--) {
           // The first pair that is not equal decides, even when it holds a NULL.
-          rest = new Expr.Case(List.of(new Expr.When(at.apply(Comparison.EQUAL, i), rest)), at.apply(strict, i), SqlType.BOOL);
+          rest =
+              new Expr.Case(
+                  List.of(new Expr.When(at.apply(Comparison.EQUAL, i), rest)),
+                  at.apply(strict, i),
+                  SqlType.BOOL);
         }
         yield rest;
       }
     };
   }
 
-  static Expr or(List<Expr> terms) { return terms.size() == 1 ? terms.getFirst() : new Expr.Or(terms); }
+  static Expr or(List<Expr> terms) {
+    return terms.size() == 1 ? terms.getFirst() : new Expr.Or(terms);
+  }
 
-  private static Expr negatedIf(boolean negated, Expr condition) { return negated ? new Expr.Not(condition) : condition; }
+  private static Expr negatedIf(boolean negated, Expr condition) {
+    return negated ? new Expr.Not(condition) : condition;
+  }
 
   static Expr test(Is test, Scope scope) {
-    if (test.tested() == Tested.NULL) { return nullTest(test.operand(), test.negated(), scope); }
-    Expr operand = scope.argument(test.operand(), SqlType.BOOL, (test.negated() ? "IS NOT " : "IS ") + test.tested());
-    if (test.tested() == Tested.UNKNOWN) { return negatedIf(test.negated(), new Expr.IsNull(operand)); }
-    return new Expr.Compare(test.negated() ? Comparison.DISTINCT : Comparison.NOT_DISTINCT, operand, test.tested() == Tested.TRUE ? Exprs.TRUE : Exprs.FALSE);
+    if (test.tested() == Tested.NULL) {
+      return nullTest(test.operand(), test.negated(), scope);
+    }
+    Expr operand =
+        scope.argument(
+            test.operand(), SqlType.BOOL, (test.negated() ? "IS NOT " : "IS ") + test.tested());
+    if (test.tested() == Tested.UNKNOWN) {
+      return negatedIf(test.negated(), new Expr.IsNull(operand));
+    }
+    return new Expr.Compare(
+        test.negated() ? Comparison.DISTINCT : Comparison.NOT_DISTINCT,
+        operand,
+        test.tested() == Tested.TRUE ? Exprs.TRUE : Exprs.FALSE);
   }
 
   /** A row IS NULL when all of its fields are, and IS NOT NULL when none is. */
@@ -147,65 +199,114 @@ final class ComparisonBinder {
       return Exprs.FALSE;
     }
     boolean row = value.type().kind() == TypeKind.RECORD && !value.type().array();
-    List<Expr> parts = row ? Field.values(CompositeBinder.fields(value, scope.binding())) : List.of(Coercions.typed(scope.binding(), value));
+    List<Expr> parts =
+        row
+            ? Field.values(CompositeBinder.fields(value, scope.binding()))
+            : List.of(Coercions.typed(scope.binding(), value));
     return Exprs.and(Exprs.map(parts, part -> negatedIf(negated, new Expr.IsNull(part))));
   }
 
   static Expr distinct(IsDistinct test, Scope scope) {
-    return compare(test.negated() ? Comparison.NOT_DISTINCT : Comparison.DISTINCT, test.left(), test.right(), scope);
+    return compare(
+        test.negated() ? Comparison.NOT_DISTINCT : Comparison.DISTINCT,
+        test.left(),
+        test.right(),
+        scope);
   }
 
   /** PostgreSQL too evaluates the value once for each bound. */
   static Expr between(Between between, Scope scope) {
     Expr within = within(between.value(), between.low(), between.high(), scope);
-    return negatedIf(between.negated(), between.symmetric() ? or(List.of(within, within(between.value(), between.high(), between.low(), scope))) : within);
+    return negatedIf(
+        between.negated(),
+        between.symmetric()
+            ? or(List.of(within, within(between.value(), between.high(), between.low(), scope)))
+            : within);
   }
 
   private static Expr within(Expression value, Expression low, Expression high, Scope scope) {
-    return new Expr.And(List.of(compare(Comparison.GREATER_OR_EQUAL, value, low, scope), compare(Comparison.LESS_OR_EQUAL, value, high, scope)));
+    return new Expr.And(
+        List.of(
+            compare(Comparison.GREATER_OR_EQUAL, value, low, scope),
+            compare(Comparison.LESS_OR_EQUAL, value, high, scope)));
   }
 
   static Expr in(In in, Scope scope) {
-    Expr list = in.candidates().size() == 1 || in.value() instanceof RowOf ? null : list(scope.bind(in.value()), scope.bind(in.candidates()), scope);
-    if (list != null) { return negatedIf(in.negated(), list); }
-    return negatedIf(in.negated(), or(in.candidates().stream().map(candidate -> compare(Comparison.EQUAL, in.value(), candidate, scope)).toList()));
+    Expr list =
+        in.candidates().size() == 1 || in.value() instanceof RowOf
+            ? null
+            : list(scope.bind(in.value()), scope.bind(in.candidates()), scope);
+    if (list != null) {
+      return negatedIf(in.negated(), list);
+    }
+    return negatedIf(
+        in.negated(),
+        or(
+            in.candidates().stream()
+                .map(candidate -> compare(Comparison.EQUAL, in.value(), candidate, scope))
+                .toList()));
   }
 
   /** Null where PostgreSQL compares the candidates one by one, each at a type of its own. */
   private static @Nullable Expr list(Expr value, List<Expr> candidates, Scope scope) {
     Set<SqlType> types = new LinkedHashSet<>(List.of(value.type().unmodified()));
     candidates.forEach(candidate -> types.add(candidate.type().unmodified()));
-    if (types.size() > 1 && candidates.stream().anyMatch(scope.block()::readsInput)) { return null; }
+    if (types.size() > 1 && candidates.stream().anyMatch(scope.block()::readsInput)) {
+      return null;
+    }
     SqlType common;
     try {
       common = Casts.commonType(List.copyOf(types), "IN");
     } catch (SqlException _) {
       return null;
     }
-    return inList(scope.binding(), value, Exprs.map(candidates, candidate -> operand(scope.binding(), candidate, common)), common);
+    return inList(
+        scope.binding(),
+        value,
+        Exprs.map(candidates, candidate -> operand(scope.binding(), candidate, common)),
+        common);
   }
 
-  private static Expr inList(Binding binding, Expr value, List<Expr> candidates, SqlType candidateType) {
+  private static Expr inList(
+      Binding binding, Expr value, List<Expr> candidates, SqlType candidateType) {
     SqlType type = meetingType(Comparison.EQUAL, value.type(), candidateType);
-    return new Expr.InList(operand(binding, value, type), Exprs.map(candidates, candidate -> operand(binding, candidate, type)));
+    return new Expr.InList(
+        operand(binding, value, type),
+        Exprs.map(candidates, candidate -> operand(binding, candidate, type)));
   }
 
   static Expr quantified(QuantifiedArray quantified, Scope scope) {
     Binding binding = scope.binding();
     Expr value = scope.bind(quantified.value());
     Expr array = scope.bind(quantified.array());
-    if (!array.type().array() && !Coercions.isUntyped(array)) { throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side"); }
+    if (!array.type().array() && !Coercions.isUntyped(array)) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side");
+    }
     SqlType element = array.type().element();
     Comparison comparison = comparison(quantified.operator());
     if (comparison == null) {
-      ScalarFunction operator = Functions.operator(quantified.operator(), List.of(value.type(), element));
-      return CallBinder.apply(binding, Functions.quantified(operator, quantified.all()), List.of(value, array));
+      ScalarFunction operator =
+          Functions.operator(quantified.operator(), List.of(value.type(), element));
+      return CallBinder.apply(
+          binding, Functions.quantified(operator, quantified.all()), List.of(value, array));
     }
-    if (comparison == Comparison.EQUAL && !quantified.all() && array instanceof Expr.Call(var function, var elements) && function.name().equals("array")) {
+    if (comparison == Comparison.EQUAL
+        && !quantified.all()
+        && array instanceof Expr.Call(var function, var elements)
+        && function.name().equals("array")) {
       return inList(binding, value, elements, element);
     }
     SqlType type = meetingType(comparison, value.type(), element);
-    if (type.array()) { throw new SqlException(SqlState.UNDEFINED_OBJECT, "could not find array type for data type " + Coercions.name(type)); }
-    return new Expr.CompareArray(comparison, quantified.all(), operand(binding, value, type), Coercions.argument(binding, array, type.asArray()));
+    if (type.array()) {
+      throw new SqlException(
+          SqlState.UNDEFINED_OBJECT,
+          "could not find array type for data type " + Coercions.name(type));
+    }
+    return new Expr.CompareArray(
+        comparison,
+        quantified.all(),
+        operand(binding, value, type),
+        Coercions.argument(binding, array, type.asArray()));
   }
 }

@@ -1,19 +1,20 @@
 package turntable.sql.bind;
 
 import java.util.ArrayList;
-import turntable.sql.plan.Expr;
-import turntable.sql.syntax.Expression;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Locale;
-import turntable.sql.SqlException;
-import turntable.sql.type.SqlType;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import turntable.sql.SqlException;
+import turntable.sql.plan.Expr;
+import turntable.sql.plan.Exprs;
+import turntable.sql.syntax.Expression;
+import turntable.sql.syntax.Expression.Branch;
+import turntable.sql.syntax.Expression.CaseWhen;
+import turntable.sql.syntax.Expression.SpecialForm;
+import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 
-import turntable.sql.syntax.Expression.CaseWhen;
-import turntable.sql.syntax.Expression.Branch;
-import turntable.sql.syntax.Expression.SpecialForm;
 /** CASE, and the forms that look like calls but have typing rules of their own. */
 final class ConditionalBinder {
   private ConditionalBinder() {}
@@ -24,45 +25,76 @@ final class ConditionalBinder {
     List<Expr> conditions = new ArrayList<>();
     List<Expr> results = new ArrayList<>();
     for (Branch branch : choice.branches()) {
-      conditions.add(operand == null ? scope.argument(branch.when(), SqlType.BOOL, "CASE/WHEN")
-          : ComparisonBinder.compare(binding, Expr.Comparison.EQUAL, scope.typed(operand), scope.bind(branch.when())));
+      conditions.add(
+          operand == null
+              ? scope.argument(branch.when(), SqlType.BOOL, "CASE/WHEN")
+              : ComparisonBinder.compare(
+                  binding, Expr.Comparison.EQUAL, scope.typed(operand), scope.bind(branch.when())));
       results.add(scope.bind(branch.then()));
     }
     // ELSE comes first when PostgreSQL picks the type.
-    results.addFirst(choice.otherwise() == null ? Coercions.nullOf(SqlType.UNKNOWN) : scope.bind(choice.otherwise()));
+    results.addFirst(
+        choice.otherwise() == null
+            ? Coercions.nullOf(SqlType.UNKNOWN)
+            : scope.bind(choice.otherwise()));
     scope.block().rejectSetFunctions(conditions, "CASE", choice.position());
     scope.block().rejectSetFunctions(results, "CASE", choice.position());
     List<Expr> unified = Coercions.unify(binding, results, "CASE");
     Expr otherwise = unified.removeFirst();
-    if (operand != null && conditions.size() > 1 && conditions.getFirst() instanceof Expr.Compare first && binding.isVolatile(first.left())) {
+    if (operand != null
+        && conditions.size() > 1
+        && conditions.getFirst() instanceof Expr.Compare first
+        && binding.isVolatile(first.left())) {
       return lookUp(first.left(), conditions, unified, otherwise, binding);
     }
-    return new Expr.Case(IntStream.range(0, conditions.size()).mapToObj(i -> new Expr.When(conditions.get(i), unified.get(i))).toList(), otherwise, otherwise.type());
+    return new Expr.Case(
+        IntStream.range(0, conditions.size())
+            .mapToObj(i -> new Expr.When(conditions.get(i), unified.get(i)))
+            .toList(),
+        otherwise,
+        otherwise.type());
   }
 
-  /** Evaluates a volatile operand just once, by finding it in an array of the constants that it is compared with. */
-  private static Expr lookUp(Expr operand, List<Expr> conditions, List<Expr> results, Expr otherwise, Binding binding) {
+  /**
+   * Evaluates a volatile operand just once, by finding it in an array of the constants that it is
+   * compared with.
+   */
+  private static Expr lookUp(
+      Expr operand, List<Expr> conditions, List<Expr> results, Expr otherwise, Binding binding) {
     List<Expr> keys = Exprs.map(conditions, condition -> ((Expr.Compare) condition).right());
     List<Expr> values = Stream.concat(results.stream(), Stream.of(otherwise)).toList();
-    if (otherwise.type().array() || !values.stream().allMatch(Expr.Constant.class::isInstance)
-        || !keys.stream().allMatch(key -> key instanceof Expr.Constant(var value, var type) && value != null && type.equals(keys.getFirst().type()))) {
-      throw SqlException.unsupported("a volatile operand of a CASE whose branches are not constants");
+    if (otherwise.type().array()
+        || !values.stream().allMatch(Expr.Constant.class::isInstance)
+        || !keys.stream()
+            .allMatch(key ->
+                key instanceof Expr.Constant(var value, var type)
+                    && value != null
+                    && type.equals(keys.getFirst().type()))) {
+      throw SqlException.unsupported(
+          "a volatile operand of a CASE whose branches are not constants");
     }
-    Expr found = CallBinder.scalar(binding, "array_position", List.of(CallBinder.scalar(binding, "array", keys), operand));
+    Expr found =
+        CallBinder.scalar(
+            binding, "array_position", List.of(CallBinder.scalar(binding, "array", keys), operand));
     Expr index = new Expr.Coalesce(List.of(found, Coercions.int4(values.size())), SqlType.INT4);
-    return CallBinder.scalar(binding, "[]", List.of(CallBinder.scalar(binding, "array", values), index));
+    return CallBinder.scalar(
+        binding, "[]", List.of(CallBinder.scalar(binding, "array", values), index));
   }
 
   static Expr specialForm(SpecialForm form, Scope scope) {
     return switch (form.form()) {
       case COALESCE -> {
-        List<Expr> operands = Coercions.unify(scope.binding(), scope.bind(form.arguments()), "COALESCE");
+        List<Expr> operands =
+            Coercions.unify(scope.binding(), scope.bind(form.arguments()), "COALESCE");
         scope.block().rejectSetFunctions(operands, "COALESCE", form.position());
         yield new Expr.Coalesce(operands, operands.getFirst().type());
       }
       case GREATEST, LEAST -> {
-        List<Expr> operands = Coercions.unify(scope.binding(), scope.bind(form.arguments()), form.form().name());
-        Expr extreme = CallBinder.scalar(scope.binding(), form.form().name().toLowerCase(Locale.ROOT), operands);
+        List<Expr> operands =
+            Coercions.unify(scope.binding(), scope.bind(form.arguments()), form.form().name());
+        Expr extreme =
+            CallBinder.scalar(
+                scope.binding(), form.form().name().toLowerCase(Locale.ROOT), operands);
         yield Coercions.exact(scope.binding(), extreme, operands.getFirst().type());
       }
       case NULLIF -> nullIf(form, scope);
@@ -70,15 +102,23 @@ final class ConditionalBinder {
     };
   }
 
-  /** The result has the type of the left side of PostgreSQL's own {@code =}, which has overloads across some types. */
+  /**
+   * The result has the type of the left side of PostgreSQL's own {@code =}, which has overloads
+   * across some types.
+   */
   private static Expr nullIf(SpecialForm form, Scope scope) {
     Repeated operand = new Repeated(form.arguments().getFirst(), scope, "NULLIF");
     Expr left = operand.copy();
     Expr right = scope.bind(form.arguments().getLast());
-    SqlType meeting = ComparisonBinder.meetingType(Expr.Comparison.EQUAL, left.type(), right.type());
+    SqlType meeting =
+        ComparisonBinder.meetingType(Expr.Comparison.EQUAL, left.type(), right.type());
     Expr equal = ComparisonBinder.compare(scope.binding(), Expr.Comparison.EQUAL, left, right);
-    Expr value = family(left.type().kind()) == family(meeting.kind()) ? operand.copy() : Coercions.exact(scope.binding(), operand.copy(), meeting);
-    return new Expr.Case(List.of(new Expr.When(equal, Coercions.nullOf(value.type()))), value, value.type());
+    Expr value =
+        family(left.type().kind()) == family(meeting.kind())
+            ? operand.copy()
+            : Coercions.exact(scope.binding(), operand.copy(), meeting);
+    return new Expr.Case(
+        List.of(new Expr.When(equal, Coercions.nullOf(value.type()))), value, value.type());
   }
 
   private static TypeKind family(TypeKind kind) {

@@ -1,60 +1,101 @@
 package turntable.sql.bind;
 
-import turntable.sql.schema.Access;
-import java.util.stream.Collectors;
-import turntable.sql.plan.Column;
-import turntable.sql.schema.Definition;
-import turntable.sql.syntax.FromItem;
 import java.util.List;
-import turntable.sql.syntax.Modification;
-import org.jspecify.annotations.Nullable;
-import turntable.sql.plan.Plan;
-import turntable.sql.plan.Program;
 import java.util.Set;
-import turntable.sql.plan.Source;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
-import java.util.stream.Stream;
+import turntable.sql.plan.Column;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Program;
+import turntable.sql.plan.Source;
+import turntable.sql.schema.Access;
+import turntable.sql.schema.Definition;
+import turntable.sql.syntax.FromItem;
+import turntable.sql.syntax.Modification;
 
 /** ON CONFLICT: which key it watches, and what it does to the row that is in the way. */
 final class ConflictBinder {
   private ConflictBinder() {}
 
-  static Program.OnConflict<Plan> bind(Modification.ConflictClause clause, WriteTarget target, CommonTables tables) {
+  static Program.OnConflict<Plan> bind(
+      Modification.ConflictClause clause, WriteTarget target, CommonTables tables) {
     String arbiter = arbiter(clause, target);
-    if (clause.updates().isEmpty()) { return new Program.OnConflict<>(arbiter, null); }
+    if (clause.updates().isEmpty()) {
+      return new Program.OnConflict<>(arbiter, null);
+    }
     if (arbiter == null) {
-      throw new SqlException(SqlState.SYNTAX_ERROR, "ON CONFLICT DO UPDATE requires inference specification or constraint name")
-          .with('H', "For example, ON CONFLICT (column_name).").at(clause.position());
+      throw new SqlException(
+              SqlState.SYNTAX_ERROR,
+              "ON CONFLICT DO UPDATE requires inference specification or constraint name")
+          .with('H', "For example, ON CONFLICT (column_name).")
+          .at(clause.position());
     }
     target.need(Access.Privilege.UPDATE);
     Binding binding = target.binding();
     WriteTarget.OldRow old = target.newOldRow();
-    List<Column> proposed = target.columns().stream().map(column -> binding.column("_new_" + column.name(), column.type())).toList();
+    List<Column> proposed =
+        target.columns().stream()
+            .map(column -> binding.column("_new_" + column.name(), column.type()))
+            .toList();
     List<Column> all = Stream.concat(old.all().stream(), proposed.stream()).toList();
-    Plan conflicts = Slots.scan(binding.slots().add(target.relation(), Slots.keyless(Source.Role.CONFLICTS, all)), all);
+    Plan conflicts =
+        Slots.scan(
+            binding.slots().add(target.relation(), Slots.keyless(Source.Role.CONFLICTS, all)), all);
 
     Scope level = tables.scope().nested();
-    Range excluded = Range.aliased(new FromItem.Alias("excluded", target.columns().stream().map(Definition.TableColumn::name).toList()), Field.of(proposed));
+    Range excluded =
+        Range.aliased(
+            new FromItem.Alias(
+                "excluded", target.columns().stream().map(Definition.TableColumn::name).toList()),
+            Field.of(proposed));
     Scope scope = level.with(List.of(target.range(old.columns(), level), excluded));
     scope.block().addInputs(target.relation().name(), all);
-    List<Field> changes = target.changes(WriteTarget.action(Program.Action.UPDATE), old, UpdateBinder.newRow(target, old, clause.updates(), scope));
-    return new Program.OnConflict<>(arbiter, tables.around(binding.project(scope.filter(conflicts, clause.where()), changes)));
+    List<Field> changes =
+        target.changes(
+            WriteTarget.action(Program.Action.UPDATE),
+            old,
+            UpdateBinder.newRow(target, old, clause.updates(), scope));
+    return new Program.OnConflict<>(
+        arbiter, tables.around(binding.project(scope.filter(conflicts, clause.where()), changes)));
   }
 
   private static @Nullable String arbiter(Modification.ConflictClause clause, WriteTarget target) {
     Definition.Table table = target.table();
-    Stream<Definition.Key> keys = Stream.concat(Stream.ofNullable(table.primaryKey()), table.uniqueKeys().stream());
+    Stream<Definition.Key> keys =
+        Stream.concat(Stream.ofNullable(table.primaryKey()), table.uniqueKeys().stream());
     String name = clause.constraint();
     if (name != null) {
-      if (keys.anyMatch(key -> key.name().equals(name))) { return name; }
+      if (keys.anyMatch(key -> key.name().equals(name))) {
+        return name;
+      }
       throw table.checks().stream().anyMatch(check -> check.name().equals(name))
-          ? new SqlException(SqlState.WRONG_OBJECT_TYPE, "constraint in ON CONFLICT clause has no associated index")
-          : new SqlException(SqlState.UNDEFINED_OBJECT, "constraint \"" + name + "\" for table \"" + target.relation().name() + "\" does not exist");
+          ? new SqlException(
+              SqlState.WRONG_OBJECT_TYPE,
+              "constraint in ON CONFLICT clause has no associated index")
+          : new SqlException(
+              SqlState.UNDEFINED_OBJECT,
+              "constraint \""
+                  + name
+                  + "\" for table \""
+                  + target.relation().name()
+                  + "\" does not exist");
     }
-    if (clause.columns().isEmpty()) { return null; }
-    Set<Integer> ids = clause.columns().stream().map(column -> target.columns().get(target.indexOf(column)).id()).collect(Collectors.toSet());
-    return keys.filter(key -> Set.copyOf(key.columnIds()).equals(ids)).findFirst().map(Definition.Key::name)
-        .orElseThrow(() -> new SqlException(SqlState.INVALID_COLUMN_REFERENCE, "there is no unique or exclusion constraint matching the ON CONFLICT specification"));
+    if (clause.columns().isEmpty()) {
+      return null;
+    }
+    Set<Integer> ids =
+        clause.columns().stream()
+            .map(column -> target.columns().get(target.indexOf(column)).id())
+            .collect(Collectors.toSet());
+    return keys.filter(key -> Set.copyOf(key.columnIds()).equals(ids))
+        .findFirst()
+        .map(Definition.Key::name)
+        .orElseThrow(() ->
+            new SqlException(
+                SqlState.INVALID_COLUMN_REFERENCE,
+                "there is no unique or exclusion constraint matching the ON CONFLICT specification"));
   }
 }

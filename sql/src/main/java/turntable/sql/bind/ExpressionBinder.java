@@ -2,51 +2,56 @@ package turntable.sql.bind;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.function.BinaryOperator;
-import turntable.sql.function.Casts;
 import java.util.Deque;
-import turntable.sql.plan.Expr;
-import turntable.sql.syntax.Expression;
-import turntable.sql.function.Functions;
 import java.util.List;
-import turntable.sql.type.Numerics;
+import java.util.function.BinaryOperator;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.function.Casts;
+import turntable.sql.function.Functions;
+import turntable.sql.plan.Expr;
+import turntable.sql.plan.Exprs;
+import turntable.sql.syntax.Expression;
+import turntable.sql.syntax.Expression.ArrayOf;
+import turntable.sql.syntax.Expression.ArrayQuery;
+import turntable.sql.syntax.Expression.Between;
+import turntable.sql.syntax.Expression.CaseWhen;
+import turntable.sql.syntax.Expression.Cast;
+import turntable.sql.syntax.Expression.Collate;
+import turntable.sql.syntax.Expression.ColumnName;
+import turntable.sql.syntax.Expression.Default;
+import turntable.sql.syntax.Expression.ExistsQuery;
+import turntable.sql.syntax.Expression.FieldOf;
+import turntable.sql.syntax.Expression.FunctionCall;
+import turntable.sql.syntax.Expression.In;
+import turntable.sql.syntax.Expression.Infix;
+import turntable.sql.syntax.Expression.Is;
+import turntable.sql.syntax.Expression.IsDistinct;
+import turntable.sql.syntax.Expression.Junction;
+import turntable.sql.syntax.Expression.Literal;
+import turntable.sql.syntax.Expression.NamedArgument;
+import turntable.sql.syntax.Expression.Negation;
+import turntable.sql.syntax.Expression.Placeholder;
+import turntable.sql.syntax.Expression.Prefix;
+import turntable.sql.syntax.Expression.QuantifiedArray;
+import turntable.sql.syntax.Expression.QuantifiedQuery;
+import turntable.sql.syntax.Expression.RowOf;
+import turntable.sql.syntax.Expression.Slice;
+import turntable.sql.syntax.Expression.SpecialForm;
+import turntable.sql.syntax.Expression.Star;
+import turntable.sql.syntax.Expression.Subquery;
+import turntable.sql.syntax.Expression.Subscript;
+import turntable.sql.type.Numerics;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Types;
 
-import turntable.sql.syntax.Expression.Literal;
-import turntable.sql.syntax.Expression.Placeholder;
-import turntable.sql.syntax.Expression.ColumnName;
-import turntable.sql.syntax.Expression.Star;
-import turntable.sql.syntax.Expression.Default;
-import turntable.sql.syntax.Expression.Infix;
-import turntable.sql.syntax.Expression.Prefix;
-import turntable.sql.syntax.Expression.Junction;
-import turntable.sql.syntax.Expression.Negation;
-import turntable.sql.syntax.Expression.Is;
-import turntable.sql.syntax.Expression.IsDistinct;
-import turntable.sql.syntax.Expression.Between;
-import turntable.sql.syntax.Expression.In;
-import turntable.sql.syntax.Expression.QuantifiedArray;
-import turntable.sql.syntax.Expression.QuantifiedQuery;
-import turntable.sql.syntax.Expression.Subquery;
-import turntable.sql.syntax.Expression.ExistsQuery;
-import turntable.sql.syntax.Expression.ArrayQuery;
-import turntable.sql.syntax.Expression.ArrayOf;
-import turntable.sql.syntax.Expression.RowOf;
-import turntable.sql.syntax.Expression.Subscript;
-import turntable.sql.syntax.Expression.Slice;
-import turntable.sql.syntax.Expression.FieldOf;
-import turntable.sql.syntax.Expression.Cast;
-import turntable.sql.syntax.Expression.Collate;
-import turntable.sql.syntax.Expression.CaseWhen;
-import turntable.sql.syntax.Expression.SpecialForm;
-import turntable.sql.syntax.Expression.NamedArgument;
-import turntable.sql.syntax.Expression.FunctionCall;
-/** Binds literals, operators and casts, and hands every other kind of expression to its own binder. */
+/**
+ * Binds literals, operators and casts, and hands every other kind of expression to its own binder.
+ */
 final class ExpressionBinder {
-  /** Shorter runs of {@code ||} keep their written shape, so that GROUP BY can match a part of them. */
+  /**
+   * Shorter runs of {@code ||} keep their written shape, so that GROUP BY can match a part of them.
+   */
   private static final int LONG_CONCATENATION = 64;
 
   private ExpressionBinder() {}
@@ -67,13 +72,17 @@ final class ExpressionBinder {
       case Literal literal -> literal(literal);
       case ColumnName(var parts, var position) -> scope.column(parts, position);
       case Placeholder(var number, var position) -> {
-        if (scope.clause().isStored()) { throw Parameters.undefined(number, position); }
+        if (scope.clause().isStored()) {
+          throw Parameters.undefined(number, position);
+        }
         yield scope.binding().parameters().reference(number, position);
       }
       case Infix infix -> infix(infix, scope);
-      case Prefix prefix -> operator(scope.binding(), prefix.operator(), List.of(scope.bind(prefix.operand())));
+      case Prefix prefix ->
+          operator(scope.binding(), prefix.operator(), List.of(scope.bind(prefix.operand())));
       case Junction junction -> junction(junction, scope);
-      case Negation negation -> new Expr.Not(scope.argument(negation.operand(), SqlType.BOOL, "NOT"));
+      case Negation negation ->
+          new Expr.Not(scope.argument(negation.operand(), SqlType.BOOL, "NOT"));
       case Is test -> ComparisonBinder.test(test, scope);
       case IsDistinct test -> ComparisonBinder.distinct(test, scope);
       case Between between -> ComparisonBinder.between(between, scope);
@@ -88,13 +97,15 @@ final class ExpressionBinder {
       case Subscript subscript -> CompositeBinder.subscript(subscript, scope);
       case Slice slice -> CompositeBinder.slice(slice, scope);
       case FieldOf field -> CompositeBinder.field(field, scope);
-      case Star star -> CompositeBinder.wholeRow(scope.range(star.qualifier(), star.position()), scope.binding());
+      case Star star ->
+          CompositeBinder.wholeRow(scope.range(star.qualifier(), star.position()), scope.binding());
       case Cast cast -> cast(cast, scope);
       case Collate collate -> collate(collate, scope);
       case CaseWhen choice -> ConditionalBinder.caseWhen(choice, scope);
       case SpecialForm form -> ConditionalBinder.specialForm(form, scope);
       case FunctionCall call -> CallBinder.bind(call, scope);
-      case Default _ -> throw new SqlException(SqlState.SYNTAX_ERROR, "DEFAULT is not allowed in this context");
+      case Default _ ->
+          throw new SqlException(SqlState.SYNTAX_ERROR, "DEFAULT is not allowed in this context");
       case NamedArgument _ -> throw SqlException.unsupported("a named argument of this function");
     };
   }
@@ -106,27 +117,40 @@ final class ExpressionBinder {
       case STRING -> new Expr.Constant(literal.text(), SqlType.UNKNOWN);
       case NUMBER -> {
         SqlType type = Literal.numberType(literal.text());
-        yield new Expr.Constant(type.equals(SqlType.NUMERIC) ? Numerics.parse(literal.text()) : (Object) Long.parseLong(literal.text()), type);
+        yield new Expr.Constant(
+            type.equals(SqlType.NUMERIC)
+                ? Numerics.parse(literal.text())
+                : (Object) Long.parseLong(literal.text()),
+            type);
       }
     };
   }
 
   private static Expr junction(Junction junction, Scope scope) {
     List<Expr> terms = new ArrayList<>(junction.terms().size());
-    for (Expression term : junction.terms()) { terms.add(scope.argument(term, SqlType.BOOL, junction.and() ? "AND" : "OR")); }
+    for (Expression term : junction.terms()) {
+      terms.add(scope.argument(term, SqlType.BOOL, junction.and() ? "AND" : "OR"));
+    }
     return junction.and() ? new Expr.And(terms) : new Expr.Or(terms);
   }
 
   private static Expr infix(Infix infix, Scope scope) {
-    if (ComparisonBinder.comparison(infix.operator()) != null) { return ComparisonBinder.infix(infix, scope); }
+    if (ComparisonBinder.comparison(infix.operator()) != null) {
+      return ComparisonBinder.infix(infix, scope);
+    }
     Deque<Expression> chain = new ArrayDeque<>();
     Expression first = infix;
     while (first instanceof Infix link && link.operator().equals("||")) {
       chain.addFirst(link.right());
       first = link.left();
     }
-    if (chain.size() >= LONG_CONCATENATION) { return concatenation(first, chain, scope); }
-    return operator(scope.binding(), infix.operator(), List.of(scope.bind(infix.left()), scope.bind(infix.right())));
+    if (chain.size() >= LONG_CONCATENATION) {
+      return concatenation(first, chain, scope);
+    }
+    return operator(
+        scope.binding(),
+        infix.operator(),
+        List.of(scope.bind(infix.left()), scope.bind(infix.right())));
   }
 
   /** Joining text is associative, so a long run becomes a shallow tree. */
@@ -152,24 +176,34 @@ final class ExpressionBinder {
   /** Applies any operator, comparisons included, to one or two bound operands. */
   static Expr operator(Binding binding, String symbol, List<Expr> operands) {
     Expr.Comparison comparison = operands.size() == 2 ? ComparisonBinder.comparison(symbol) : null;
-    if (comparison != null) { return ComparisonBinder.compare(binding, comparison, operands.getFirst(), operands.getLast()); }
-    return CallBinder.apply(binding, Functions.operator(symbol, Coercions.types(operands)), operands);
+    if (comparison != null) {
+      return ComparisonBinder.compare(binding, comparison, operands.getFirst(), operands.getLast());
+    }
+    return CallBinder.apply(
+        binding, Functions.operator(symbol, Coercions.types(operands)), operands);
   }
 
   private static Expr cast(Cast cast, Scope scope) {
     SqlType type = Coercions.type(cast.type());
-    Expr operand = type.array() && cast.operand() instanceof ArrayOf array ? CompositeBinder.array(array, type, scope) : scope.bind(cast.operand());
+    Expr operand =
+        type.array() && cast.operand() instanceof ArrayOf array
+            ? CompositeBinder.array(array, type, scope)
+            : scope.bind(cast.operand());
     try {
       return Coercions.convert(scope.binding(), operand, type, Casts.Context.EXPLICIT);
     } catch (SqlException e) {
-      throw cast.operand() instanceof Literal literal && Coercions.isUntyped(operand) ? e.at(literal.position()) : e;
+      throw cast.operand() instanceof Literal literal && Coercions.isUntyped(operand)
+          ? e.at(literal.position())
+          : e;
     }
   }
 
   private static Expr collate(Collate collate, Scope scope) {
     Expr operand = scope.bind(collate.operand());
     if (!Coercions.isUntyped(operand) && Types.category(operand.type().element()) != 'S') {
-      throw new SqlException(SqlState.DATATYPE_MISMATCH, "collations are not supported by type " + Coercions.name(operand.type()));
+      throw new SqlException(
+          SqlState.DATATYPE_MISMATCH,
+          "collations are not supported by type " + Coercions.name(operand.type()));
     }
     Collate.requireByteOrder(collate.collation(), collate.position());
     return operand;

@@ -1,23 +1,27 @@
 package turntable.sql.bind;
 
-import turntable.sql.schema.Access;
-import turntable.sql.plan.Column;
-import turntable.sql.schema.Definition;
-import turntable.sql.plan.Expr;
-import turntable.sql.syntax.FromItem;
-import java.util.function.Function;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import turntable.sql.parse.Parser;
-import turntable.sql.plan.Plan;
-import turntable.sql.syntax.Query;
-import turntable.sql.schema.Relation;
-import turntable.sql.plan.Source;
-import turntable.sql.SqlException;
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
-/** The items of FROM. Tables are read through {@code tables}, which a write or a locking read replaces for its target. */
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.SqlException;
+import turntable.sql.parse.Parser;
+import turntable.sql.plan.Column;
+import turntable.sql.plan.Expr;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Source;
+import turntable.sql.schema.Access;
+import turntable.sql.schema.Definition;
+import turntable.sql.schema.Relation;
+import turntable.sql.syntax.FromItem;
+import turntable.sql.syntax.Query;
+
+/**
+ * The items of FROM. Tables are read through {@code tables}, which a write or a locking read
+ * replaces for its target.
+ */
 final class FromBinder {
   static final Plan ONE_ROW = new Plan.Values(List.of(List.of()), List.of());
 
@@ -29,13 +33,18 @@ final class FromBinder {
     this.tables = tables;
   }
 
-  FromBinder(Scope scope) { this(scope, table -> read(table, scope)); }
+  FromBinder(Scope scope) {
+    this(scope, table -> read(table, scope));
+  }
 
   Rows list(List<FromItem> items) {
-Rows rows = null;
-scope.binding().descend(items.size());
-for (FromItem item : items) { rows = rows == null ? item(item, List.of()) : JoinBinder.cross(rows, item(item, rows.ranges())); }
-scope.binding().ascend(items.size());
+    Rows rows = null;
+    scope.binding().descend(items.size());
+    for (FromItem item : items) {
+      rows =
+          rows == null ? item(item, List.of()) : JoinBinder.cross(rows, item(item, rows.ranges()));
+    }
+    scope.binding().ascend(items.size());
     return rows != null ? rows : new Rows(ONE_ROW, List.of(), false);
   }
 
@@ -51,7 +60,8 @@ scope.binding().ascend(items.size());
       case FromItem.Joined join -> {
         scope.binding().descend(1);
         Rows left = item(join.left(), before);
-        Rows right = item(join.right(), Stream.concat(before.stream(), left.ranges().stream()).toList());
+        Rows right =
+            item(join.right(), Stream.concat(before.stream(), left.ranges().stream()).toList());
         scope.binding().ascend(1);
         yield JoinBinder.bind(join, left, right, scope);
       }
@@ -66,7 +76,10 @@ scope.binding().ascend(items.size());
   static Rows read(FromItem.Named table, Scope scope) {
     Plan common = CommonTables.read(table.name(), scope);
     if (common != null) {
-      FromItem.Alias alias = table.alias() != null ? table.alias() : new FromItem.Alias(table.name().name(), List.of());
+      FromItem.Alias alias =
+          table.alias() != null
+              ? table.alias()
+              : new FromItem.Alias(table.name().name(), List.of());
       return rows(common, Range.aliased(alias, Field.of(common.output())), false, scope);
     }
     Binding binding = scope.binding();
@@ -74,39 +87,78 @@ scope.binding().ascend(items.size());
     binding.slots().need(relation, Access.Privilege.SELECT);
     return switch (relation.definition()) {
       case Definition.Table stored -> {
-        int slot = binding.slots().forReading(relation, () -> Slots.stored(Source.Role.TABLE, stored));
+        int slot =
+            binding.slots().forReading(relation, () -> Slots.stored(Source.Role.TABLE, stored));
         List<Column> columns = binding.storedColumns(slot, stored.columns());
-        yield rows(Slots.scan(slot, columns), storedRange(relation, table.alias(), columns, scope.block()), false, scope);
+        yield rows(
+            Slots.scan(slot, columns),
+            storedRange(relation, table.alias(), columns, scope.block()),
+            false,
+            scope);
       }
       case Definition.SystemView system -> {
         List<Column> columns = binding.columns(system.columns());
-        int slot = binding.slots().forReading(relation, () -> Slots.keyless(Source.Role.SYSTEM, columns));
-        yield rows(Slots.scan(slot, columns), Range.ofRelation(relation, table.alias(), Field.of(columns)), false, scope);
+        int slot =
+            binding.slots().forReading(relation, () -> Slots.keyless(Source.Role.SYSTEM, columns));
+        yield rows(
+            Slots.scan(slot, columns),
+            Range.ofRelation(relation, table.alias(), Field.of(columns)),
+            false,
+            scope);
       }
       case Definition.View view -> {
-        Plan plan = binding.slots().insideView(relation, () -> QueryBinder.bind((Query) Parser.parseStatement(view.query()), Scope.root(binding)));
-        yield rows(plan, Range.ofRelation(relation, table.alias(), viewFields(relation, view, plan.output())), false, scope);
+        Plan plan =
+            binding
+                .slots()
+                .insideView(
+                    relation,
+                    () ->
+                        QueryBinder.bind(
+                            (Query) Parser.parseStatement(view.query()), Scope.root(binding)));
+        yield rows(
+            plan,
+            Range.ofRelation(relation, table.alias(), viewFields(relation, view, plan.output())),
+            false,
+            scope);
       }
-      case Definition.Sequence _ -> throw SqlException.unsupported("reading a sequence as a table").at(table.name().position());
+      case Definition.Sequence _ ->
+          throw SqlException.unsupported("reading a sequence as a table")
+              .at(table.name().position());
     };
   }
 
-  static Range storedRange(Relation relation, FromItem.@Nullable Alias alias, List<Column> columns, Block block) {
+  static Range storedRange(
+      Relation relation, FromItem.@Nullable Alias alias, List<Column> columns, Block block) {
     Definition.Table table = WriteTarget.definition(relation);
-    if (table.primaryKey() != null) { block.keyedTables.add(new Block.KeyedTable(Slots.primaryKey(table).stream().map(columns::get).toList(), columns)); }
+    if (table.primaryKey() != null) {
+      block.keyedTables.add(
+          new Block.KeyedTable(
+              Slots.primaryKey(table).stream().map(columns::get).toList(), columns));
+    }
     Expr witness = null;
     for (int i = 0; i < columns.size() && witness == null; i++) {
-      if (table.columns().get(i).notNull()) { witness = new Expr.Reference(columns.get(i)); }
+      if (table.columns().get(i).notNull()) {
+        witness = new Expr.Reference(columns.get(i));
+      }
     }
-    return Range.ofRelation(relation, alias, Field.of(columns)).with(new Range.WholeRow(witness, false, false));
+    return Range.ofRelation(relation, alias, Field.of(columns))
+        .with(new Range.WholeRow(witness, false, false));
   }
 
   /** A view keeps the columns that it was made with, though a star in it may by now give more. */
-  private static List<Field> viewFields(Relation relation, Definition.View view, List<Column> output) {
+  private static List<Field> viewFields(
+      Relation relation, Definition.View view, List<Column> output) {
     List<String> names = view.columns().stream().map(Definition.TableColumn::name).toList();
-    if (output.size() == names.size()) { return Field.renamed(Field.of(output), names, "view"); }
-    List<Field> fields = Field.of(output).stream().filter(field -> names.contains(field.name())).toList();
-    if (fields.stream().map(Field::name).toList().equals(names)) { return fields; }
-    throw SqlException.unsupported("reading view \"" + relation.name() + "\", whose star has changed its meaning,").with('H', "Create the view again.");
+    if (output.size() == names.size()) {
+      return Field.renamed(Field.of(output), names, "view");
+    }
+    List<Field> fields =
+        Field.of(output).stream().filter(field -> names.contains(field.name())).toList();
+    if (fields.stream().map(Field::name).toList().equals(names)) {
+      return fields;
+    }
+    throw SqlException.unsupported(
+            "reading view \"" + relation.name() + "\", whose star has changed its meaning,")
+        .with('H', "Create the view again.");
   }
 }

@@ -1,26 +1,31 @@
 package turntable.sql.bind;
 
 import java.util.ArrayList;
-import java.util.stream.Collectors;
-import turntable.sql.plan.Column;
-import turntable.sql.plan.Expr;
-import turntable.sql.syntax.Expression;
 import java.util.HashMap;
-import java.util.stream.IntStream;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import turntable.sql.plan.Plan;
-import turntable.sql.syntax.Query;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
-import turntable.sql.type.SqlType;
 import turntable.sql.StatementLimits;
-import java.util.TreeSet;
+import turntable.sql.plan.Column;
+import turntable.sql.plan.Expr;
+import turntable.sql.plan.Exprs;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Plans;
+import turntable.sql.syntax.Expression;
+import turntable.sql.syntax.Query;
+import turntable.sql.type.SqlType;
 
-/** The keys and grouping sets of one query level. It restates the level's expressions over the groups. */
+/**
+ * The keys and grouping sets of one query level. It restates the level's expressions over the
+ * groups.
+ */
 final class Groups {
   private static final int MAX_CUBE_UNITS = 12;
   private static final int MAX_KEYS_WITH_SETS = Long.SIZE - 1;
@@ -30,37 +35,58 @@ final class Groups {
   private final List<Plan.Assignment> keys = new ArrayList<>();
   private final Map<Expr, Integer> keyIndexes = new HashMap<>();
   private final List<Set<Integer>> sets;
+
   /** Columns that a primary key among the keys determines. */
   private final Set<Column> determined = new LinkedHashSet<>();
+
   private final @Nullable Column groupingId;
 
   Groups(Query.Select select, SelectList list, Scope scope) {
     this.list = list;
     this.scope = scope;
     List<Set<Integer>> product = List.of(Set.of());
-    for (Query.Grouping grouping : select.groupBy()) { product = cross(product, expand(grouping)); }
+    for (Query.Grouping grouping : select.groupBy()) {
+      product = cross(product, expand(grouping));
+    }
     sets = new ArrayList<>(select.distinctGroups() ? new LinkedHashSet<>(product) : product);
     groupingId = sets.size() > 1 ? scope.binding().column("grouping_id", SqlType.INT8) : null;
     for (Block.KeyedTable table : scope.block().keyedTables) {
-      if (Exprs.references(table.key()).stream().allMatch(this::isInEverySet)) { determined.addAll(table.columns()); }
+      if (Exprs.references(table.key()).stream().allMatch(this::isInEverySet)) {
+        determined.addAll(table.columns());
+      }
     }
   }
 
-  private boolean isInEverySet(Expr value) { return keyIndexes.containsKey(value) && sets.stream().allMatch(set -> set.contains(keyIndexes.get(value))); }
+  private boolean isInEverySet(Expr value) {
+    return keyIndexes.containsKey(value)
+        && sets.stream().allMatch(set -> set.contains(keyIndexes.get(value)));
+  }
 
   private List<Set<Integer>> expand(Query.Grouping grouping) {
     return switch (grouping) {
-      case Query.GroupKeys unit -> List.of(unit.keys().stream().map(this::key).collect(Collectors.toSet()));
-      case Query.GroupingSets(var members) -> limited(members.stream().flatMap(member -> expand(member).stream()).limit(StatementLimits.MAX_GROUPING_SETS + 1).toList());
+      case Query.GroupKeys unit ->
+          List.of(unit.keys().stream().map(this::key).collect(Collectors.toSet()));
+      case Query.GroupingSets(var members) ->
+          limited(
+              members.stream()
+                  .flatMap(member -> expand(member).stream())
+                  .limit(StatementLimits.MAX_GROUPING_SETS + 1)
+                  .toList());
       case Query.Rollup(var units) -> {
         List<Set<Integer>> prefixes = new ArrayList<>(List.of(Set.of()));
-        units.forEach(unit -> limited(prefixes).add(cross(List.of(prefixes.getLast()), expand(unit)).getFirst()));
+        units.forEach(unit ->
+            limited(prefixes).add(cross(List.of(prefixes.getLast()), expand(unit)).getFirst()));
         yield prefixes.reversed();
       }
       case Query.Cube(var units) -> {
-        if (units.size() > MAX_CUBE_UNITS) { throw new SqlException(SqlState.TOO_MANY_COLUMNS, "CUBE is limited to " + MAX_CUBE_UNITS + " elements"); }
+        if (units.size() > MAX_CUBE_UNITS) {
+          throw new SqlException(
+              SqlState.TOO_MANY_COLUMNS, "CUBE is limited to " + MAX_CUBE_UNITS + " elements");
+        }
         List<Set<Integer>> subsets = List.of(Set.of());
-        for (Query.GroupKeys unit : units) { subsets = cross(subsets, List.of(expand(unit).getFirst(), Set.of())); }
+        for (Query.GroupKeys unit : units) {
+          subsets = cross(subsets, List.of(expand(unit).getFirst(), Set.of()));
+        }
         yield subsets;
       }
     };
@@ -81,28 +107,52 @@ final class Groups {
 
   private static List<Set<Integer>> limited(List<Set<Integer>> sets) {
     if (sets.size() > StatementLimits.MAX_GROUPING_SETS) {
-      throw new SqlException(SqlState.STATEMENT_TOO_COMPLEX, "too many grouping sets present (maximum " + StatementLimits.MAX_GROUPING_SETS + ")");
+      throw new SqlException(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "too many grouping sets present (maximum " + StatementLimits.MAX_GROUPING_SETS + ")");
     }
     return sets;
   }
 
   /** In GROUP BY, unlike ORDER BY, an input column's name comes before an output column's. */
   private int key(Expression written) {
-    boolean input = written instanceof Expression.ColumnName(var parts, var position) && parts.size() == 1 && scope.local(parts.getFirst(), position) != null;
+    boolean input =
+        written instanceof Expression.ColumnName(var parts, var position)
+            && parts.size() == 1
+            && scope.local(parts.getFirst(), position) != null;
     int item = input ? -1 : list.byNameOrNumber(written, "GROUP BY");
-    Expr value = item >= 0 ? list.key(item, false) : Coercions.comparable(scope.binding(), scope.in(Clause.GROUP_BY).bind(written), false);
-    if (scope.block().hasAggregate(value)) { throw Clause.GROUP_BY.forbids("aggregate functions", SqlState.GROUPING_ERROR, written.position()); }
-    if (scope.block().hasWindow(value)) { throw Clause.GROUP_BY.forbids("window functions", SqlState.WINDOWING_ERROR, written.position()); }
+    Expr value =
+        item >= 0
+            ? list.key(item, false)
+            : Coercions.comparable(scope.binding(), scope.in(Clause.GROUP_BY).bind(written), false);
+    if (scope.block().hasAggregate(value)) {
+      throw Clause.GROUP_BY.forbids(
+          "aggregate functions", SqlState.GROUPING_ERROR, written.position());
+    }
+    if (scope.block().hasWindow(value)) {
+      throw Clause.GROUP_BY.forbids(
+          "window functions", SqlState.WINDOWING_ERROR, written.position());
+    }
     scope.block().rejectSetFunctions(List.of(value), "GROUP BY", written.position());
     return key(value);
   }
 
   private int key(Expr value) {
-    return keyIndexes.computeIfAbsent(value, _ -> {
-      if (keys.size() >= StatementLimits.MAX_COLUMNS) { throw new SqlException(SqlState.TOO_MANY_COLUMNS, "GROUP BY can have at most " + StatementLimits.MAX_COLUMNS + " keys"); }
-      keys.add(scope.binding().assignment(value instanceof Expr.Reference(var column) ? column.name() : "key", value));
-      return keys.size() - 1;
-    });
+    return keyIndexes.computeIfAbsent(
+        value,
+        _ -> {
+          if (keys.size() >= StatementLimits.MAX_COLUMNS) {
+            throw new SqlException(
+                SqlState.TOO_MANY_COLUMNS,
+                "GROUP BY can have at most " + StatementLimits.MAX_COLUMNS + " keys");
+          }
+          keys.add(
+              scope
+                  .binding()
+                  .assignment(
+                      value instanceof Expr.Reference(var column) ? column.name() : "key", value));
+          return keys.size() - 1;
+        });
   }
 
   /** A whole item of the select list is a key even if it is a constant. */
@@ -112,11 +162,21 @@ final class Groups {
   }
 
   Expr over(Expr value) {
-    if (value instanceof Expr.Constant || value instanceof Expr.Parameter) { return value; }
-    if (value instanceof Expr.Reference(var column)) { return over(column); }
-    if (keyIndexes.containsKey(value)) { return item(value); }
+    if (value instanceof Expr.Constant || value instanceof Expr.Parameter) {
+      return value;
+    }
+    if (value instanceof Expr.Reference(var column)) {
+      return over(column);
+    }
+    if (keyIndexes.containsKey(value)) {
+      return item(value);
+    }
     Expr outside = Exprs.mapChildren(value, this::over);
-    return Exprs.mapSubquery(outside, query -> Plans.rewriteExpressions(query, node -> node instanceof Expr.Reference(var column) ? over(column) : node));
+    return Exprs.mapSubquery(
+        outside,
+        query ->
+            Plans.rewriteExpressions(
+                query, node -> node instanceof Expr.Reference(var column) ? over(column) : node));
   }
 
   private Expr over(Column column) {
@@ -125,45 +185,71 @@ final class Groups {
       int index = key(reference);
       sets.forEach(set -> set.add(index));
     }
-    if (keyIndexes.containsKey(reference)) { return item(reference); }
+    if (keyIndexes.containsKey(reference)) {
+      return item(reference);
+    }
     if (scope.block().isInput(column)) {
-      throw new SqlException(SqlState.GROUPING_ERROR, "column \"" + scope.block().inputs.get(column.id()) + "." + column.name()
-          + "\" must appear in the GROUP BY clause or be used in an aggregate function");
+      throw new SqlException(
+          SqlState.GROUPING_ERROR,
+          "column \""
+              + scope.block().inputs.get(column.id())
+              + "."
+              + column.name()
+              + "\" must appear in the GROUP BY clause or be used in an aggregate function");
     }
     return reference;
   }
 
   /** To be called last, since restating an expression can add keys. */
   Plan aggregate(Plan input) {
-    if (groupingId != null && keys.size() > MAX_KEYS_WITH_SETS) { throw SqlException.unsupported("using grouping sets with more than " + MAX_KEYS_WITH_SETS + " keys"); }
-    List<List<Integer>> indexes = groupingId == null ? List.of() : sets.stream().map(List::copyOf).toList();
+    if (groupingId != null && keys.size() > MAX_KEYS_WITH_SETS) {
+      throw SqlException.unsupported(
+          "using grouping sets with more than " + MAX_KEYS_WITH_SETS + " keys");
+    }
+    List<List<Integer>> indexes =
+        groupingId == null ? List.of() : sets.stream().map(List::copyOf).toList();
     Plan plan = new Plan.Aggregate(input, keys, indexes, scope.block().aggregates, groupingId);
-    if (scope.block().groupingUses.isEmpty()) { return plan; }
+    if (scope.block().groupingUses.isEmpty()) {
+      return plan;
+    }
     List<Plan.Assignment> columns = Plans.passOn(plan.output());
-    scope.block().groupingUses.forEach(use -> columns.add(new Plan.Assignment(use.result(), grouping(use.arguments()))));
+    scope
+        .block()
+        .groupingUses
+        .forEach(use -> columns.add(new Plan.Assignment(use.result(), grouping(use.arguments()))));
     return new Plan.Project(plan, columns);
   }
 
   private Expr grouping(List<Expr> arguments) {
     if (!keyIndexes.keySet().containsAll(arguments)) {
-      throw new SqlException(SqlState.GROUPING_ERROR, "arguments to GROUPING must be grouping expressions of the associated query level");
+      throw new SqlException(
+          SqlState.GROUPING_ERROR,
+          "arguments to GROUPING must be grouping expressions of the associated query level");
     }
     List<Integer> asked = arguments.stream().map(this::key).toList();
     List<Integer> all = IntStream.range(0, keys.size()).boxed().toList();
     List<Expr.When> branches = new ArrayList<>();
     for (Set<Integer> set : new LinkedHashSet<>(sets)) {
       if (groupingId != null && leftOut(asked, set) != 0) {
-        Expr isThisSet = new Expr.Compare(Expr.Comparison.EQUAL, new Expr.Reference(groupingId), new Expr.Constant(leftOut(all, set), SqlType.INT8));
+        Expr isThisSet =
+            new Expr.Compare(
+                Expr.Comparison.EQUAL,
+                new Expr.Reference(groupingId),
+                new Expr.Constant(leftOut(all, set), SqlType.INT8));
         branches.add(new Expr.When(isThisSet, Coercions.int4(leftOut(asked, set))));
       }
     }
-    return branches.isEmpty() ? Coercions.int4(0) : new Expr.Case(branches, Coercions.int4(0), SqlType.INT4);
+    return branches.isEmpty()
+        ? Coercions.int4(0)
+        : new Expr.Case(branches, Coercions.int4(0), SqlType.INT4);
   }
 
   /** A bit for each key that the set lacks, the first key's highest. */
   private static long leftOut(List<Integer> keys, Set<Integer> set) {
     long bits = 0;
-    for (Integer key : keys) { bits = (bits << 1) | (set.contains(key) ? 0 : 1); }
+    for (Integer key : keys) {
+      bits = (bits << 1) | (set.contains(key) ? 0 : 1);
+    }
     return bits;
   }
 }

@@ -1,22 +1,27 @@
 package turntable.sql.bind;
 
-import turntable.sql.schema.Access;
-import turntable.sql.plan.BoundStatement;
-import java.util.stream.Collectors;
-import turntable.sql.plan.Column;
-import turntable.sql.syntax.FromItem;
 import java.util.LinkedHashSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import turntable.sql.plan.Plan;
-import turntable.sql.plan.Program;
-import turntable.sql.syntax.Query;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
-import java.util.stream.Stream;
+import turntable.sql.plan.BoundStatement;
+import turntable.sql.plan.Column;
+import turntable.sql.plan.Exprs;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Plans;
+import turntable.sql.plan.Program;
+import turntable.sql.schema.Access;
+import turntable.sql.syntax.FromItem;
+import turntable.sql.syntax.Query;
 
-/** SELECT FOR UPDATE, as a write that leaves its rows as they are and returns the select list through its extra columns. */
+/**
+ * SELECT FOR UPDATE, as a write that leaves its rows as they are and returns the select list
+ * through its extra columns.
+ */
 final class LockBinder {
   private final Query query;
   private final Scope scope;
@@ -27,11 +32,17 @@ final class LockBinder {
   private LockBinder(Query query, Scope scope) {
     this.query = query;
     this.scope = scope;
-    query.locking().forEach(locking -> locking.tables().forEach(table -> unmatched.add(table.name())));
+    query
+        .locking()
+        .forEach(locking -> locking.tables().forEach(table -> unmatched.add(table.name())));
   }
 
   static BoundStatement bind(Query query, Scope root) {
-    if (!(query.body() instanceof Query.Select select)) { throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "FOR UPDATE is not allowed with VALUES, UNION, INTERSECT or EXCEPT"); }
+    if (!(query.body() instanceof Query.Select select)) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "FOR UPDATE is not allowed with VALUES, UNION, INTERSECT or EXCEPT");
+    }
     CommonTables tables = new CommonTables(query.with(), root);
     return new LockBinder(query, tables.scope().nested()).bind(select, tables);
   }
@@ -41,55 +52,94 @@ final class LockBinder {
     Rows from = new FromBinder(scope, this::table).list(select.from());
     select.from().forEach(item -> rejectUnlockable(item, false));
     if (!unmatched.isEmpty()) {
-      throw new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + unmatched.iterator().next() + "\" in FOR UPDATE clause not found in FROM clause");
+      throw new SqlException(
+          SqlState.UNDEFINED_TABLE,
+          "relation \""
+              + unmatched.iterator().next()
+              + "\" in FOR UPDATE clause not found in FROM clause");
     }
-    Plan plan = QueryBinder.typed(new SelectBinder(query, select, from, scope).bind(changes), binding);
-    if (target == null) { return binding.read(tables.around(plan)); }
+    Plan plan =
+        QueryBinder.typed(new SelectBinder(query, select, from, scope).bind(changes), binding);
+    if (target == null) {
+      return binding.read(tables.around(plan));
+    }
     List<Column> output = plan.output();
     List<Column> results = output.subList(0, output.size() - changes.size());
     ChangedRows changed = new ChangedRows(target);
     changed.returnExtras(results);
-    Plan reordered = new Plan.Project(plan, Plans.passOn(Stream.concat(output.stream().skip(results.size()), results.stream()).toList()));
+    Plan reordered =
+        new Plan.Project(
+            plan,
+            Plans.passOn(
+                Stream.concat(output.stream().skip(results.size()), results.stream()).toList()));
     return target.finish(command(), tables.around(reordered), null, changed);
   }
 
   private Program.Command command() {
-    Set<Program.Command> commands = query.locking().stream().map(Query.Locking::command).collect(Collectors.toSet());
-    return Stream.of(Program.Command.LOCK_NOWAIT, Program.Command.LOCK_SKIP_LOCKED).filter(commands::contains).findFirst().orElse(Program.Command.LOCK);
+    Set<Program.Command> commands =
+        query.locking().stream().map(Query.Locking::command).collect(Collectors.toSet());
+    return Stream.of(Program.Command.LOCK_NOWAIT, Program.Command.LOCK_SKIP_LOCKED)
+        .filter(commands::contains)
+        .findFirst()
+        .orElse(Program.Command.LOCK);
   }
 
-  private static String visibleName(FromItem.Named table) { return table.alias() != null ? table.alias().name() : table.name().name(); }
+  private static String visibleName(FromItem.Named table) {
+    return table.alias() != null ? table.alias().name() : table.name().name();
+  }
 
   private boolean isLocked(String name) {
-    return query.locking().stream().anyMatch(locking -> locking.tables().isEmpty() || locking.tables().stream().anyMatch(table -> table.name().equals(name)));
+    return query.locking().stream()
+        .anyMatch(locking ->
+            locking.tables().isEmpty()
+                || locking.tables().stream().anyMatch(table -> table.name().equals(name)));
   }
 
-  private boolean isLocked(FromItem.Named table) { return isLocked(visibleName(table)) && CommonTables.read(table.name(), scope) == null; }
+  private boolean isLocked(FromItem.Named table) {
+    return isLocked(visibleName(table)) && CommonTables.read(table.name(), scope) == null;
+  }
 
   private Rows table(FromItem.Named table) {
-    if (!isLocked(table)) { return FromBinder.read(table, scope); }
-    if (target != null) { throw SqlException.unsupported("locking rows of several tables in one statement").with('H', "Name one with FOR UPDATE OF."); }
+    if (!isLocked(table)) {
+      return FromBinder.read(table, scope);
+    }
+    if (target != null) {
+      throw SqlException.unsupported("locking rows of several tables in one statement")
+          .with('H', "Name one with FOR UPDATE OF.");
+    }
     unmatched.remove(visibleName(table));
     target = WriteTarget.named(table, scope.binding());
     target.need(Access.Privilege.SELECT);
     target.need(Access.Privilege.UPDATE);
     WriteTarget.OldRow old = target.newOldRow();
-    changes = target.changes(WriteTarget.action(Program.Action.LOCK), old, Exprs.references(old.columns()));
+    changes =
+        target.changes(
+            WriteTarget.action(Program.Action.LOCK), old, Exprs.references(old.columns()));
     return target.scan(old, scope);
   }
 
   private void rejectUnlockable(FromItem item, boolean optional) {
     switch (item) {
       case FromItem.Named table -> {
-        if (optional && isLocked(table)) { throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "FOR UPDATE cannot be applied to the nullable side of an outer join"); }
+        if (optional && isLocked(table)) {
+          throw new SqlException(
+              SqlState.FEATURE_NOT_SUPPORTED,
+              "FOR UPDATE cannot be applied to the nullable side of an outer join");
+        }
       }
       case FromItem.Derived derived -> {
-        if (isLocked(derived.alias().name())) { throw SqlException.unsupported("locking rows through a subquery"); }
+        if (isLocked(derived.alias().name())) {
+          throw SqlException.unsupported("locking rows through a subquery");
+        }
       }
       case FromItem.FunctionRows _ -> {}
       case FromItem.Joined join -> {
-        rejectUnlockable(join.left(), optional || join.kind() == Plan.JoinKind.RIGHT || join.kind() == Plan.JoinKind.FULL);
-        rejectUnlockable(join.right(), optional || join.kind() == Plan.JoinKind.LEFT || join.kind() == Plan.JoinKind.FULL);
+        rejectUnlockable(
+            join.left(),
+            optional || join.kind() == Plan.JoinKind.RIGHT || join.kind() == Plan.JoinKind.FULL);
+        rejectUnlockable(
+            join.right(),
+            optional || join.kind() == Plan.JoinKind.LEFT || join.kind() == Plan.JoinKind.FULL);
       }
     }
   }

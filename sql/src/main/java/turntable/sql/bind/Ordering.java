@@ -1,25 +1,24 @@
 package turntable.sql.bind;
 
-import turntable.sql.plan.Exprs;
-import turntable.sql.plan.Plans;
-
 import java.util.ArrayList;
-import turntable.sql.plan.Column;
-import turntable.sql.plan.Expr;
-import turntable.sql.syntax.Expression;
 import java.util.HashSet;
-import java.util.stream.IntStream;
 import java.util.LinkedHashSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import turntable.sql.plan.Plan;
-import turntable.sql.syntax.Query;
 import java.util.Set;
-import turntable.sql.plan.SortKey;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
-import turntable.sql.type.SqlType;
 import turntable.sql.StatementLimits;
+import turntable.sql.plan.Column;
+import turntable.sql.plan.Expr;
+import turntable.sql.plan.Exprs;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Plans;
+import turntable.sql.plan.SortKey;
+import turntable.sql.syntax.Expression;
+import turntable.sql.syntax.Query;
+import turntable.sql.type.SqlType;
 
 /** The last steps of a query: its select list, DISTINCT, ORDER BY and LIMIT. */
 final class Ordering {
@@ -41,23 +40,37 @@ final class Ordering {
     this.distinctRows = distinct && on.isEmpty();
     for (Query.Ordering written : query.order()) {
       int item = list.find(written.value(), "ORDER BY");
-      if (useAsKey(item, true)) { order.add(new Key(item, written.descending(), written.nullsFirst())); }
+      if (useAsKey(item, true)) {
+        order.add(new Key(item, written.descending(), written.nullsFirst()));
+      }
       if (distinctRows && list.hasHidden()) {
-        throw new SqlException(SqlState.INVALID_COLUMN_REFERENCE, "for SELECT DISTINCT, ORDER BY expressions must appear in select list").at(written.value().position());
+        throw new SqlException(
+                SqlState.INVALID_COLUMN_REFERENCE,
+                "for SELECT DISTINCT, ORDER BY expressions must appear in select list")
+            .at(written.value().position());
       }
     }
     on.forEach(written -> distinctOn.add(list.find(written, "DISTINCT ON")));
     if (!order.stream().limit(distinctOn.size()).allMatch(key -> distinctOn.contains(key.item()))) {
-      throw new SqlException(SqlState.INVALID_COLUMN_REFERENCE, "SELECT DISTINCT ON expressions must match initial ORDER BY expressions").at(on.getFirst().position());
+      throw new SqlException(
+              SqlState.INVALID_COLUMN_REFERENCE,
+              "SELECT DISTINCT ON expressions must match initial ORDER BY expressions")
+          .at(on.getFirst().position());
     }
     for (int item : distinctOn) {
-      if (useAsKey(item, false)) { order.add(new Key(item, false, false)); }
+      if (useAsKey(item, false)) {
+        order.add(new Key(item, false, false));
+      }
     }
-    if (distinctRows) { IntStream.range(0, list.visible()).forEach(item -> useAsKey(item, false)); }
+    if (distinctRows) {
+      IntStream.range(0, list.visible()).forEach(item -> useAsKey(item, false));
+    }
   }
 
   private boolean useAsKey(int item, boolean ordering) {
-    if (item >= 2 * StatementLimits.MAX_COLUMNS) { throw new SqlException(SqlState.TOO_MANY_COLUMNS, "too many sort keys"); }
+    if (item >= 2 * StatementLimits.MAX_COLUMNS) {
+      throw new SqlException(SqlState.TOO_MANY_COLUMNS, "too many sort keys");
+    }
     list.key(item, ordering);
     return keyItems.add(item);
   }
@@ -67,7 +80,9 @@ final class Ordering {
     Binding binding = scope.binding();
     List<Field> items = new ArrayList<>(list.items());
     items.addAll(carried);
-    if (order.isEmpty() && !distinctRows && query.limit() == null && query.offset() == null) { return binding.project(input, items); }
+    if (order.isEmpty() && !distinctRows && query.limit() == null && query.offset() == null) {
+      return binding.project(input, items);
+    }
 
     List<Plan.Assignment> early = new ArrayList<>();
     Set<Column> neededLate = new LinkedHashSet<>();
@@ -82,32 +97,62 @@ final class Ordering {
       }
     }
     early.addAll(Plans.passOn(input.output().stream().filter(neededLate::contains).toList()));
-    Plan plan = distinctRows ? new Plan.Aggregate(input, early, List.of(), List.of(), null) : new Plan.Project(input, early);
-    List<SortKey> keys = order.stream().map(key -> new SortKey(results.get(key.item()).value(), key.descending(), key.nullsFirst())).toList();
-    if (!keys.isEmpty()) { plan = new Plan.Sort(plan, keys); }
-    if (!distinctOn.isEmpty()) { plan = new Plan.DistinctOn(plan, distinctOn.stream().map(item -> results.get(item).value()).toList()); }
+    Plan plan =
+        distinctRows
+            ? new Plan.Aggregate(input, early, List.of(), List.of(), null)
+            : new Plan.Project(input, early);
+    List<SortKey> keys =
+        order.stream()
+            .map(key ->
+                new SortKey(results.get(key.item()).value(), key.descending(), key.nullsFirst()))
+            .toList();
+    if (!keys.isEmpty()) {
+      plan = new Plan.Sort(plan, keys);
+    }
+    if (!distinctOn.isEmpty()) {
+      plan =
+          new Plan.DistinctOn(
+              plan, distinctOn.stream().map(item -> results.get(item).value()).toList());
+    }
     plan = limit(plan, keys);
     results.subList(list.visible(), list.items().size()).clear();
-    return neededLate.isEmpty() && Field.values(results).equals(Exprs.references(plan.output())) ? plan : binding.project(plan, results);
+    return neededLate.isEmpty() && Field.values(results).equals(Exprs.references(plan.output()))
+        ? plan
+        : binding.project(plan, results);
   }
 
-  /** As in PostgreSQL, a volatile item such as nextval is computed in the rows' final order. An untyped one must be in the last projection. */
-  private boolean isLate(int item, Expr value) { return !keyItems.contains(item) && (Coercions.isUntyped(value) || scope.binding().isVolatile(value)); }
+  /**
+   * As in PostgreSQL, a volatile item such as nextval is computed in the rows' final order. An
+   * untyped one must be in the last projection.
+   */
+  private boolean isLate(int item, Expr value) {
+    return !keyItems.contains(item)
+        && (Coercions.isUntyped(value) || scope.binding().isVolatile(value));
+  }
 
   private Plan limit(Plan input, List<SortKey> keys) {
     Expr offset = count(query.offset(), Clause.OFFSET);
     Expr count = count(query.limit(), Clause.LIMIT);
     if (query.withTies() && Coercions.nullOf(SqlType.INT8).equals(count)) {
-      throw new SqlException(SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE, "row count cannot be null in FETCH FIRST ... WITH TIES clause");
+      throw new SqlException(
+          SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE,
+          "row count cannot be null in FETCH FIRST ... WITH TIES clause");
     }
-    return count == null && offset == null ? input : new Plan.Limit(input, count, offset, query.withTies() ? keys : List.of());
+    return count == null && offset == null
+        ? input
+        : new Plan.Limit(input, count, offset, query.withTies() ? keys : List.of());
   }
 
   private @Nullable Expr count(@Nullable Expression written, Clause clause) {
-    if (written == null) { return null; }
+    if (written == null) {
+      return null;
+    }
     Expr count = scope.in(clause).argument(written, SqlType.INT8, clause.toString());
     if (scope.block().readsInput(count)) {
-      throw new SqlException(SqlState.INVALID_COLUMN_REFERENCE, "argument of " + clause + " must not contain variables").at(written.position());
+      throw new SqlException(
+              SqlState.INVALID_COLUMN_REFERENCE,
+              "argument of " + clause + " must not contain variables")
+          .at(written.position());
     }
     return count;
   }

@@ -1,45 +1,63 @@
 package turntable.sql.bind;
 
 import java.util.ArrayList;
-import turntable.sql.plan.Expr;
 import java.util.List;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.plan.Expr;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Types;
 
-/** The types of a statement's parameters. One that was not declared takes the type that its first use calls for. */
+/**
+ * The types of a statement's parameters. One that was not declared takes the type that its first
+ * use calls for.
+ */
 final class Parameters {
   private final List<SqlType> types;
   private int usedUntyped = -1;
 
-  Parameters(List<SqlType> declared) { this.types = new ArrayList<>(declared); }
+  Parameters(List<SqlType> declared) {
+    this.types = new ArrayList<>(declared);
+  }
 
   Expr reference(int number, int position) {
-    if (number < 1) { throw undefined(number, position); }
-    while (types.size() < number) { types.add(SqlType.UNKNOWN); }
+    if (number < 1) {
+      throw undefined(number, position);
+    }
+    while (types.size() < number) {
+      types.add(SqlType.UNKNOWN);
+    }
     return new Expr.Parameter(number - 1, types.get(number - 1));
   }
 
   static SqlException undefined(int number, int position) {
-    return new SqlException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + number).at(position);
+    return new SqlException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + number)
+        .at(position);
   }
 
   Expr infer(int index, SqlType type) {
     SqlType known = types.set(index, type);
     if (!known.equals(SqlType.UNKNOWN) && !known.equals(type)) {
-      throw new SqlException(SqlState.AMBIGUOUS_PARAMETER, "inconsistent types deduced for parameter $" + (index + 1))
+      throw new SqlException(
+              SqlState.AMBIGUOUS_PARAMETER,
+              "inconsistent types deduced for parameter $" + (index + 1))
           .with('D', Types.displayName(known) + " versus " + Types.displayName(type));
     }
     return new Expr.Parameter(index, type);
   }
 
   /** Notes a use that calls for no type, as IS NULL does. */
-  void useUntyped(int index) { usedUntyped = index; }
+  void useUntyped(int index) {
+    usedUntyped = index;
+  }
 
   List<SqlType> resolved() {
-    if (usedUntyped >= 0 && !types.get(usedUntyped).equals(SqlType.UNKNOWN)) { throw undetermined(SqlState.AMBIGUOUS_PARAMETER, usedUntyped); }
-    if (types.contains(SqlType.UNKNOWN)) { throw undetermined(SqlState.INDETERMINATE_DATATYPE, types.indexOf(SqlType.UNKNOWN)); }
+    if (usedUntyped >= 0 && !types.get(usedUntyped).equals(SqlType.UNKNOWN)) {
+      throw undetermined(SqlState.AMBIGUOUS_PARAMETER, usedUntyped);
+    }
+    if (types.contains(SqlType.UNKNOWN)) {
+      throw undetermined(SqlState.INDETERMINATE_DATATYPE, types.indexOf(SqlType.UNKNOWN));
+    }
     return List.copyOf(types);
   }
 

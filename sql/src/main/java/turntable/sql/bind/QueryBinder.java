@@ -1,53 +1,75 @@
 package turntable.sql.bind;
 
 import java.util.ArrayList;
-import turntable.sql.function.Casts;
-import turntable.sql.plan.Column;
-import turntable.sql.plan.Expr;
-import turntable.sql.syntax.Expression;
 import java.util.LinkedHashSet;
 import java.util.List;
-import turntable.sql.plan.Plan;
-import turntable.sql.syntax.Query;
 import java.util.Set;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.function.Casts;
+import turntable.sql.plan.Column;
+import turntable.sql.plan.Expr;
+import turntable.sql.plan.Plan;
+import turntable.sql.syntax.Expression;
+import turntable.sql.syntax.Query;
 import turntable.sql.type.SqlType;
 
-/** Binds a query of any form. The plan's output columns carry the names that the query gives them. */
+/**
+ * Binds a query of any form. The plan's output columns carry the names that the query gives them.
+ */
 final class QueryBinder {
   /** About how many plan nodes one query puts above another. */
   private static final int LEVELS = 3;
 
   private QueryBinder() {}
 
-  static Plan bind(Query query, Scope outer) { return typed(untyped(query, outer), outer.binding()); }
+  static Plan bind(Query query, Scope outer) {
+    return typed(untyped(query, outer), outer.binding());
+  }
 
-  static Plan typed(Plan plan, Binding binding) { return Coercions.mapColumns(binding, plan, (_, value) -> Coercions.typed(binding, value)); }
+  static Plan typed(Plan plan, Binding binding) {
+    return Coercions.mapColumns(binding, plan, (_, value) -> Coercions.typed(binding, value));
+  }
 
-  /** Leaves a bare literal or parameter in the select list without a type, for an INSERT or a UNION to give it one. */
+  /**
+   * Leaves a bare literal or parameter in the select list without a type, for an INSERT or a UNION
+   * to give it one.
+   */
   static Plan untyped(Query query, Scope outer) {
-    if (!query.locking().isEmpty()) { throw SqlException.unsupported("FOR UPDATE inside another statement"); }
+    if (!query.locking().isEmpty()) {
+      throw SqlException.unsupported("FOR UPDATE inside another statement");
+    }
     outer.binding().descend(LEVELS);
     CommonTables tables = query.with() == null ? null : new CommonTables(query.with(), outer);
     Scope scope = (tables == null ? outer : tables.scope()).nested();
-    Plan plan = switch (query.body()) {
-      case Query.Select select -> new SelectBinder(query, select, new FromBinder(scope).list(select.from()), scope).bind(List.of());
-      case Query.ValueRows values -> sortAndLimit(values(values.rows(), scope), query, scope);
-      case Query.Combination combination -> sortAndLimit(SetOperations.bind(combination, scope), query, scope);
-    };
+    Plan plan =
+        switch (query.body()) {
+          case Query.Select select ->
+              new SelectBinder(query, select, new FromBinder(scope).list(select.from()), scope)
+                  .bind(List.of());
+          case Query.ValueRows values -> sortAndLimit(values(values.rows(), scope), query, scope);
+          case Query.Combination combination ->
+              sortAndLimit(SetOperations.bind(combination, scope), query, scope);
+        };
     outer.binding().ascend(LEVELS);
     return tables == null ? plan : tables.around(plan);
   }
 
   static boolean isBare(Query query) {
-    return query.with() == null && query.order().isEmpty() && query.limit() == null && query.offset() == null && query.locking().isEmpty();
+    return query.with() == null
+        && query.order().isEmpty()
+        && query.limit() == null
+        && query.offset() == null
+        && query.locking().isEmpty();
   }
 
   static int width(List<List<Expression>> rows) {
     int width = rows.getFirst().size();
     for (List<Expression> row : rows) {
-      if (row.size() != width) { throw new SqlException(SqlState.SYNTAX_ERROR, "VALUES lists must all be the same length").at(row.getFirst().position()); }
+      if (row.size() != width) {
+        throw new SqlException(SqlState.SYNTAX_ERROR, "VALUES lists must all be the same length")
+            .at(row.getFirst().position());
+      }
     }
     return width;
   }
@@ -59,22 +81,30 @@ final class QueryBinder {
     List<Column> output = new ArrayList<>();
     for (int i = 0; i < width; i++) {
       Set<SqlType> types = new LinkedHashSet<>();
-      for (List<Expr> row : rows) { types.add(row.get(i).type()); }
+      for (List<Expr> row : rows) {
+        types.add(row.get(i).type());
+      }
       SqlType type = Casts.commonType(List.copyOf(types), "VALUES");
-      for (List<Expr> row : rows) { row.set(i, Coercions.exact(scope.binding(), row.get(i), type)); }
+      for (List<Expr> row : rows) {
+        row.set(i, Coercions.exact(scope.binding(), row.get(i), type));
+      }
       output.add(scope.binding().column("column" + (i + 1), type));
     }
     return new Plan.Values(rows, output);
   }
 
   private static Plan sortAndLimit(Plan input, Query query, Scope outer) {
-    if (query.order().isEmpty() && query.limit() == null && query.offset() == null) { return input; }
-    Scope scope = outer.with(List.of(Range.ofFields(null, Field.of(input.output())))).in(Clause.VALUES);
+    if (query.order().isEmpty() && query.limit() == null && query.offset() == null) {
+      return input;
+    }
+    Scope scope =
+        outer.with(List.of(Range.ofFields(null, Field.of(input.output())))).in(Clause.VALUES);
     scope.block().addInputs("*VALUES*", input.output());
     SelectList list = new SelectList(Field.of(input.output()), scope);
     Ordering ordering = new Ordering(query, false, List.of(), list, scope);
     if (list.hasHidden() && query.body() instanceof Query.Combination) {
-      throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "invalid UNION/INTERSECT/EXCEPT ORDER BY clause")
+      throw new SqlException(
+              SqlState.FEATURE_NOT_SUPPORTED, "invalid UNION/INTERSECT/EXCEPT ORDER BY clause")
           .with('D', "Only result column names can be used, not expressions or functions.");
     }
     return ordering.finish(input, List.of());

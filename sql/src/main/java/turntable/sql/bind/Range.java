@@ -1,14 +1,14 @@
 package turntable.sql.bind;
 
 import java.util.ArrayList;
-import turntable.sql.plan.Column;
-import turntable.sql.plan.Expr;
-import turntable.sql.syntax.FromItem;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import turntable.sql.schema.Relation;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.plan.Column;
+import turntable.sql.plan.Expr;
+import turntable.sql.schema.Relation;
+import turntable.sql.syntax.FromItem;
 
 /**
  * The columns that one item of FROM makes visible.
@@ -19,7 +19,13 @@ import turntable.sql.SqlState;
  * @param wholeRow what the range's own name stands for
  * @param onRead told when a column is used
  */
-record Range(@Nullable String name, @Nullable String schema, List<Field> fields, boolean bare, WholeRow wholeRow, Runnable onRead) {
+record Range(
+    @Nullable String name,
+    @Nullable String schema,
+    List<Field> fields,
+    boolean bare,
+    WholeRow wholeRow,
+    Runnable onRead) {
   /**
    * How to tell a row from the NULL that an outer join puts in its place.
    *
@@ -30,26 +36,41 @@ record Range(@Nullable String name, @Nullable String schema, List<Field> fields,
     static final WholeRow PLAIN = new WholeRow(null, false, false);
   }
 
-  static Range of(String name, List<Column> columns) { return ofFields(name, Field.of(columns)); }
+  static Range of(String name, List<Column> columns) {
+    return ofFields(name, Field.of(columns));
+  }
 
-  static Range ofFields(@Nullable String name, List<Field> fields) { return new Range(name, null, fields, true, WholeRow.PLAIN, () -> {}); }
+  static Range ofFields(@Nullable String name, List<Field> fields) {
+    return new Range(name, null, fields, true, WholeRow.PLAIN, () -> {});
+  }
 
   static Range aliased(FromItem.Alias alias, List<Field> fields) {
-    return ofFields(alias.name(), Field.renamed(fields, alias.columns(), "table \"" + alias.name() + '"'));
+    return ofFields(
+        alias.name(), Field.renamed(fields, alias.columns(), "table \"" + alias.name() + '"'));
   }
 
   /** A relation's range, under its alias or else its own name. */
   static Range ofRelation(Relation relation, FromItem.@Nullable Alias alias, List<Field> fields) {
-    return alias != null ? aliased(alias, fields) : new Range(relation.name(), relation.schema(), fields, true, WholeRow.PLAIN, () -> {});
+    return alias != null
+        ? aliased(alias, fields)
+        : new Range(relation.name(), relation.schema(), fields, true, WholeRow.PLAIN, () -> {});
   }
 
-  Range with(WholeRow row) { return new Range(name, schema, fields, bare, row, onRead); }
+  Range with(WholeRow row) {
+    return new Range(name, schema, fields, bare, row, onRead);
+  }
 
-  Range whenRead(Runnable action) { return new Range(name, schema, fields, bare, wholeRow, action); }
+  Range whenRead(Runnable action) {
+    return new Range(name, schema, fields, bare, wholeRow, action);
+  }
 
-  Range qualifiedOnly() { return new Range(name, schema, fields, false, wholeRow, onRead); }
+  Range qualifiedOnly() {
+    return new Range(name, schema, fields, false, wholeRow, onRead);
+  }
 
-  Range optional() { return with(new WholeRow(wholeRow.witness(), true, wholeRow.scalar())); }
+  Range optional() {
+    return with(new WholeRow(wholeRow.witness(), true, wholeRow.scalar()));
+  }
 
   List<Field> readAll() {
     onRead.run();
@@ -60,7 +81,9 @@ record Range(@Nullable String name, @Nullable String schema, List<Field> fields,
     Expr found = null;
     for (Field field : fields) {
       if (field.name().equals(column)) {
-        if (found != null) { throw ambiguous(column, position); }
+        if (found != null) {
+          throw ambiguous(column, position);
+        }
         found = field.value();
         onRead.run();
       }
@@ -69,16 +92,20 @@ record Range(@Nullable String name, @Nullable String schema, List<Field> fields,
   }
 
   static SqlException ambiguous(String column, int position) {
-    return new SqlException(SqlState.AMBIGUOUS_COLUMN, "column reference \"" + column + "\" is ambiguous").at(position);
+    return new SqlException(
+            SqlState.AMBIGUOUS_COLUMN, "column reference \"" + column + "\" is ambiguous")
+        .at(position);
   }
 
   /** Both lists together, which must not use a name twice. */
   static List<Range> concat(List<Range> left, List<Range> right) {
     for (Range one : right) {
       for (Range other : left) {
-        boolean differentTables = one.schema != null && other.schema != null && !one.schema.equals(other.schema);
+        boolean differentTables =
+            one.schema != null && other.schema != null && !one.schema.equals(other.schema);
         if (one.name != null && one.name.equals(other.name) && !differentTables) {
-          throw new SqlException(SqlState.DUPLICATE_ALIAS, "table name \"" + one.name + "\" specified more than once");
+          throw new SqlException(
+              SqlState.DUPLICATE_ALIAS, "table name \"" + one.name + "\" specified more than once");
         }
       }
     }

@@ -1,10 +1,13 @@
 package turntable.sql.bind;
 
+import turntable.sql.SqlException;
 import turntable.sql.plan.Expr;
 import turntable.sql.syntax.Expression;
-import turntable.sql.SqlException;
 
-/** An operand that the plan needs in several places. Each place gets its own copy, since a subquery's columns may be made only once. */
+/**
+ * An operand that the plan needs in several places. Each place gets its own copy, since a
+ * subquery's columns may be made only once.
+ */
 final class Repeated {
   private final Expression expression;
   private final Scope scope;
@@ -19,7 +22,9 @@ final class Repeated {
 
   Expr copy() {
     Expr value = scope.bind(expression);
-    if (used && scope.binding().isVolatile(value)) { throw SqlException.unsupported("a volatile operand of " + construct); }
+    if (used && scope.binding().isVolatile(value)) {
+      throw SqlException.unsupported("a volatile operand of " + construct);
+    }
     used = true;
     return value;
   }

@@ -1,34 +1,56 @@
 package turntable.sql.bind;
 
 import java.util.ArrayList;
-import turntable.sql.function.Casts;
-import turntable.sql.plan.Expr;
-import turntable.sql.syntax.Expression;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import turntable.sql.plan.Plan;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.function.Casts;
+import turntable.sql.plan.Expr;
+import turntable.sql.plan.Plan;
+import turntable.sql.syntax.Expression;
 import turntable.sql.type.SqlType;
 
-/** The names that an expression can see: this level's ranges first, then those of each enclosing level. */
-record Scope(Binding binding, @Nullable Scope parent, Block block, List<Range> ranges, Clause clause, @Nullable CommonTables tables) {
-  private static final Set<String> SYSTEM_COLUMNS = Set.of("ctid", "xmin", "xmax", "cmin", "cmax", "tableoid");
+/**
+ * The names that an expression can see: this level's ranges first, then those of each enclosing
+ * level.
+ */
+record Scope(
+    Binding binding,
+    @Nullable Scope parent,
+    Block block,
+    List<Range> ranges,
+    Clause clause,
+    @Nullable CommonTables tables) {
+  private static final Set<String> SYSTEM_COLUMNS =
+      Set.of("ctid", "xmin", "xmax", "cmin", "cmax", "tableoid");
 
-  static Scope root(Binding binding) { return new Scope(binding, null, new Block(), List.of(), Clause.FROM, null); }
+  static Scope root(Binding binding) {
+    return new Scope(binding, null, new Block(), List.of(), Clause.FROM, null);
+  }
 
   /** The scope of a query inside this one. */
-  Scope nested() { return new Scope(binding, this, new Block(), List.of(), Clause.FROM, tables); }
+  Scope nested() {
+    return new Scope(binding, this, new Block(), List.of(), Clause.FROM, tables);
+  }
 
-  Scope with(List<Range> visible) { return new Scope(binding, parent, block, visible, clause, tables); }
+  Scope with(List<Range> visible) {
+    return new Scope(binding, parent, block, visible, clause, tables);
+  }
 
-  Scope with(CommonTables visible) { return new Scope(binding, parent, block, ranges, clause, visible); }
+  Scope with(CommonTables visible) {
+    return new Scope(binding, parent, block, ranges, clause, visible);
+  }
 
-  Scope in(Clause place) { return new Scope(binding, parent, block, ranges, place, tables); }
+  Scope in(Clause place) {
+    return new Scope(binding, parent, block, ranges, place, tables);
+  }
 
   /** The result may still be a literal or parameter of unknown type. */
-  Expr bind(Expression expression) { return ExpressionBinder.bind(expression, this); }
+  Expr bind(Expression expression) {
+    return ExpressionBinder.bind(expression, this);
+  }
 
   List<Expr> bind(List<Expression> expressions) {
     List<Expr> bound = new ArrayList<>(expressions.size());
@@ -37,38 +59,67 @@ record Scope(Binding binding, @Nullable Scope parent, Block block, List<Range> r
   }
 
   /** Binds, taking a value of unknown type as text. */
-  Expr typed(Expression expression) { return Coercions.typed(binding, bind(expression)); }
+  Expr typed(Expression expression) {
+    return Coercions.typed(binding, bind(expression));
+  }
 
-  Expr condition(Expression expression) { return argument(expression, SqlType.BOOL, clause.toString()); }
+  Expr condition(Expression expression) {
+    return argument(expression, SqlType.BOOL, clause.toString());
+  }
 
   /** Binds the argument of a construct that takes only one type. */
   Expr argument(Expression expression, SqlType type, String construct) {
     Expr value = bind(expression);
     try {
       Expr converted = Coercions.attempt(binding, value, type, Casts.Context.ASSIGNMENT);
-      if (converted != null) { return converted; }
-      throw new SqlException(SqlState.DATATYPE_MISMATCH, "argument of " + construct + " must be type " + Coercions.name(type) + ", not type " + Coercions.name(value.type()));
+      if (converted != null) {
+        return converted;
+      }
+      throw new SqlException(
+          SqlState.DATATYPE_MISMATCH,
+          "argument of "
+              + construct
+              + " must be type "
+              + Coercions.name(type)
+              + ", not type "
+              + Coercions.name(value.type()));
     } catch (SqlException e) {
       throw e.at(expression.position());
     }
   }
 
-  Plan filter(Plan input, @Nullable Expression where) { return where == null ? input : new Plan.Filter(input, in(Clause.WHERE).condition(where)); }
+  Plan filter(Plan input, @Nullable Expression where) {
+    return where == null ? input : new Plan.Filter(input, in(Clause.WHERE).condition(where));
+  }
 
   Expr column(List<String> parts, int position) {
-    if (clause == Clause.DEFAULT) { throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "cannot use column reference in DEFAULT expression").at(position); }
+    if (clause == Clause.DEFAULT) {
+      throw new SqlException(
+              SqlState.FEATURE_NOT_SUPPORTED, "cannot use column reference in DEFAULT expression")
+          .at(position);
+    }
     String name = parts.getLast();
-    Expr found = parts.size() == 1 ? bare(name, position) : range(parts.subList(0, parts.size() - 1), position).find(name, position);
-    if (found != null) { return found; }
-    if (SYSTEM_COLUMNS.contains(name)) { throw SqlException.unsupported("system column " + name).at(position); }
+    Expr found =
+        parts.size() == 1
+            ? bare(name, position)
+            : range(parts.subList(0, parts.size() - 1), position).find(name, position);
+    if (found != null) {
+      return found;
+    }
+    if (SYSTEM_COLUMNS.contains(name)) {
+      throw SqlException.unsupported("system column " + name).at(position);
+    }
     String shown = parts.size() == 1 ? '"' + name + '"' : parts.get(parts.size() - 2) + "." + name;
-    throw new SqlException(SqlState.UNDEFINED_COLUMN, "column " + shown + " does not exist").at(position);
+    throw new SqlException(SqlState.UNDEFINED_COLUMN, "column " + shown + " does not exist")
+        .at(position);
   }
 
   private @Nullable Expr bare(String name, int position) {
     for (Scope level = this; level != null; level = level.parent) {
       Expr found = level.local(name, position);
-      if (found != null) { return found; }
+      if (found != null) {
+        return found;
+      }
     }
     Range range = findRange(List.of(name), position);
     return range == null ? null : CompositeBinder.wholeRow(range, binding);
@@ -80,7 +131,9 @@ record Scope(Binding binding, @Nullable Scope parent, Block block, List<Range> r
     for (Range range : ranges) {
       Expr value = range.bare() ? range.find(name, position) : null;
       if (value != null) {
-        if (found != null) { throw Range.ambiguous(name, position); }
+        if (found != null) {
+          throw Range.ambiguous(name, position);
+        }
         found = value;
       }
     }
@@ -89,20 +142,33 @@ record Scope(Binding binding, @Nullable Scope parent, Block block, List<Range> r
 
   Range range(List<String> qualifier, int position) {
     Range range = findRange(qualifier, position);
-    if (range != null) { return range; }
-    throw new SqlException(SqlState.UNDEFINED_TABLE, "missing FROM-clause entry for table \"" + qualifier.getLast() + '"').at(position);
+    if (range != null) {
+      return range;
+    }
+    throw new SqlException(
+            SqlState.UNDEFINED_TABLE,
+            "missing FROM-clause entry for table \"" + qualifier.getLast() + '"')
+        .at(position);
   }
 
   private @Nullable Range findRange(List<String> qualifier, int position) {
     for (Scope level = this; level != null; level = level.parent) {
       Range found = null;
       for (Range range : level.ranges) {
-        if (qualifier.getLast().equals(range.name()) && (qualifier.size() == 1 || qualifier.getFirst().equals(range.schema()))) {
-          if (found != null) { throw new SqlException(SqlState.AMBIGUOUS_ALIAS, "table reference \"" + range.name() + "\" is ambiguous").at(position); }
+        if (qualifier.getLast().equals(range.name())
+            && (qualifier.size() == 1 || qualifier.getFirst().equals(range.schema()))) {
+          if (found != null) {
+            throw new SqlException(
+                    SqlState.AMBIGUOUS_ALIAS,
+                    "table reference \"" + range.name() + "\" is ambiguous")
+                .at(position);
+          }
           found = range;
         }
       }
-      if (found != null) { return found; }
+      if (found != null) {
+        return found;
+      }
     }
     return null;
   }

@@ -1,36 +1,39 @@
 package turntable.sql.bind;
 
 import java.util.ArrayList;
-import turntable.sql.plan.Expr;
-import turntable.sql.syntax.Expression;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
-import turntable.sql.syntax.Query;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
-import turntable.sql.type.SqlType;
 import turntable.sql.StatementLimits;
-import java.util.function.UnaryOperator;
-
-import turntable.sql.syntax.Expression.LiteralKind;
-import turntable.sql.syntax.Expression.Literal;
-import turntable.sql.syntax.Expression.ColumnName;
-import turntable.sql.syntax.Expression.Star;
-import turntable.sql.syntax.Expression.Subquery;
-import turntable.sql.syntax.Expression.ExistsQuery;
-import turntable.sql.syntax.Expression.ArrayQuery;
+import turntable.sql.plan.Expr;
+import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.Expression.ArrayOf;
-import turntable.sql.syntax.Expression.RowOf;
-import turntable.sql.syntax.Expression.Subscript;
-import turntable.sql.syntax.Expression.Slice;
-import turntable.sql.syntax.Expression.FieldOf;
+import turntable.sql.syntax.Expression.ArrayQuery;
+import turntable.sql.syntax.Expression.CaseWhen;
 import turntable.sql.syntax.Expression.Cast;
 import turntable.sql.syntax.Expression.Collate;
-import turntable.sql.syntax.Expression.CaseWhen;
-import turntable.sql.syntax.Expression.SpecialForm;
+import turntable.sql.syntax.Expression.ColumnName;
+import turntable.sql.syntax.Expression.ExistsQuery;
+import turntable.sql.syntax.Expression.FieldOf;
 import turntable.sql.syntax.Expression.FunctionCall;
-/** The items that a query computes for each row: those that it returns, then hidden ones that it only sorts by. */
+import turntable.sql.syntax.Expression.Literal;
+import turntable.sql.syntax.Expression.LiteralKind;
+import turntable.sql.syntax.Expression.RowOf;
+import turntable.sql.syntax.Expression.Slice;
+import turntable.sql.syntax.Expression.SpecialForm;
+import turntable.sql.syntax.Expression.Star;
+import turntable.sql.syntax.Expression.Subquery;
+import turntable.sql.syntax.Expression.Subscript;
+import turntable.sql.syntax.Query;
+import turntable.sql.type.SqlType;
+
+/**
+ * The items that a query computes for each row: those that it returns, then hidden ones that it
+ * only sorts by.
+ */
 final class SelectList {
   private static final String NO_NAME = "?column?";
 
@@ -48,33 +51,56 @@ final class SelectList {
     List<Field> items = new ArrayList<>();
     for (Query.Item item : written) {
       List<Field> fields = expand(item.value(), scope);
-      items.addAll(item.alias() == null || isStar(item.value()) ? fields : List.of(new Field(item.alias(), fields.getFirst().value())));
+      items.addAll(
+          item.alias() == null || isStar(item.value())
+              ? fields
+              : List.of(new Field(item.alias(), fields.getFirst().value())));
       if (items.size() > StatementLimits.MAX_COLUMNS) {
-        throw new SqlException(SqlState.TOO_MANY_COLUMNS, "target lists can have at most " + StatementLimits.MAX_COLUMNS + " entries");
+        throw new SqlException(
+            SqlState.TOO_MANY_COLUMNS,
+            "target lists can have at most " + StatementLimits.MAX_COLUMNS + " entries");
       }
     }
     return items;
   }
 
-  private static boolean isStar(Expression expression) { return expression instanceof Star || (expression instanceof FieldOf access && access.field() == null); }
+  private static boolean isStar(Expression expression) {
+    return expression instanceof Star
+        || (expression instanceof FieldOf access && access.field() == null);
+  }
 
   /** The columns of a star, or else the one value. */
   static List<Field> expand(Expression expression, Scope scope) {
     if (expression instanceof Star(var qualifier, var position)) {
-      if (!qualifier.isEmpty()) { return scope.range(qualifier, position).readAll(); }
-      if (scope.ranges().isEmpty()) { throw new SqlException(SqlState.SYNTAX_ERROR, "SELECT * with no tables specified is not valid").at(position); }
+      if (!qualifier.isEmpty()) {
+        return scope.range(qualifier, position).readAll();
+      }
+      if (scope.ranges().isEmpty()) {
+        throw new SqlException(
+                SqlState.SYNTAX_ERROR, "SELECT * with no tables specified is not valid")
+            .at(position);
+      }
       return JoinBinder.bareFields(scope.ranges());
     }
-    if (expression instanceof FieldOf access && access.field() == null) { return CompositeBinder.fields(scope.bind(access.row()), scope.binding()); }
+    if (expression instanceof FieldOf access && access.field() == null) {
+      return CompositeBinder.fields(scope.bind(access.row()), scope.binding());
+    }
     Expr value = scope.bind(expression);
     boolean named = expression instanceof Subquery && value instanceof Expr.ScalarSubquery;
-    return List.of(new Field(named ? ((Expr.ScalarSubquery) value).query().output().getFirst().name() : label(expression), value));
+    return List.of(
+        new Field(
+            named
+                ? ((Expr.ScalarSubquery) value).query().output().getFirst().name()
+                : label(expression),
+            value));
   }
 
   /** The name that PostgreSQL gives an item without an alias. */
   static String label(Expression expression) {
     String name = ownName(expression);
-    if (name != null) { return name; }
+    if (name != null) {
+      return name;
+    }
     return switch (expression) {
       case Cast cast -> cast.type().name().name();
       case CaseWhen _ -> "case";
@@ -108,39 +134,63 @@ final class SelectList {
 
   private static String firstLabel(Query query) {
     Query.Body body = query.body();
-    while (body instanceof Query.Combination combination) { body = combination.left().body(); }
-    if (!(body instanceof Query.Select select)) { return "column1"; }
+    while (body instanceof Query.Combination combination) {
+      body = combination.left().body();
+    }
+    if (!(body instanceof Query.Select select)) {
+      return "column1";
+    }
     Query.Item first = select.items().getFirst();
     return first.alias() != null ? first.alias() : label(first.value());
   }
 
-  List<Field> items() { return items; }
+  List<Field> items() {
+    return items;
+  }
 
-  int visible() { return visible; }
+  int visible() {
+    return visible;
+  }
 
-  boolean hasHidden() { return items.size() > visible; }
+  boolean hasHidden() {
+    return items.size() > visible;
+  }
 
-  void replaceValues(UnaryOperator<Expr> change) { items.replaceAll(item -> new Field(item.name(), change.apply(item.value()))); }
+  void replaceValues(UnaryOperator<Expr> change) {
+    items.replaceAll(item -> new Field(item.name(), change.apply(item.value())));
+  }
 
-  /** The item that an entry of ORDER BY or DISTINCT ON stands for, which is added if there is none. */
+  /**
+   * The item that an entry of ORDER BY or DISTINCT ON stands for, which is added if there is none.
+   */
   int find(Expression entry, String clause) {
     int index = byNameOrNumber(entry, clause);
-    if (index >= 0) { return index; }
+    if (index >= 0) {
+      return index;
+    }
     Expr value = scope.bind(entry);
     index = Field.values(items).indexOf(value);
-    if (index < 0) { items.add(new Field(NO_NAME, value)); }
+    if (index < 0) {
+      items.add(new Field(NO_NAME, value));
+    }
     return index >= 0 ? index : items.size() - 1;
   }
 
   /** The item that a bare name or a number stands for, or -1. */
   int byNameOrNumber(Expression entry, String clause) {
-    if (entry instanceof Literal literal) { return byNumber(literal, clause); }
-    if (!(entry instanceof ColumnName(var parts, var position)) || parts.size() > 1) { return -1; }
+    if (entry instanceof Literal literal) {
+      return byNumber(literal, clause);
+    }
+    if (!(entry instanceof ColumnName(var parts, var position)) || parts.size() > 1) {
+      return -1;
+    }
     int found = -1;
     for (int i = visible - 1; i >= 0; i--) {
       if (items.get(i).name().equals(parts.getFirst())) {
         if (found >= 0 && !items.get(found).value().equals(items.get(i).value())) {
-          throw new SqlException(SqlState.AMBIGUOUS_COLUMN, clause + " \"" + parts.getFirst() + "\" is ambiguous").at(position);
+          throw new SqlException(
+                  SqlState.AMBIGUOUS_COLUMN, clause + " \"" + parts.getFirst() + "\" is ambiguous")
+              .at(position);
         }
         found = i;
       }
@@ -149,12 +199,17 @@ final class SelectList {
   }
 
   private int byNumber(Literal literal, String clause) {
-    if (literal.kind() != LiteralKind.NUMBER || !Literal.numberType(literal.text()).equals(SqlType.INT4)) {
-      throw new SqlException(SqlState.SYNTAX_ERROR, "non-integer constant in " + clause).at(literal.position());
+    if (literal.kind() != LiteralKind.NUMBER
+        || !Literal.numberType(literal.text()).equals(SqlType.INT4)) {
+      throw new SqlException(SqlState.SYNTAX_ERROR, "non-integer constant in " + clause)
+          .at(literal.position());
     }
     int number = Integer.parseInt(literal.text());
     if (number < 1 || number > visible) {
-      throw new SqlException(SqlState.INVALID_COLUMN_REFERENCE, clause + " position " + number + " is not in select list").at(literal.position());
+      throw new SqlException(
+              SqlState.INVALID_COLUMN_REFERENCE,
+              clause + " position " + number + " is not in select list")
+          .at(literal.position());
     }
     return number - 1;
   }

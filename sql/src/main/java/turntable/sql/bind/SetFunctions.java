@@ -1,41 +1,63 @@
 package turntable.sql.bind;
 
 import java.util.ArrayList;
-import turntable.sql.plan.Column;
-import turntable.sql.plan.Expr;
-import turntable.sql.syntax.Expression;
-import turntable.sql.syntax.FromItem;
-import turntable.sql.function.Functions;
-import java.util.stream.IntStream;
 import java.util.List;
-import turntable.sql.plan.Plan;
-import turntable.sql.plan.SortKey;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
-import turntable.sql.type.SqlType;
-import java.util.stream.Stream;
+import turntable.sql.function.Functions;
 import turntable.sql.function.TableFunction;
-
+import turntable.sql.plan.Column;
+import turntable.sql.plan.Expr;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Plans;
+import turntable.sql.plan.SortKey;
+import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.Expression.FunctionCall;
+import turntable.sql.syntax.FromItem;
+import turntable.sql.type.SqlType;
+
 /** Functions as sources of rows, in FROM and in the select list. */
 final class SetFunctions {
   private SetFunctions() {}
 
-  /** Leaves the call with its query level, where equal calls advance together and so share their rows. */
+  /**
+   * Leaves the call with its query level, where equal calls advance together and so share their
+   * rows.
+   */
   static Expr inSelectList(FunctionCall call, Scope scope) {
-    if (scope.clause() != Clause.SELECT) { throw scope.clause().forbids("set-returning functions", SqlState.FEATURE_NOT_SUPPORTED, 0); }
-    Plan.FunctionScan made = scan(CallBinder.name(call), scope.bind(call.arguments()), scope.binding());
+    if (scope.clause() != Clause.SELECT) {
+      throw scope.clause().forbids("set-returning functions", SqlState.FEATURE_NOT_SUPPORTED, 0);
+    }
+    Plan.FunctionScan made =
+        scan(CallBinder.name(call), scope.bind(call.arguments()), scope.binding());
     scope.block().rejectSetFunctions(made.arguments(), "the arguments of another", 0);
     List<Plan.FunctionScan> scans = scope.block().setFunctions;
-    Plan.FunctionScan scan = scans.stream().filter(known -> known.function().equals(made.function()) && known.arguments().equals(made.arguments())).findFirst().orElse(made);
-    if (!scans.contains(scan)) { scans.add(scan); }
-    return scan.output().size() == 1 ? new Expr.Reference(scan.output().getFirst()) : scope.binding().row(Field.of(scan.output()));
+    Plan.FunctionScan scan =
+        scans.stream()
+            .filter(known ->
+                known.function().equals(made.function())
+                    && known.arguments().equals(made.arguments()))
+            .findFirst()
+            .orElse(made);
+    if (!scans.contains(scan)) {
+      scans.add(scan);
+    }
+    return scan.output().size() == 1
+        ? new Expr.Reference(scan.output().getFirst())
+        : scope.binding().row(Field.of(scan.output()));
   }
 
   private static Plan.FunctionScan scan(String name, List<Expr> arguments, Binding binding) {
     TableFunction function = Functions.table(name, Coercions.types(arguments));
-    List<Column> output = IntStream.range(0, function.columnNames().size()).mapToObj(i -> binding.column(function.columnNames().get(i), function.columnTypes().get(i))).toList();
-    return new Plan.FunctionScan(function, Coercions.arguments(binding, arguments, function.parameters()), false, output);
+    List<Column> output =
+        IntStream.range(0, function.columnNames().size())
+            .mapToObj(
+                i -> binding.column(function.columnNames().get(i), function.columnTypes().get(i)))
+            .toList();
+    return new Plan.FunctionScan(
+        function, Coercions.arguments(binding, arguments, function.parameters()), false, output);
   }
 
   static Rows inFrom(FromItem.FunctionRows item, Scope scope) {
@@ -44,33 +66,51 @@ final class SetFunctions {
     item.calls().forEach(call -> sources.addAll(sources(call, scope.in(Clause.FROM_FUNCTION))));
     Plan plan = sideBySide(sources, item.ordinality(), binding);
     String function = SelectList.label(item.calls().getFirst());
-    FromItem.Alias alias = item.alias() != null ? item.alias() : new FromItem.Alias(function, List.of());
+    FromItem.Alias alias =
+        item.alias() != null ? item.alias() : new FromItem.Alias(function, List.of());
     List<Field> fields = Field.of(plan.output());
     boolean single = fields.size() == (item.ordinality() ? 2 : 1);
     // A lone value takes the alias as its name, unless the function names it.
-    if (single && fields.getFirst().name().equals(function)) { fields.set(0, new Field(alias.name(), fields.getFirst().value())); }
+    if (single && fields.getFirst().name().equals(function)) {
+      fields.set(0, new Field(alias.name(), fields.getFirst().value()));
+    }
     scope.block().addInputs(alias.name(), plan.output());
-    return new Rows(plan, List.of(Range.aliased(alias, fields).with(new Range.WholeRow(null, false, fields.size() == 1))), true);
+    return new Rows(
+        plan,
+        List.of(
+            Range.aliased(alias, fields).with(new Range.WholeRow(null, false, fields.size() == 1))),
+        true);
   }
 
   private static List<Plan> sources(Expression expression, Scope scope) {
     Binding binding = scope.binding();
-    if (!(expression instanceof FunctionCall call) || Functions.kind(CallBinder.name(call)) != Functions.Kind.TABLE) {
-      return List.of(binding.project(FromBinder.ONE_ROW, List.of(new Field(SelectList.label(expression), scope.typed(expression)))));
+    if (!(expression instanceof FunctionCall call)
+        || Functions.kind(CallBinder.name(call)) != Functions.Kind.TABLE) {
+      return List.of(
+          binding.project(
+              FromBinder.ONE_ROW,
+              List.of(new Field(SelectList.label(expression), scope.typed(expression)))));
     }
     try {
       CallBinder.rejectAggregateSyntax(call);
       String name = CallBinder.name(call);
       List<Expr> arguments = scope.bind(call.arguments());
-      return name.equals("unnest") && arguments.size() > 1 ? arguments.stream().<Plan>map(array -> scan(name, List.of(array), binding)).toList() : List.of(scan(name, arguments, binding));
+      return name.equals("unnest") && arguments.size() > 1
+          ? arguments.stream().<Plan>map(array -> scan(name, List.of(array), binding)).toList()
+          : List.of(scan(name, arguments, binding));
     } catch (SqlException e) {
       throw e.at(call.position());
     }
   }
 
-  /** Puts the sources' nth rows beside each other, until the longest ends. The row number comes last, if it is wanted. */
+  /**
+   * Puts the sources' nth rows beside each other, until the longest ends. The row number comes
+   * last, if it is wanted.
+   */
   static Plan sideBySide(List<? extends Plan> sources, boolean ordinality, Binding binding) {
-    if (sources.size() == 1) { return ordinality ? numbered(sources.getFirst(), binding) : sources.getFirst(); }
+    if (sources.size() == 1) {
+      return ordinality ? numbered(sources.getFirst(), binding) : sources.getFirst();
+    }
     binding.descend(sources.size());
     binding.ascend(sources.size());
     Plan joined = numbered(sources.getFirst(), binding);
@@ -78,18 +118,32 @@ final class SetFunctions {
     for (Plan source : sources.subList(1, sources.size())) {
       Plan next = numbered(source, binding);
       Expr nextNumber = new Expr.Reference(next.output().getLast());
-      joined = new Plan.Join(Plan.JoinKind.FULL, joined, next, new Expr.Compare(Expr.Comparison.EQUAL, number, nextNumber), false);
+      joined =
+          new Plan.Join(
+              Plan.JoinKind.FULL,
+              joined,
+              next,
+              new Expr.Compare(Expr.Comparison.EQUAL, number, nextNumber),
+              false);
       number = new Expr.Coalesce(List.of(number, nextNumber), SqlType.INT8);
     }
-    List<Plan.Assignment> columns = Plans.passOn(sources.stream().flatMap(source -> source.output().stream()).toList());
-    if (ordinality) { columns.add(binding.assignment("ordinality", number)); }
-    return new Plan.Project(new Plan.Sort(joined, List.of(new SortKey(number, false, false))), columns);
+    List<Plan.Assignment> columns =
+        Plans.passOn(sources.stream().flatMap(source -> source.output().stream()).toList());
+    if (ordinality) {
+      columns.add(binding.assignment("ordinality", number));
+    }
+    return new Plan.Project(
+        new Plan.Sort(joined, List.of(new SortKey(number, false, false))), columns);
   }
 
   private static Plan numbered(Plan source, Binding binding) {
     Column number = binding.column("ordinality", SqlType.INT8);
     if (source instanceof Plan.FunctionScan scan) {
-      return new Plan.FunctionScan(scan.function(), scan.arguments(), true, Stream.concat(scan.output().stream(), Stream.of(number)).toList());
+      return new Plan.FunctionScan(
+          scan.function(),
+          scan.arguments(),
+          true,
+          Stream.concat(scan.output().stream(), Stream.of(number)).toList());
     }
     List<Plan.Assignment> columns = Plans.passOn(source.output());
     columns.add(new Plan.Assignment(number, new Expr.Constant(1L, SqlType.INT8)));

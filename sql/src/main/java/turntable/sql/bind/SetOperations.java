@@ -2,15 +2,17 @@ package turntable.sql.bind;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import turntable.sql.function.Casts;
-import turntable.sql.plan.Column;
 import java.util.Deque;
-import java.util.stream.IntStream;
 import java.util.List;
-import turntable.sql.plan.Plan;
-import turntable.sql.syntax.Query;
+import java.util.stream.IntStream;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.function.Casts;
+import turntable.sql.plan.Column;
+import turntable.sql.plan.Exprs;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Plans;
+import turntable.sql.syntax.Query;
 import turntable.sql.type.SqlType;
 
 /** UNION, INTERSECT and EXCEPT. Types are settled pair by pair from the left, as in PostgreSQL. */
@@ -20,7 +22,10 @@ final class SetOperations {
   static Plan bind(Query.Combination last, Scope scope) {
     Binding binding = scope.binding();
     Deque<Query.Combination> steps = new ArrayDeque<>(List.of(last));
-    while (QueryBinder.isBare(steps.getFirst().left()) && steps.getFirst().left().body() instanceof Query.Combination earlier) { steps.addFirst(earlier); }
+    while (QueryBinder.isBare(steps.getFirst().left())
+        && steps.getFirst().left().body() instanceof Query.Combination earlier) {
+      steps.addFirst(earlier);
+    }
     // A run holds operands of the same types under one associative operation.
     List<Plan> run = new ArrayList<>(List.of(QueryBinder.untyped(steps.getFirst().left(), scope)));
     Query.Combination previous = null;
@@ -29,8 +34,18 @@ final class SetOperations {
       Plan next = QueryBinder.untyped(step.right(), scope);
       List<Column> columns = run.getFirst().output();
       List<SqlType> types = commonTypes(step.kind(), columns, next.output());
-      if (previous == null || previous.kind() != step.kind() || previous.all() != step.all() || step.kind() == Plan.SetKind.EXCEPT || !types.equals(Plans.types(columns))) {
-        run = new ArrayList<>(List.of(converted(previous == null ? run.getFirst() : combine(run, previous, binding), types, binding)));
+      if (previous == null
+          || previous.kind() != step.kind()
+          || previous.all() != step.all()
+          || step.kind() == Plan.SetKind.EXCEPT
+          || !types.equals(Plans.types(columns))) {
+        run =
+            new ArrayList<>(
+                List.of(
+                    converted(
+                        previous == null ? run.getFirst() : combine(run, previous, binding),
+                        types,
+                        binding)));
         binding.descend(1);
         levels++;
       }
@@ -42,16 +57,30 @@ final class SetOperations {
   }
 
   private static Plan combine(List<Plan> run, Query.Combination how, Binding binding) {
-    if (how.kind() != Plan.SetKind.UNION || !how.all()) { Exprs.references(run.getFirst().output()).forEach(column -> Coercions.comparable(binding, column, false)); }
-    return Trees.balanced(run, (left, right) -> new Plan.SetOperation(how.kind(), how.all(), left, right, binding.copies(left.output())));
+    if (how.kind() != Plan.SetKind.UNION || !how.all()) {
+      Exprs.references(run.getFirst().output())
+          .forEach(column -> Coercions.comparable(binding, column, false));
+    }
+    return Trees.balanced(
+        run,
+        (left, right) ->
+            new Plan.SetOperation(
+                how.kind(), how.all(), left, right, binding.copies(left.output())));
   }
 
   static List<SqlType> commonTypes(Plan.SetKind kind, List<Column> left, List<Column> right) {
-    if (left.size() != right.size()) { throw new SqlException(SqlState.SYNTAX_ERROR, "each " + kind + " query must have the same number of columns"); }
-    return IntStream.range(0, left.size()).mapToObj(i -> Casts.commonType(List.of(left.get(i).type(), right.get(i).type()), kind.name())).toList();
+    if (left.size() != right.size()) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "each " + kind + " query must have the same number of columns");
+    }
+    return IntStream.range(0, left.size())
+        .mapToObj(
+            i -> Casts.commonType(List.of(left.get(i).type(), right.get(i).type()), kind.name()))
+        .toList();
   }
 
   static Plan converted(Plan query, List<SqlType> types, Binding binding) {
-    return Coercions.mapColumns(binding, query, (i, value) -> Coercions.exact(binding, value, types.get(i)));
+    return Coercions.mapColumns(
+        binding, query, (i, value) -> Coercions.exact(binding, value, types.get(i)));
   }
 }

@@ -1,33 +1,35 @@
 package turntable.sql.bind;
 
-import turntable.sql.plan.Expr;
-import turntable.sql.plan.Plans;
-
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import turntable.sql.plan.Column;
-import turntable.sql.schema.Definition;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.stream.IntStream;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import turntable.sql.schema.Namespace;
-import turntable.sql.plan.Plan;
-import turntable.sql.syntax.QualifiedName;
-import turntable.sql.schema.Relation;
 import java.util.Set;
-import turntable.sql.plan.Source;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
-import turntable.sql.type.SqlType;
-import java.util.function.Supplier;
-
 import turntable.sql.plan.BoundStatement.Use;
+import turntable.sql.plan.Column;
+import turntable.sql.plan.Expr;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Plans;
+import turntable.sql.plan.Source;
 import turntable.sql.schema.Access.Privilege;
-/** Looks relations up, numbers the sources that a statement reads, and notes the privileges that it needs. */
+import turntable.sql.schema.Definition;
+import turntable.sql.schema.Namespace;
+import turntable.sql.schema.Relation;
+import turntable.sql.syntax.QualifiedName;
+import turntable.sql.type.SqlType;
+
+/**
+ * Looks relations up, numbers the sources that a statement reads, and notes the privileges that it
+ * needs.
+ */
 final class Slots {
   static final String ROW_ID = "_row_id";
   static final String STAMP = "_stamp";
@@ -40,7 +42,9 @@ final class Slots {
   private final Set<Use> uses = new LinkedHashSet<>();
   private final Deque<Relation> openViews = new ArrayDeque<>();
 
-  Slots(Namespace namespace) { this.namespace = namespace; }
+  Slots(Namespace namespace) {
+    this.namespace = namespace;
+  }
 
   Relation find(QualifiedName name) {
     for (String schema : name.schema() != null ? List.of(name.schema()) : searchPath()) {
@@ -50,31 +54,38 @@ final class Slots {
         return relation;
       }
     }
-    throw new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist").at(name.position());
+    throw new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist")
+        .at(name.position());
   }
 
   private List<String> searchPath() {
-    return !openViews.isEmpty() && openViews.getLast().definition() instanceof Definition.View view ? view.searchPath() : namespace.searchPath();
+    return !openViews.isEmpty() && openViews.getLast().definition() instanceof Definition.View view
+        ? view.searchPath()
+        : namespace.searchPath();
   }
 
-  void dependOn(Relation relation) { dependencies.put(relation.id(), relation); }
+  void dependOn(Relation relation) {
+    dependencies.put(relation.id(), relation);
+  }
 
   void need(Relation relation, Privilege privilege) {
     uses.add(new Use(relation.id(), openViews.isEmpty() ? 0 : openViews.getLast().id(), privilege));
   }
 
   /** Binds the default of an identity column, whose sequence anyone who may insert can use. */
-Expr withoutPrivileges(Supplier<Expr> value) {
-Set<Use> before = Set.copyOf(uses);
-Expr bound = value.get();
-uses.retainAll(before);
-return bound;
-}
+  Expr withoutPrivileges(Supplier<Expr> value) {
+    Set<Use> before = Set.copyOf(uses);
+    Expr bound = value.get();
+    uses.retainAll(before);
+    return bound;
+  }
 
-/** Binds a view's query under its own search path and its owner's privileges. */
+  /** Binds a view's query under its own search path and its owner's privileges. */
   Plan insideView(Relation view, Supplier<Plan> query) {
     if (openViews.stream().anyMatch(open -> open.id() == view.id())) {
-      throw new SqlException(SqlState.INVALID_OBJECT_DEFINITION, "infinite recursion detected in rules for relation \"" + view.name() + '"');
+      throw new SqlException(
+          SqlState.INVALID_OBJECT_DEFINITION,
+          "infinite recursion detected in rules for relation \"" + view.name() + '"');
     }
     openViews.addLast(view);
     Plan plan = query.get();
@@ -83,7 +94,9 @@ return bound;
   }
 
   /** The one slot that all reads of a relation share. */
-  int forReading(Relation relation, Supplier<Source> source) { return readSlots.computeIfAbsent(relation.id(), _ -> add(relation, source.get())); }
+  int forReading(Relation relation, Supplier<Source> source) {
+    return readSlots.computeIfAbsent(relation.id(), _ -> add(relation, source.get()));
+  }
 
   int add(Relation relation, Source source) {
     sources.add(source);
@@ -92,7 +105,9 @@ return bound;
   }
 
   /** Fills in a slot that had to be numbered before all of its columns were known. */
-  void replace(int slot, Source source) { sources.set(slot, source); }
+  void replace(int slot, Source source) {
+    sources.set(slot, source);
+  }
 
   static Source stored(Source.Role role, Definition.Table table) {
     List<String> names = new ArrayList<>();
@@ -107,24 +122,38 @@ return bound;
   }
 
   static Source keyless(Source.Role role, List<Column> columns) {
-    return new Source(role, columns.stream().map(Column::name).toList(), Plans.types(columns), List.of());
+    return new Source(
+        role, columns.stream().map(Column::name).toList(), Plans.types(columns), List.of());
   }
 
   /** The places of the primary key's columns among the table's. */
   static List<Integer> primaryKey(Definition.Table table) {
-    if (table.primaryKey() == null) { return List.of(); }
+    if (table.primaryKey() == null) {
+      return List.of();
+    }
     List<Integer> ids = table.columns().stream().map(Definition.TableColumn::id).toList();
     return table.primaryKey().columnIds().stream().map(ids::indexOf).toList();
   }
 
   /** A scan of a slot's first columns. */
-  static Plan scan(int slot, List<Column> columns) { return new Plan.Scan(slot, IntStream.range(0, columns.size()).boxed().toList(), List.copyOf(columns)); }
+  static Plan scan(int slot, List<Column> columns) {
+    return new Plan.Scan(
+        slot, IntStream.range(0, columns.size()).boxed().toList(), List.copyOf(columns));
+  }
 
-  List<Source> sources() { return List.copyOf(sources); }
+  List<Source> sources() {
+    return List.copyOf(sources);
+  }
 
-  List<Relation> relations() { return List.copyOf(relations); }
+  List<Relation> relations() {
+    return List.copyOf(relations);
+  }
 
-  List<Relation> dependencies() { return List.copyOf(dependencies.values()); }
+  List<Relation> dependencies() {
+    return List.copyOf(dependencies.values());
+  }
 
-  List<Use> uses() { return List.copyOf(uses); }
+  List<Use> uses() {
+    return List.copyOf(uses);
+  }
 }

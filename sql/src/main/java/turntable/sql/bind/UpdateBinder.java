@@ -1,25 +1,26 @@
 package turntable.sql.bind;
 
-import turntable.sql.schema.Access;
-import turntable.sql.plan.BoundStatement;
-import turntable.sql.schema.Definition;
-import turntable.sql.plan.Expr;
-import turntable.sql.syntax.Expression;
-import turntable.sql.syntax.FromItem;
 import java.util.HashSet;
 import java.util.List;
-import turntable.sql.syntax.Modification;
-import org.jspecify.annotations.Nullable;
-import turntable.sql.plan.Plan;
-import turntable.sql.plan.Program;
-import turntable.sql.syntax.Query;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
-
+import turntable.sql.plan.BoundStatement;
+import turntable.sql.plan.Expr;
+import turntable.sql.plan.Exprs;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Program;
+import turntable.sql.schema.Access;
+import turntable.sql.schema.Definition;
+import turntable.sql.syntax.Expression;
+import turntable.sql.syntax.FromItem;
+import turntable.sql.syntax.Modification;
+import turntable.sql.syntax.Modification.Delete;
 import turntable.sql.syntax.Modification.SetClause;
 import turntable.sql.syntax.Modification.Update;
-import turntable.sql.syntax.Modification.Delete;
+import turntable.sql.syntax.Query;
+
 /** UPDATE and DELETE, which differ only in the row that they leave. */
 final class UpdateBinder {
   private final CommonTables tables;
@@ -30,7 +31,12 @@ final class UpdateBinder {
   private final ChangedRows changed;
   private final List<Field> extras;
 
-  private UpdateBinder(Modification statement, List<FromItem> from, @Nullable Expression where, List<Query.Item> returning, Scope root) {
+  private UpdateBinder(
+      Modification statement,
+      List<FromItem> from,
+      @Nullable Expression where,
+      List<Query.Item> returning,
+      Scope root) {
     tables = new CommonTables(statement.with(), root);
     Scope level = tables.scope().nested();
     target = WriteTarget.named(statement.target(), root.binding());
@@ -49,25 +55,33 @@ final class UpdateBinder {
   }
 
   static BoundStatement update(Update update, Scope root) {
-    UpdateBinder binder = new UpdateBinder(update, update.from(), update.where(), update.returning(), root);
+    UpdateBinder binder =
+        new UpdateBinder(update, update.from(), update.where(), update.returning(), root);
     binder.target.need(Access.Privilege.UPDATE);
-    return binder.finish(Program.Command.UPDATE, Program.Action.UPDATE, newRow(binder.target, binder.old, update.updates(), binder.scope));
+    return binder.finish(
+        Program.Command.UPDATE,
+        Program.Action.UPDATE,
+        newRow(binder.target, binder.old, update.updates(), binder.scope));
   }
 
   static BoundStatement delete(Delete delete, Scope root) {
-    UpdateBinder binder = new UpdateBinder(delete, delete.using(), delete.where(), delete.returning(), root);
+    UpdateBinder binder =
+        new UpdateBinder(delete, delete.using(), delete.where(), delete.returning(), root);
     binder.target.need(Access.Privilege.DELETE);
-    return binder.finish(Program.Command.DELETE, Program.Action.DELETE, Exprs.references(binder.old.columns()));
+    return binder.finish(
+        Program.Command.DELETE, Program.Action.DELETE, Exprs.references(binder.old.columns()));
   }
 
   private BoundStatement finish(Program.Command command, Program.Action action, List<Expr> newRow) {
     List<Field> changes = target.changes(WriteTarget.action(action), old, newRow);
     changes.addAll(extras);
-    return target.finish(command, tables.around(scope.binding().project(matches, changes)), null, changed);
+    return target.finish(
+        command, tables.around(scope.binding().project(matches, changes)), null, changed);
   }
 
   /** The old row after the clauses of a SET. */
-  static List<Expr> newRow(WriteTarget target, WriteTarget.OldRow old, List<SetClause> clauses, Scope outer) {
+  static List<Expr> newRow(
+      WriteTarget target, WriteTarget.OldRow old, List<SetClause> clauses, Scope outer) {
     Scope scope = outer.in(Clause.UPDATE);
     List<Expr> row = Exprs.references(old.columns());
     Set<Integer> assigned = new HashSet<>();
@@ -76,10 +90,21 @@ final class UpdateBinder {
         int index = target.indexOf(clause.columns().get(i));
         Definition.TableColumn column = target.columns().get(index);
         Expression written = clause.parenthesized() ? part(clause, i) : clause.value();
-        row.set(index, written != null ? target.assign(index, written, scope) : target.assign(index, subqueryColumn(clause, i, scope)));
-        if (!assigned.add(index)) { throw new SqlException(SqlState.SYNTAX_ERROR, "multiple assignments to same column \"" + column.name() + '"'); }
-        if (column.identity() == Definition.Identity.ALWAYS && !(written instanceof Expression.Default)) {
-          throw new SqlException(SqlState.GENERATED_ALWAYS, "column \"" + column.name() + "\" can only be updated to DEFAULT");
+        row.set(
+            index,
+            written != null
+                ? target.assign(index, written, scope)
+                : target.assign(index, subqueryColumn(clause, i, scope)));
+        if (!assigned.add(index)) {
+          throw new SqlException(
+              SqlState.SYNTAX_ERROR,
+              "multiple assignments to same column \"" + column.name() + '"');
+        }
+        if (column.identity() == Definition.Identity.ALWAYS
+            && !(written instanceof Expression.Default)) {
+          throw new SqlException(
+              SqlState.GENERATED_ALWAYS,
+              "column \"" + column.name() + "\" can only be updated to DEFAULT");
         }
       }
     }
@@ -88,11 +113,17 @@ final class UpdateBinder {
 
   /** One field of the row that several columns are set to, or null if that row is a subquery. */
   private static @Nullable Expression part(SetClause clause, int index) {
-    if (clause.value() instanceof Expression.Subquery) { return null; }
-    if (!(clause.value() instanceof Expression.RowOf row)) {
-      throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "source for a multiple-column UPDATE item must be a sub-SELECT or ROW() expression");
+    if (clause.value() instanceof Expression.Subquery) {
+      return null;
     }
-    if (row.fields().stream().anyMatch(Expression.Star.class::isInstance)) { throw SqlException.unsupported("a star in the row of a SET"); }
+    if (!(clause.value() instanceof Expression.RowOf row)) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "source for a multiple-column UPDATE item must be a sub-SELECT or ROW() expression");
+    }
+    if (row.fields().stream().anyMatch(Expression.Star.class::isInstance)) {
+      throw SqlException.unsupported("a star in the row of a SET");
+    }
     requireWidth(clause, row.fields().size());
     return row.fields().get(index);
   }
@@ -100,11 +131,18 @@ final class UpdateBinder {
   private static Expr subqueryColumn(SetClause clause, int index, Scope scope) {
     Plan query = SubqueryBinder.query(((Expression.Subquery) clause.value()).query(), scope);
     requireWidth(clause, query.output().size());
-    if (index > 0 && scope.binding().isVolatile(query)) { throw SqlException.unsupported("setting several columns from a volatile subquery"); }
-    return SubqueryBinder.scalar(scope.binding().project(query, Field.of(List.of(query.output().get(index)))));
+    if (index > 0 && scope.binding().isVolatile(query)) {
+      throw SqlException.unsupported("setting several columns from a volatile subquery");
+    }
+    return SubqueryBinder.scalar(
+        scope.binding().project(query, Field.of(List.of(query.output().get(index)))));
   }
 
   private static void requireWidth(SetClause clause, int width) {
-    if (width != clause.columns().size()) { throw new SqlException(SqlState.SYNTAX_ERROR, "number of columns does not match number of values").at(clause.value().position()); }
+    if (width != clause.columns().size()) {
+      throw new SqlException(
+              SqlState.SYNTAX_ERROR, "number of columns does not match number of values")
+          .at(clause.value().position());
+    }
   }
 }

@@ -1,36 +1,41 @@
 package turntable.sql.bind;
 
 import java.util.ArrayList;
-import turntable.sql.plan.BoundStatement;
-import turntable.sql.plan.Column;
-import turntable.sql.schema.Definition;
-import turntable.sql.plan.Expr;
-import turntable.sql.syntax.Expression;
-import turntable.sql.syntax.FromItem;
-import java.util.function.Function;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import turntable.sql.syntax.Modification;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import turntable.sql.parse.Parser;
-import turntable.sql.plan.Plan;
-import turntable.sql.plan.Program;
-import turntable.sql.schema.Relation;
-import turntable.sql.plan.Source;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
-import turntable.sql.type.SqlType;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-
+import turntable.sql.parse.Parser;
+import turntable.sql.plan.BoundStatement;
+import turntable.sql.plan.Column;
+import turntable.sql.plan.Expr;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Program;
+import turntable.sql.plan.Source;
 import turntable.sql.schema.Access.Privilege;
+import turntable.sql.schema.Definition;
 import turntable.sql.schema.Definition.TableColumn;
-/** The table that a statement writes or locks, and the layout of {@link Program.Write}'s queries for it. */
+import turntable.sql.schema.Relation;
+import turntable.sql.syntax.Expression;
+import turntable.sql.syntax.FromItem;
+import turntable.sql.syntax.Modification;
+import turntable.sql.type.SqlType;
+
+/**
+ * The table that a statement writes or locks, and the layout of {@link Program.Write}'s queries for
+ * it.
+ */
 final class WriteTarget {
   /** A stored row as a write reads it. */
   record OldRow(List<Column> columns, Column rowId, Column stamp) {
-    List<Column> all() { return Stream.concat(columns.stream(), Stream.of(rowId, stamp)).toList(); }
+    List<Column> all() {
+      return Stream.concat(columns.stream(), Stream.of(rowId, stamp)).toList();
+    }
   }
 
   private final Relation relation;
@@ -48,79 +53,157 @@ final class WriteTarget {
     this.slot = binding.slots().add(relation, Slots.stored(Source.Role.TARGET, table));
   }
 
-  static WriteTarget named(FromItem.Named name, Binding binding) { return new WriteTarget(binding.slots().find(name.name()), name.alias(), binding); }
+  static WriteTarget named(FromItem.Named name, Binding binding) {
+    return new WriteTarget(binding.slots().find(name.name()), name.alias(), binding);
+  }
 
   static Definition.Table definition(Relation relation) {
     return switch (relation.definition()) {
       case Definition.Table table -> table;
-      case Definition.View _ -> throw SqlException.unsupported("writing or locking rows through view \"" + relation.name() + '"');
-      case Definition.Sequence _ -> throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "cannot change sequence \"" + relation.name() + '"');
-      case Definition.SystemView _ -> throw new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied: \"" + relation.name() + "\" is a system catalog");
+      case Definition.View _ ->
+          throw SqlException.unsupported(
+              "writing or locking rows through view \"" + relation.name() + '"');
+      case Definition.Sequence _ ->
+          throw new SqlException(
+              SqlState.WRONG_OBJECT_TYPE, "cannot change sequence \"" + relation.name() + '"');
+      case Definition.SystemView _ ->
+          throw new SqlException(
+              SqlState.INSUFFICIENT_PRIVILEGE,
+              "permission denied: \"" + relation.name() + "\" is a system catalog");
     };
   }
 
-  Relation relation() { return relation; }
+  Relation relation() {
+    return relation;
+  }
 
-  Definition.Table table() { return table; }
+  Definition.Table table() {
+    return table;
+  }
 
-  List<TableColumn> columns() { return table.columns(); }
+  List<TableColumn> columns() {
+    return table.columns();
+  }
 
-  Binding binding() { return binding; }
+  Binding binding() {
+    return binding;
+  }
 
-  void need(Privilege privilege) { binding.slots().need(relation, privilege); }
+  void need(Privilege privilege) {
+    binding.slots().need(relation, privilege);
+  }
 
   int indexOf(Modification.ColumnTarget target) {
     for (int i = 0; i < columns().size(); i++) {
-      if (columns().get(i).name().equals(target.name())) { return i; }
+      if (columns().get(i).name().equals(target.name())) {
+        return i;
+      }
     }
-    throw new SqlException(SqlState.UNDEFINED_COLUMN, "column \"" + target.name() + "\" of relation \"" + relation.name() + "\" does not exist").at(target.position());
+    throw new SqlException(
+            SqlState.UNDEFINED_COLUMN,
+            "column \""
+                + target.name()
+                + "\" of relation \""
+                + relation.name()
+                + "\" does not exist")
+        .at(target.position());
   }
 
-  OldRow newOldRow() { return new OldRow(binding.storedColumns(slot, columns()), binding.column(Slots.ROW_ID, SqlType.INT8), binding.column(Slots.STAMP, SqlType.INT8)); }
+  OldRow newOldRow() {
+    return new OldRow(
+        binding.storedColumns(slot, columns()),
+        binding.column(Slots.ROW_ID, SqlType.INT8),
+        binding.column(Slots.STAMP, SqlType.INT8));
+  }
 
-  Rows scan(OldRow row, Scope scope) { return FromBinder.rows(Slots.scan(slot, row.all()), range(row.columns(), scope), false, scope); }
+  Rows scan(OldRow row, Scope scope) {
+    return FromBinder.rows(Slots.scan(slot, row.all()), range(row.columns(), scope), false, scope);
+  }
 
   /** Reading the target's columns takes the SELECT privilege, which a blind write does not. */
-  Range range(List<Column> columns, Scope scope) { return FromBinder.storedRange(relation, alias, columns, scope.block()).whenRead(() -> need(Privilege.SELECT)); }
+  Range range(List<Column> columns, Scope scope) {
+    return FromBinder.storedRange(relation, alias, columns, scope.block())
+        .whenRead(() -> need(Privilege.SELECT));
+  }
 
   Expr defaultOf(int index) {
     TableColumn column = columns().get(index);
     String text = column.defaultExpression();
-    if (text == null) { return Coercions.nullOf(column.type()); }
-    Supplier<Expr> value = () -> assign(index, Scope.root(binding).in(Clause.DEFAULT).bind(defaults.computeIfAbsent(index, _ -> Parser.parseExpression(text))));
-    return column.identity() == Definition.Identity.NONE ? value.get() : binding.slots().withoutPrivileges(value);
+    if (text == null) {
+      return Coercions.nullOf(column.type());
+    }
+    Supplier<Expr> value =
+        () ->
+            assign(
+                index,
+                Scope.root(binding)
+                    .in(Clause.DEFAULT)
+                    .bind(defaults.computeIfAbsent(index, _ -> Parser.parseExpression(text))));
+    return column.identity() == Definition.Identity.NONE
+        ? value.get()
+        : binding.slots().withoutPrivileges(value);
   }
 
-  Expr assign(int index, Expr value) { return Coercions.assign(binding, value, columns().get(index).name(), columns().get(index).type()); }
+  Expr assign(int index, Expr value) {
+    return Coercions.assign(
+        binding, value, columns().get(index).name(), columns().get(index).type());
+  }
 
   /** Binds a value written for a column, which may be the keyword DEFAULT. */
   Expr assign(int index, Expression written, Scope scope) {
     try {
-      return written instanceof Expression.Default ? defaultOf(index) : assign(index, scope.bind(written));
+      return written instanceof Expression.Default
+          ? defaultOf(index)
+          : assign(index, scope.bind(written));
     } catch (SqlException e) {
       throw e.at(written.position());
     }
   }
 
-  static Expr action(Program.Action action) { return Coercions.int4(action.ordinal()); }
+  static Expr action(Program.Action action) {
+    return Coercions.int4(action.ordinal());
+  }
 
   /** The columns of a query of changes, without extra ones. There is no old row for an insert. */
   List<Field> changes(Expr action, @Nullable OldRow old, List<Expr> newRow) {
     List<Field> fields = new ArrayList<>();
-    Function<Function<OldRow, Column>, Expr> hidden = part -> old == null ? Coercions.nullOf(SqlType.INT8) : new Expr.Reference(part.apply(old));
+    Function<Function<OldRow, Column>, Expr> hidden =
+        part -> old == null ? Coercions.nullOf(SqlType.INT8) : new Expr.Reference(part.apply(old));
     fields.add(new Field("_action", action));
     fields.add(new Field(Slots.ROW_ID, hidden.apply(OldRow::rowId)));
     fields.add(new Field(Slots.STAMP, hidden.apply(OldRow::stamp)));
     for (int key : Slots.primaryKey(table)) {
-      fields.add(new Field("_old_key", old == null ? Coercions.nullOf(columns().get(key).type()) : new Expr.Reference(old.columns().get(key))));
+      fields.add(
+          new Field(
+              "_old_key",
+              old == null
+                  ? Coercions.nullOf(columns().get(key).type())
+                  : new Expr.Reference(old.columns().get(key))));
     }
-    for (int i = 0; i < newRow.size(); i++) { fields.add(new Field(columns().get(i).name(), newRow.get(i))); }
+    for (int i = 0; i < newRow.size(); i++) {
+      fields.add(new Field(columns().get(i).name(), newRow.get(i)));
+    }
     return fields;
   }
 
-  BoundStatement finish(Program.Command command, Plan changes, Program.@Nullable OnConflict<Plan> onConflict, ChangedRows changed) {
-    boolean writesRows = command == Program.Command.INSERT || command == Program.Command.UPDATE || command == Program.Command.MERGE;
+  BoundStatement finish(
+      Program.Command command,
+      Plan changes,
+      Program.@Nullable OnConflict<Plan> onConflict,
+      ChangedRows changed) {
+    boolean writesRows =
+        command == Program.Command.INSERT
+            || command == Program.Command.UPDATE
+            || command == Program.Command.MERGE;
     Plan returning = changed.returning();
-    return binding.finish(new Program.Write<>(command, slot, changes, onConflict, writesRows ? changed.violations() : null, returning), returning == null ? List.of() : returning.output());
+    return binding.finish(
+        new Program.Write<>(
+            command,
+            slot,
+            changes,
+            onConflict,
+            writesRows ? changed.violations() : null,
+            returning),
+        returning == null ? List.of() : returning.output());
   }
 }

@@ -176,6 +176,9 @@ public final class Functions {
               result,
               name.equals("cast") ? Casts.Context.EXPLICIT : Casts.Context.ASSIGNMENT));
     }
+    if (name.equals("field")) {
+      return field(result);
+    }
     if (name.equals("row") || name.startsWith("row ")) {
       return row(
           name.equals("row")
@@ -215,6 +218,27 @@ public final class Functions {
         false,
         Intrinsic.NONE,
         new RowBody(names, types));
+  }
+
+  /**
+   * Takes one field, of this type, from a record. Its arguments are the record and the field's
+   * index from zero.
+   */
+  public static ScalarFunction field(SqlType result) {
+    return new ScalarFunction(
+        "field",
+        List.of(SqlType.of(TypeKind.RECORD), SqlType.INT4),
+        result,
+        Volatility.IMMUTABLE,
+        true,
+        Intrinsic.NONE,
+        Functions::fieldValue);
+  }
+
+  private static @Nullable Object fieldValue(
+      @Nullable Object[] arguments, Environment environment) {
+    return ((List<?>) requireNonNull(arguments[0]))
+        .get(((Long) requireNonNull(arguments[1])).intValue());
   }
 
   /** {@code value operator ANY (array)}, or ALL, named as in {@code ~~ any}. */

@@ -1,11 +1,10 @@
 package turntable.sql.syntax;
 
-import turntable.sql.type.SqlType;
-
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
+import turntable.sql.type.SqlType;
 
 /**
  * A scalar expression. The standard's special call forms, such as EXTRACT and TRIM, arrive as plain
@@ -26,15 +25,19 @@ public sealed interface Expression {
    * resolved.
    */
   record Literal(LiteralKind kind, String text, int position) implements Expression {
-/** The type of a number: the first of integer, bigint and numeric that holds it. */
-public static SqlType numberType(String text) {
-if (text.indexOf('.') >= 0 || text.indexOf('e') >= 0 || text.indexOf('E') >= 0) { return SqlType.NUMERIC; }
-try {
-long value = Long.parseLong(text);
-return value == (int) value ? SqlType.INT4 : SqlType.INT8;
-} catch (NumberFormatException _) { return SqlType.NUMERIC; }
-}
-}
+    /** The type of a number: the first of integer, bigint and numeric that holds it. */
+    public static SqlType numberType(String text) {
+      if (text.indexOf('.') >= 0 || text.indexOf('e') >= 0 || text.indexOf('E') >= 0) {
+        return SqlType.NUMERIC;
+      }
+      try {
+        long value = Long.parseLong(text);
+        return value == (int) value ? SqlType.INT4 : SqlType.INT8;
+      } catch (NumberFormatException _) {
+        return SqlType.NUMERIC;
+      }
+    }
+  }
 
   /** {@code $number}, counted from one. */
   record Placeholder(int number, int position) implements Expression {}

@@ -1,0 +1,186 @@
+package turntable.sql.parse;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.SqlException;
+import turntable.sql.parse.Token.Kind;
+import turntable.sql.syntax.Expression;
+import turntable.sql.type.SqlType;
+
+/**
+ * Finds a statement's {@link Shape} in one pass over its tokens. It lifts the operands of plain
+ * operators in WHERE, ON, SET, VALUES, LIMIT and OFFSET. It leaves the select list, GROUP BY and
+ * ORDER BY, whose expressions must match each other, and the arguments of functions and types,
+ * which may have to be constants.
+ */
+final class LiteralLifter {
+  /** A longer statement is a bulk load, whose plan would only crowd a cache. */
+  private static final int MAX_CHARACTERS = 1 << 16;
+
+  private static final Set<String> STARTS_STATEMENT =
+      Keywords.words("select insert update delete merge with");
+  private static final Set<String> ENDS_LIFTING =
+      Keywords.words(
+          "select group having window order returning fetch for join using conflict union intersect except");
+  private static final Set<String> BEFORE_OPERAND =
+      Keywords.words("= <> < <= > >= + - * / % || ( [ , between and limit offset then else");
+  private static final Set<String> BEFORE_PLAIN_PARENTHESIS =
+      Keywords.words("where on or not in values any all when coalesce");
+  private static final Set<String> LIFTED_CASTS =
+      Keywords.words(
+          "date timestamp timestamptz uuid numeric bytea text varchar jsonb float float8 int integer bigint");
+  private static final Set<String> LIFTED_TYPED_LITERALS =
+      Keywords.words("date timestamp timestamptz");
+
+  private final String source;
+  private final Lexer lexer;
+  private final StringBuilder text = new StringBuilder();
+  private final List<SqlType> types = new ArrayList<>();
+  private final List<String> literals = new ArrayList<>();
+
+  /** For each open parenthesis, whether literals were being lifted outside it. */
+  private final BitSet outside = new BitSet();
+
+  private int depth;
+  private boolean lifting;
+  private boolean awaitsSet;
+  private int copied;
+  private String previous = "";
+  private Token token;
+  private Token next;
+  private Token afterNext;
+
+  private LiteralLifter(String source) {
+    this.source = source;
+    this.lexer = new Lexer(source);
+    this.token = lexer.next();
+    this.next = lexer.next();
+    this.afterNext = lexer.next();
+  }
+
+  static @Nullable Shape lift(String source) {
+    try {
+      return source.length() > MAX_CHARACTERS ? null : new LiteralLifter(source).run();
+    } catch (SqlException _) {
+      // The parser will report it.
+      return null;
+    }
+  }
+
+  private @Nullable Shape run() {
+    if (!STARTS_STATEMENT.contains(token.symbol())) {
+      return null;
+    }
+    copied = token.start();
+    int end = copied;
+    for (; token.kind() != Kind.END && !token.is(";"); advance()) {
+      boolean operand = lifting && BEFORE_OPERAND.contains(previous);
+      // The parser folds a sign into a number through parentheses and other signs, which can change
+      // the number's type.
+      if (token.kind() == Kind.PARAMETER
+          || (token.is(")") && depth == 0)
+          || (operand && token.is("-") && (next.is("-") || next.is("(")))) {
+        return null;
+      }
+      if (!operand || !liftOperand()) {
+        track();
+      }
+      end = token.end();
+    }
+    if (next.kind() != Kind.END) {
+      return null;
+    }
+    return new Shape(
+        new Shape.Key(text.append(source, copied, end).toString(), List.copyOf(types)),
+        List.copyOf(literals));
+  }
+
+  private void advance() {
+    // After a dot or AS, a keyword is only a name.
+    previous = token.kind() == Kind.WORD && isLabelPlace() ? "" : token.symbol();
+    token = next;
+    next = afterNext;
+    afterNext = lexer.next();
+  }
+
+  private boolean isLabelPlace() {
+    return previous.equals(".") || previous.equals("as");
+  }
+
+  private boolean liftOperand() {
+    int start = token.start();
+    if (token.is("-") && next.kind() == Kind.NUMBER) {
+      boolean cast = afterNext.is("::");
+      advance();
+      return cast || replace(start, "-" + token.text(), "");
+    }
+    if (LIFTED_TYPED_LITERALS.contains(token.symbol()) && next.kind() == Kind.STRING) {
+      String cast = "::" + token.text();
+      advance();
+      return replace(start, token.text(), cast);
+    }
+    boolean string =
+        token.kind() == Kind.STRING
+            && (!next.is("::") || LIFTED_CASTS.contains(afterNext.symbol()));
+    return (string || token.kind() == Kind.NUMBER) && replace(start, token.text(), "");
+  }
+
+  /**
+   * Puts a parameter in place of the source from {@code start} through the current token, unless
+   * that would make bad syntax good.
+   */
+  private boolean replace(int start, String literal, String suffix) {
+    if (next.is("[")
+        || next.is(".")
+        || next.is("(")
+        || next.is("with")
+        || next.is("without")
+        || next.is("array")
+        || next.is("uescape")) {
+      return true;
+    }
+    literals.add(literal);
+    types.add(
+        token.kind() == Kind.NUMBER ? Expression.Literal.numberType(literal) : SqlType.UNKNOWN);
+    text.append(source, copied, start)
+        .append(source.charAt(start - 1) == ' ' ? "$" : " $")
+        .append(literals.size())
+        .append(suffix);
+    if (next.start() == token.end() && next.isLabel()) {
+      text.append(' ');
+    }
+    copied = token.end();
+    return true;
+  }
+
+  private void track() {
+    String symbol = token.kind() == Kind.WORD && isLabelPlace() ? "" : token.symbol();
+    switch (symbol) {
+      case "(" -> {
+        outside.set(depth++, lifting);
+        lifting &= BEFORE_OPERAND.contains(previous) || BEFORE_PLAIN_PARENTHESIS.contains(previous);
+      }
+      case ")" -> lifting = outside.get(--depth);
+      case "where", "limit", "offset" -> lifting = true;
+      case "on" -> lifting = !previous.equals("distinct");
+      case "values" -> lifting |= next.is("(");
+      case "update" ->
+          awaitsSet =
+              depth == 0
+                  && (previous.isEmpty()
+                      || previous.equals(")")
+                      || previous.equals("do")
+                      || previous.equals("then"));
+      case "set" -> {
+        lifting |=
+            awaitsSet && (next.isLabel() || next.is("(")) && (afterNext.is("=") || next.is("("));
+        awaitsSet = false;
+      }
+      case "from" -> lifting &= previous.equals("distinct");
+      default -> lifting &= !ENDS_LIFTING.contains(symbol);
+    }
+  }
+}
