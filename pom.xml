@@ -17,6 +17,7 @@
     <module>dialect-b</module>
     <module>rewrite</module>
     <module>engine-api</module>
+    <module>control-api</module>
     <module>engine</module>
     <module>proxy</module>
     <module>control</module>

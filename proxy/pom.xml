@@ -11,6 +11,11 @@
   <dependencies>
     <dependency>
       <groupId>turntable</groupId>
+      <artifactId>control-api</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>turntable</groupId>
       <artifactId>engine-api</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -15,7 +15,7 @@ class ModuleDependenciesTest {
           "control",
           "proxy",
           "engine",
-          "engineapi",
+          "controlapi", "engineapi",
           "rewrite",
           "dialectb",
           "table",
