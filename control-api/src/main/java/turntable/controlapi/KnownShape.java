@@ -1,0 +1,26 @@
+package turntable.controlapi;
+
+import java.util.List;
+import turntable.sql.type.SqlType;
+
+/**
+ * A statement that clients have sent, apart from its tables' names and its parameters.
+ *
+ * @param key the same for every table with the same column types
+ * @param text one example, to be bound under {@code searchPath}
+ * @param checkedUnder the builds of the rules and of engine B that gave the verdict
+ * @param repeated whether any proxy has seen it more than once
+ */
+public record KnownShape(long key, String text, List<String> searchPath, List<SqlType> parameters, String zone, boolean writes, boolean repeated, Verdict verdict, long checkedUnder, String reason) {
+  public enum Verdict {
+    UNCHECKED,
+    PASSED,
+    /** It has no exact form in B's dialect. */
+    BLOCKED,
+    DRIFTED
+  }
+
+  public KnownShape judged(Verdict next, long under, String why) { return new KnownShape(key, text, searchPath, parameters, zone, writes, repeated, next, under, why); }
+
+  public KnownShape seenAgain() { return new KnownShape(key, text, searchPath, parameters, zone, writes, true, verdict, checkedUnder, reason); }
+}

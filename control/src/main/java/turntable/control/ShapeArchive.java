@@ -1,0 +1,73 @@
+package turntable.control;
+
+import turntable.blob.BlobStore;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import turntable.net.Codec;
+import java.util.HexFormat;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.io.OutputStream;
+import java.util.UUID;
+import java.io.UncheckedIOException;
+
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+
+/** Keeps the shape registry in the blob store, so that a controller on a new disk still knows last month's statements. */
+final class ShapeArchive {
+  private static final String PREFIX = "shapes/";
+  private static final byte FORMAT = 1;
+  private static final int LIST_LIMIT = 100;
+  private static final Codec<ShapeRegistry.Contents> CODEC = Codec.of(ShapeRegistry.Contents.class);
+
+  private final BlobStore store;
+  private final ShapeRegistry registry;
+  private final LongSupplier position;
+  private boolean restored;
+  private long savedChanges;
+
+  ShapeArchive(BlobStore store, ShapeRegistry registry, LongSupplier position) {
+    this.store = store;
+    this.registry = registry;
+    this.position = position;
+  }
+
+  synchronized void restore() {
+    if (restored) { return; }
+    List<String> names = saved();
+    if (!names.isEmpty()) {
+      String name = names.getLast();
+      byte[] bytes = store.get(name, 0, Integer.parseInt(name.substring(name.lastIndexOf('-') + 1)));
+      try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(bytes))) {
+        int format = in.read();
+        if (format != FORMAT) { throw new IllegalStateException(name + " has format " + format + ", but this release reads only format " + FORMAT); }
+        registry.restore(CODEC.fromBytes(in.readAllBytes()));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    restored = true;
+  }
+
+  synchronized void saveIfChanged() {
+    restore();
+    long changes = registry.changes();
+    if (changes == savedChanges) { return; }
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (OutputStream out = new GZIPOutputStream(bytes)) {
+      out.write(FORMAT);
+      out.write(CODEC.toBytes(registry.contents()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    List<String> older = saved();
+    store.put(PREFIX + HexFormat.of().toHexDigits(position.getAsLong()) + "-" + UUID.randomUUID() + "-" + bytes.size(), bytes.toByteArray());
+    older.forEach(store::delete);
+    savedChanges = changes;
+  }
+
+  private List<String> saved() { return store.list(PREFIX, LIST_LIMIT).stream().filter(name -> name.startsWith(PREFIX)).toList(); }
+}

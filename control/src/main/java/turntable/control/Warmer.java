@@ -1,0 +1,55 @@
+package turntable.control;
+
+import java.util.ArrayList;
+import turntable.catalog.api.Catalog;
+import turntable.net.Deadline;
+import java.time.Duration;
+import turntable.catalog.api.Engine;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import turntable.catalog.api.Fleet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import turntable.catalog.api.Member;
+import turntable.sql.schema.Relation;
+import turntable.net.RpcException;
+import turntable.net.Transport;
+
+/** Has the new writers load tables before they flip. It only saves time, so failures are ignored. */
+final class Warmer {
+  private static final int TABLES_PER_REQUEST = 25;
+  private static final Duration MAX_WAIT = Duration.ofSeconds(2);
+
+  private final Transport transport;
+  private final Catalog catalog;
+
+  Warmer(Transport transport, Catalog catalog) {
+    this.transport = transport;
+    this.catalog = catalog;
+  }
+
+  /** Each node gets one request at a time, so that warming cannot crowd out its statements. */
+  void warm(List<Relation> tables, Engine engine, long position) {
+    Fleet fleet = catalog.fleet();
+    Map<Member, List<Relation>> shares = new HashMap<>();
+    for (Relation table : tables) {
+      Member writer = fleet.writer(engine, table.id());
+      if (writer != null) { shares.computeIfAbsent(writer, _ -> new ArrayList<>()).add(table); }
+    }
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      shares.forEach((writer, share) -> threads.execute(() -> warm(writer, share, position)));
+    }
+  }
+
+  private void warm(Member writer, List<Relation> tables, long position) {
+    try {
+      for (int from = 0; from < tables.size(); from += TABLES_PER_REQUEST) {
+        EngineProtocol.Warm request = new EngineProtocol.Warm(position, tables.subList(from, Math.min(tables.size(), from + TABLES_PER_REQUEST)));
+        Transport.await(transport.call(writer.address(), EngineProtocol.WARM, request, Deadline.after(MAX_WAIT)));
+      }
+    } catch (RpcException _) {
+      // The first statements will load the rest.
+    }
+  }
+}
