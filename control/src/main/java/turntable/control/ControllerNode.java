@@ -1,5 +1,7 @@
 package turntable.control;
 
+import turntable.controlapi.Quarantine;
+
 import java.util.ArrayList;
 import turntable.blob.BlobException;
 import turntable.blob.BlobStore;
@@ -72,7 +74,7 @@ public final class ControllerNode implements AutoCloseable {
 
   private Survey survey(Set<Long> tables) {
     archive.restore();
-    return Survey.take(tables, registry, DriftReport.TYPE.readAll(entries.records()), shape -> {
+    return Survey.take(tables, registry, Quarantine.TYPE.readAll(entries.records()).stream().anyMatch(quarantine -> !quarantine.bans().isEmpty()), shape -> {
       List<Member> proxies = catalog.fleet().withRole(Member.Role.PROXY);
       if (proxies.isEmpty()) { throw new RpcException(RpcException.Reason.NOT_SENT, "no proxy is running"); }
       return Transport.await(transport.call(proxies.get(Math.floorMod(shape.key(), proxies.size())).address(), ControlProtocol.CHECK, shape, EntryCache.deadline()));

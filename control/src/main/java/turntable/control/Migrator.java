@@ -105,7 +105,7 @@ final class Migrator {
   private boolean haltedForHarm(Migration migration, EngineTraffic before, long sinceMillis) {
     if (migration.to() != Engine.B) { return false; }
     entries.refresh();
-    List<DriftReport> drift = DriftReport.TYPE.readAll(entries.records()).stream().filter(report -> report.open() && report.atMillis() >= sinceMillis).toList();
+    List<DriftReport> drift = DriftReport.TYPE.readAll(entries.records()).stream().filter(report -> report.atMillis() >= sinceMillis).toList();
     Optional<String> harm = drift.isEmpty() ? TrafficWindow.harm(before, traffic.recent()) : Optional.of("drift was found: see report " + drift.getFirst().id() + " in turntable.drift");
     if (harm.isEmpty()) { return false; }
     Set<Long> affected = drift.stream().flatMapToLong(report -> Arrays.stream(report.tableIds())).boxed().collect(Collectors.toSet());

@@ -21,14 +21,10 @@ record Survey(long shapes, List<Obstacle> obstacles, List<long[]> usedTogether) 
 
   static final Survey EMPTY = new Survey(0, List.of(), List.of());
 
-  static Survey take(Set<Long> tables, ShapeRegistry registry, List<DriftReport> drift, UnaryOperator<KnownShape> check) {
-    Map<Long, DriftReport> quarantined = new HashMap<>();
-    drift.stream().filter(DriftReport::open).forEach(report -> quarantined.put(report.shape(), report));
+  static Survey take(Set<Long> tables, ShapeRegistry registry, boolean anyQuarantine, UnaryOperator<KnownShape> check) {
     List<ShapeRegistry.Known> known = registry.contents().shapes().stream().filter(each -> each.uses().stream().flatMapToLong(Arrays::stream).anyMatch(tables::contains)).toList();
     List<KnownShape> checked = known.stream().map(ShapeRegistry.Known::shape).gather(Gatherers.mapConcurrent(CHECKS_AT_ONCE, shape -> {
-      DriftReport report = quarantined.get(shape.key());
-      if (report != null) { return shape.judged(Verdict.DRIFTED, 0, "drift report " + report.id() + " is open"); }
-      if (!registry.needsCheck(shape)) { return shape; }
+      if (!anyQuarantine && !registry.needsCheck(shape)) { return shape; }
       KnownShape judged = check.apply(shape);
       registry.put(judged);
       return judged;

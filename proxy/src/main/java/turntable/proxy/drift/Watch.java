@@ -1,0 +1,38 @@
+package turntable.proxy.drift;
+
+import turntable.controlapi.KnownShape;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.plan.Program;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.TimeUnit;
+import java.time.ZoneId;
+
+/** What this proxy knows of one shape. Its lock is held through a witness check, so that callers share one. */
+final class Watch {
+  /** One run of a statement of this shape. */
+  record Example(Statement statement, @Nullable List<@Nullable Object> parameters, ZoneId zone) {}
+
+  final long key;
+  final ReentrantLock checking = new ReentrantLock();
+  final Example example;
+  volatile KnownShape known;
+  volatile List<String> rules = List.of();
+  /** When a run was last offered as a sample. */
+  volatile long offeredAt = System.nanoTime() - TimeUnit.HOURS.toNanos(1);
+  /** Guarded by the sampler's thread. */
+  long sampledMicros;
+
+  Watch(long key, Example example) {
+    this.key = key;
+    this.example = example;
+    Statement statement = example.statement();
+    known = new KnownShape(key, statement.text(), statement.searchPath(), statement.bound().parameters(), example.zone().getId(),
+        statement.bound().program() instanceof Program.Write, false, KnownShape.Verdict.UNCHECKED, 0, "");
+  }
+
+  boolean judgedUnder(long builds) {
+    KnownShape shape = known;
+    return shape.verdict() != KnownShape.Verdict.UNCHECKED && shape.checkedUnder() == builds;
+  }
+}

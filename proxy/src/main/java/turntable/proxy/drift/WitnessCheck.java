@@ -1,0 +1,116 @@
+package turntable.proxy.drift;
+
+import turntable.engineapi.witness.Answer;
+import turntable.sql.plan.BoundStatement;
+import turntable.engineapi.witness.Builds;
+import turntable.catalog.api.Catalog;
+import turntable.net.Deadline;
+import turntable.controlapi.DriftReport;
+import java.time.Duration;
+import java.util.List;
+import turntable.catalog.api.Member;
+import turntable.net.Method;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Rewritten;
+import turntable.net.RpcException;
+import turntable.sql.SqlException;
+import turntable.net.Transport;
+import turntable.engineapi.witness.Trial;
+
+import turntable.controlapi.KnownShape.Verdict;
+
+/**
+ * The first layer. Engine B runs a shape's rewritten text on witness tables, and this proxy's kernel runs the client's own
+ * text, as engine A would. So the check goes on working once A is turned off.
+ */
+final class WitnessCheck {
+  private static final Duration WAIT_FOR_ONE_NODE = Duration.ofSeconds(2);
+
+  private final Transport transport;
+  private final Catalog catalog;
+  private final Shapes shapes;
+  private final Findings findings;
+  private final long rulesBuild = Builds.of(Rewriter.class, Plan.class);
+  private volatile long builds;
+  private List<Member> buildsFrom = List.of();
+
+  WitnessCheck(Transport transport, Catalog catalog, Shapes shapes, Findings findings) {
+    this.transport = transport;
+    this.catalog = catalog;
+    this.shapes = shapes;
+    this.findings = findings;
+  }
+
+  /** Names the rules and the engine B builds that are running. A verdict counts only under the builds that gave it. */
+  long builds() { return builds; }
+
+  /** Called by one thread, often; it asks the nodes only when they have changed. */
+  void refreshBuilds() {
+    List<Member> nodes = catalog.fleet().withRole(Member.Role.ENGINE_B);
+    if (!nodes.isEmpty() && !nodes.equals(buildsFrom)) {
+      builds = nodes.stream().map(node -> transport.call(node.address(), Trial.BUILD, Method.NOTHING, Deadline.after(WAIT_FOR_ONE_NODE))).toList().stream()
+          .map(Transport::await).distinct().sorted().reduce(rulesBuild, (all, build) -> all * 1_000_003 + build);
+      buildsFrom = nodes;
+    }
+  }
+
+  /** Gives the shape a verdict under today's builds, unless it has one that stands. Throws RpcException if no node of engine B answers. */
+  void ensure(Watch watch) {
+    watch.checking.lock();
+    try {
+      long under = builds;
+      Rewritten rewritten = watch.judgedUnder(under) && watch.known.verdict() != Verdict.DRIFTED ? null : rewrite(watch);
+      if (rewritten != null) {
+        Verdict verdict = shapes.hasPassedElsewhere(watch.key, under) || agree(watch, rewritten) ? Verdict.PASSED : Verdict.DRIFTED;
+        shapes.update(watch, shape -> shape.judged(verdict, under, ""));
+      }
+    } finally {
+      watch.checking.unlock();
+    }
+  }
+
+  /** The shape in B's dialect, or null once it is recorded as blocked. */
+  @Nullable Rewritten rewrite(Watch watch) {
+    try {
+      Rewritten rewritten = Rewriter.rewrite(watch.example.statement().bound(), watch.example.zone());
+      watch.rules = rewritten.rules();
+      return rewritten;
+    } catch (SqlException refusal) {
+      shapes.update(watch, shape -> shape.judged(Verdict.BLOCKED, builds, refusal.getMessage()));
+      return null;
+    }
+  }
+
+  private boolean agree(Watch watch, Rewritten rewritten) {
+    Watch.Example example = watch.example;
+    BoundStatement bound = example.statement().bound();
+    Trial trial = Witnesses.of(bound, example.parameters(), example.zone(), watch.key);
+    List<Answer> expected = trial.run(bound.program(), bound.sources(), example.zone()).answers();
+    List<Answer> actual = onEngineB(watch.key, new Trial.Request(rewritten, trial));
+    List<Comparison> comparisons = Trial.queries(bound.program()).stream().map(query -> Comparison.of(query, bound.sources())).toList();
+    int rounds = trial.rounds().size();
+    for (int i = 0; i < expected.size(); i++) {
+      Optional<Comparison.Difference> difference = comparisons.get(i / rounds).difference(expected.get(i), actual.get(i));
+      if (difference.isPresent()) {
+        findings.report(watch, example, DriftReport.Layer.WITNESS, null, Witnesses.describe(trial, trial.rounds().get(i % rounds), bound.sources()), difference.get());
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private List<Answer> onEngineB(long key, Trial.Request request) {
+    List<Member> nodes = catalog.fleet().withRole(Member.Role.ENGINE_B);
+    RpcException failure = new RpcException(RpcException.Reason.NOT_SENT, "no engine B node is running");
+    for (int attempt = 0; attempt < Math.min(3, nodes.size()); attempt++) {
+      try {
+        return Transport.await(transport.call(nodes.get(Math.floorMod(key + attempt, nodes.size())).address(), Trial.RUN, request, Deadline.after(WAIT_FOR_ONE_NODE))).answers();
+      } catch (RpcException e) {
+        failure = e;
+      }
+    }
+    throw failure;
+  }
+}
