@@ -33,6 +33,11 @@ import turntable.bench.work.Workload;
 public final class Bench {
   private static final long FLIP_WINDOW_MICROS = 1_000_000;
 
+  /** Something that the caller does in the course of a run. */
+  public interface Step {
+    void run() throws SQLException, IOException;
+  }
+
   private record Period(String name, long fromMicros, long untilMicros) implements LongPredicate {
     @Override
     public boolean test(long micros) {
@@ -55,7 +60,7 @@ public final class Bench {
   }
 
   /** {@code afterMove} runs under traffic, once the tables have moved. */
-  public Report run(Runnable afterMove) throws SQLException, IOException {
+  public Report run(Step afterMove) throws SQLException, IOException {
     Loader.Loaded loaded =
         Loader.ensure(
             endpoint,
@@ -104,7 +109,7 @@ public final class Bench {
     return done -> progress.show(step, done, total, "");
   }
 
-  private void runPhases(Traffic traffic, Runnable afterMove) throws SQLException {
+  private void runPhases(Traffic traffic, Step afterMove) throws SQLException, IOException {
     for (int second = 1; second <= options.warmUp; second++) {
       traffic.setRate(options.rate * Math.min(1, 2.0 * second / options.warmUp));
       tick("Warming up", second, options.warmUp, traffic);

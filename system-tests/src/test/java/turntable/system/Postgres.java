@@ -1,5 +1,7 @@
 package turntable.system;
 
+import turntable.cli.cluster.FreePorts;
+
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

@@ -19,6 +19,12 @@ public interface Server extends AutoCloseable {
     return endpoint().connect();
   }
 
+  /** Connects as the same user on another port. */
+  default Connection connect(int port) throws SQLException {
+    Endpoint usual = endpoint();
+    return new Endpoint(usual.hosts(), port, usual.database(), usual.user(), usual.password()).connect();
+  }
+
   /** Runs a client program, such as psql, against it. */
   default Shell.Result client(String... command) {
     return Shell.run(environment(), List.of(command));

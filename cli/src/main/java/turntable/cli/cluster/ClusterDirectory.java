@@ -18,7 +18,10 @@ import java.util.TreeMap;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.*;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import turntable.catalog.CatalogNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.nio.file.attribute.PosixFilePermissions;
 
@@ -42,7 +45,7 @@ public record ClusterDirectory(Path root) {
     }
   }
 
-  /** Makes the secrets, and writes the description last, so that a directory with one is complete. */
+  /** Makes the secrets and the catalog's first disks. It writes the description last, so that a directory with one is complete. */
   public void create(ClusterDescription description) throws IOException {
     Files.createDirectories(root);
     try (Stream<Path> present = Files.list(root)) {
@@ -54,6 +57,7 @@ public record ClusterDirectory(Path root) {
     writePrivate(root.resolve("secret"), randomText());
     writePrivate(root.resolve("password"), password);
     writePrivate(root.resolve("env"), environment(description, password).entrySet().stream().map(variable -> "export " + variable.getKey() + "='" + variable.getValue().replace("'", "'\\''") + "'\n").collect(Collectors.joining()));
+    for (NodeDescription member : description.withRole(Member.Role.CATALOG)) { CatalogNode.create(dataDirectory(member), description.catalogAddresses()); }
     describe(description);
   }
 

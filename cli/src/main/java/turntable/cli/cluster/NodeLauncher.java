@@ -13,12 +13,11 @@ public final class NodeLauncher {
 
   private NodeLauncher() {}
 
-  public static List<String> command(ClusterDirectory directory, NodeDescription node, boolean newCluster) {
+  public static List<String> command(ClusterDirectory directory, NodeDescription node) {
     List<String> command = new ArrayList<>(List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString(), "-Xmx" + node.memoryMb() + "m"));
     command.addAll(JVM_OPTIONS);
     command.addAll(new Scanner(System.getenv().getOrDefault("TURNTABLE_JAVA_OPTIONS", "")).tokens().toList());
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), "turntable.cli.Main", "node", "run", node.name(), "--dir", directory.root().toString()));
-    if (newCluster) { command.add("--new-cluster"); }
     return command;
   }
 }

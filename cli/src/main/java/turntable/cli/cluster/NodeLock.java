@@ -10,29 +10,42 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.channels.FileLock;
 
-/** Says whether a node runs. The system drops the lock when the process dies, so a reused process id cannot mislead. */
-public final class NodeLock {
-  private NodeLock() {}
+/**
+ * Says whether a node runs, by locks on a file that has its process id. The system drops them when the process dies, so a
+ * reused process id cannot mislead.
+ */
+public final class NodeLock implements AutoCloseable {
+  // Onlookers never test the first byte, so they cannot make a starting node think that it has a twin.
+  private static final int EXCLUSIVE = 0;
+  private static final int RUNNING = 1;
+  private static final int READY = 2;
 
-  /** Held until the result is closed or the process ends. */
-  public static FileChannel acquire(ClusterDirectory directory, NodeDescription node) throws IOException {
-    FileChannel file = FileChannel.open(directory.lockFile(node), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-    // The first byte keeps a second copy of the node out. Onlookers test the second, so they never get in its way.
-    if (file.tryLock(0, 1, false) == null) {
+  private final FileChannel file;
+
+  public NodeLock(ClusterDirectory directory, NodeDescription node) throws IOException {
+    file = FileChannel.open(directory.lockFile(node), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    if (file.tryLock(EXCLUSIVE, 1, false) == null) {
       file.close();
       throw new IllegalStateException(node.name() + " is already running");
     }
     file.truncate(0).write(UTF_8.encode(String.valueOf(ProcessHandle.current().pid())));
-    file.lock(1, 1, false);
-    return file;
+    file.lock(RUNNING, 1, false);
   }
 
+  public void markReady() throws IOException { file.lock(READY, 1, false); }
+
+  @Override
+  public void close() throws IOException { file.close(); }
+
   /** The node's process, if it runs on this machine. */
-  public static synchronized Optional<ProcessHandle> holder(ClusterDirectory directory, NodeDescription node) throws IOException {
-    Path path = directory.lockFile(node);
-    if (!Files.exists(path)) { return Optional.empty(); }
-    try (FileChannel file = FileChannel.open(path); FileLock free = file.tryLock(1, 1, true)) {
-      return free != null ? Optional.empty() : ProcessHandle.of(Long.parseLong(Files.readString(path)));
-    }
+  public static Optional<ProcessHandle> holder(ClusterDirectory directory, NodeDescription node) throws IOException {
+    return isHeld(directory.lockFile(node), RUNNING) ? ProcessHandle.of(Long.parseLong(Files.readString(directory.lockFile(node)))) : Optional.empty();
+  }
+
+  public static boolean isReady(ClusterDirectory directory, NodeDescription node) throws IOException { return isHeld(directory.lockFile(node), READY); }
+
+  private static synchronized boolean isHeld(Path path, int which) throws IOException {
+    if (!Files.exists(path)) { return false; }
+    try (FileChannel file = FileChannel.open(path); FileLock free = file.tryLock(which, 1, true)) { return free == null; }
   }
 }

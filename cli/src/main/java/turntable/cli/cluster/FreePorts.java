@@ -1,4 +1,4 @@
-package turntable.system;
+package turntable.cli.cluster;
 
 import java.io.IOException;
 import java.net.InetAddress;

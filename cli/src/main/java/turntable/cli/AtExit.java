@@ -1,0 +1,22 @@
+package turntable.cli;
+
+import java.io.IOException;
+
+/** Runs an action when the process ends, as on Ctrl-C or SIGTERM. */
+final class AtExit {
+  interface Action {
+    void run() throws IOException;
+  }
+
+  private AtExit() {}
+
+  static void run(Action action) {
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+      try {
+        action.run();
+      } catch (IOException e) {
+        System.err.println("turntable: " + e);
+      }
+    }));
+  }
+}

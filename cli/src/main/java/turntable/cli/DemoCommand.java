@@ -1,0 +1,61 @@
+package turntable.cli;
+
+import turntable.cli.cluster.FreePorts;
+
+import java.util.concurrent.atomic.AtomicBoolean;
+import turntable.bench.Bench;
+import turntable.bench.BenchOptions;
+import java.util.concurrent.Callable;
+import turntable.cli.cluster.ClusterDirectory;
+import turntable.catalog.state.Command;
+import java.util.Comparator;
+import turntable.bench.client.Endpoint;
+import java.nio.file.Files;
+import java.io.IOException;
+import turntable.cli.cluster.LocalCluster;
+import turntable.cli.cluster.LocalSize;
+import turntable.catalog.api.Member;
+import java.nio.file.Path;
+import turntable.bench.Report;
+import java.sql.SQLException;
+import java.util.stream.Stream;
+
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "demo", description = "Run the main job: start a cluster sized to this machine, load Ledgerline, move every table under traffic, check every answer, and stop.")
+final class DemoCommand implements Callable<Integer> {
+  @Mixin private BenchOptions options = BenchOptions.sizedFor(Runtime.getRuntime().availableProcessors());
+  @Mixin private LocalSize size = new LocalSize();
+
+  @Override
+  public Integer call() throws IOException, SQLException {
+    ClusterDirectory directory = new ClusterDirectory(Files.createTempDirectory("turntable-demo"));
+    directory.create(size.describe(FreePorts.block()));
+    LocalCluster cluster = new LocalCluster(directory);
+    AtomicBoolean passed = new AtomicBoolean();
+    AtExit.run(() -> {
+      cluster.down();
+      delete(passed.get() ? directory.root() : directory.root().resolve("data"));
+    });
+    System.out.printf("Starting %d nodes. Their logs are in %s, and stay there if the run fails.%n", cluster.description().nodes().size(), directory.root().resolve("logs"));
+    cluster.up();
+    System.out.printf("While it runs, connect with: . %s && psql%n", directory.root().resolve("env"));
+    Report report = new Bench(Endpoint.fromEnvironment(directory.environment()), options).run(() -> {
+      System.out.println("Every table is on engine B. Stopping engine A.");
+      cluster.stop(cluster.description().withRole(Member.Role.ENGINE_A));
+    });
+    System.out.println(report.text());
+    passed.set(report.passed());
+    return report.passed() ? 0 : 1;
+  }
+
+  private static void delete(Path root) throws IOException {
+    try (Stream<Path> files = Files.walk(root)) {
+      for (Path file : files.sorted(Comparator.reverseOrder()).toList()) { Files.delete(file); }
+    }
+  }
+}
