@@ -9,7 +9,7 @@ import java.nio.file.Path;
 public final class NodeLauncher {
   private static final List<String> JVM_OPTIONS = List.of("-XX:+UseZGC", "-XX:+UseCompactObjectHeaders", "-XX:+ExitOnOutOfMemoryError", "-XX:-UsePerfData",
       "--enable-native-access=ALL-UNNAMED", "-Dorg.slf4j.simpleLogger.showDateTime=true", "-Dorg.slf4j.simpleLogger.dateTimeFormat=yyyy-MM-dd'T'HH:mm:ss.SSSX",
-      "-Dorg.slf4j.simpleLogger.showShortLogName=true", "-Dio.netty.leakDetection.level=disabled");
+      "-Dorg.slf4j.simpleLogger.showShortLogName=true", "-Dorg.slf4j.simpleLogger.log.io.microraft=error", "-Dio.netty.leakDetection.level=disabled");
 
   private NodeLauncher() {}
 
