@@ -16,7 +16,7 @@
     </dependency>
     <dependency>
       <groupId>turntable</groupId>
-      <artifactId>sql</artifactId>
+      <artifactId>kernel</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

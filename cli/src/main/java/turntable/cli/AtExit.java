@@ -11,12 +11,14 @@ final class AtExit {
   private AtExit() {}
 
   static void run(Action action) {
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> {
-      try {
-        action.run();
-      } catch (IOException e) {
-        System.err.println("turntable: " + e);
-      }
-    }));
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(() -> {
+              try {
+                action.run();
+              } catch (IOException e) {
+                System.err.println("turntable: " + e);
+              }
+            }));
   }
 }

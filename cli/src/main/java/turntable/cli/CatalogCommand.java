@@ -1,52 +1,75 @@
 package turntable.cli;
 
-import turntable.net.Address;
-import turntable.cli.cluster.ClusterDescription;
-import turntable.catalog.state.Command;
-import java.util.concurrent.CompletableFuture;
-import turntable.net.Deadline;
-import java.time.Duration;
-import java.util.function.Function;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
-import turntable.net.Method;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import turntable.net.Transport;
-
-import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import turntable.catalog.client.Administration;
+import turntable.cli.cluster.ClusterDescription;
+import turntable.net.Address;
+import turntable.net.Deadline;
+import turntable.net.Method;
+import turntable.net.Transport;
 
 @Command(name = "catalog", description = "Change the catalog's members.")
 final class CatalogCommand {
   private static final Duration MAX_WAIT = Duration.ofMinutes(2);
 
-  @Command(name = "add", description = "Make a running catalog node, already in cluster.json and with an empty directory, a member.")
-  int add(@Parameters(paramLabel = "NAME") String name, @Mixin DirectoryOption where) throws IOException {
+  @Command(
+      name = "add",
+      description =
+          "Make a running catalog node, already in cluster.json and with an empty directory, a member.")
+  int add(@Parameters(paramLabel = "NAME") String name, @Mixin DirectoryOption where)
+      throws IOException {
     Address member = where.directory().description().node(name).address();
     return administer(where, catalog -> catalog.addMember(member, Deadline.after(MAX_WAIT)));
   }
 
-  @Command(name = "remove", description = "Take a member out of the catalog. Then delete it from cluster.json.")
-  int remove(@Parameters(paramLabel = "NAME") String name, @Mixin DirectoryOption where) throws IOException {
+  @Command(
+      name = "remove",
+      description = "Take a member out of the catalog. Then delete it from cluster.json.")
+  int remove(@Parameters(paramLabel = "NAME") String name, @Mixin DirectoryOption where)
+      throws IOException {
     Address member = where.directory().description().node(name).address();
     return administer(where, catalog -> catalog.removeMember(member, Deadline.after(MAX_WAIT)));
   }
 
-  @Command(name = "recover", description = "Go on from the newest log among the members that are up. Commits that only the absent members, or lost disks, held are gone for good, even if they were acknowledged.")
-  int recover(@Parameters(paramLabel = "ABSENT", arity = "0..*") @Nullable List<String> absent,
-      @Option(names = "--accept-loss", required = true, description = "Say that such commits may be lost.") boolean accepted, @Mixin DirectoryOption where) throws IOException {
-    if (!accepted) { throw new IllegalArgumentException("recovery needs --accept-loss"); }
+  @Command(
+      name = "recover",
+      description =
+          "Go on from the newest log among the members that are up. Commits that only the absent members, or lost disks, held are gone for good, even if they were acknowledged.")
+  int recover(
+      @Parameters(paramLabel = "ABSENT", arity = "0..*") @Nullable List<String> absent,
+      @Option(
+              names = "--accept-loss",
+              required = true,
+              description = "Say that such commits may be lost.")
+          boolean accepted,
+      @Mixin DirectoryOption where)
+      throws IOException {
+    if (!accepted) {
+      throw new IllegalArgumentException("recovery needs --accept-loss");
+    }
     ClusterDescription description = where.directory().description();
-    List<Address> members = absent == null ? List.of() : absent.stream().map(name -> description.node(name).address()).toList();
+    List<Address> members =
+        absent == null
+            ? List.of()
+            : absent.stream().map(name -> description.node(name).address()).toList();
     return administer(where, catalog -> catalog.recoverWithout(members, Deadline.after(MAX_WAIT)));
   }
 
-  private static int administer(DirectoryOption where, Function<Administration, CompletableFuture<Method.Nothing>> action) throws IOException {
-    where.cluster().withCatalog((_, catalog) -> Transport.await(action.apply(catalog.administration())));
+  private static int administer(
+      DirectoryOption where, Function<Administration, CompletableFuture<Method.Nothing>> action)
+      throws IOException {
+    where
+        .cluster()
+        .withCatalog((_, catalog) -> Transport.await(action.apply(catalog.administration())));
     return 0;
   }
 }

@@ -1,34 +1,33 @@
 package turntable.cli;
 
-import turntable.cli.cluster.FreePorts;
-
-import java.util.concurrent.atomic.AtomicBoolean;
-import turntable.bench.Bench;
-import turntable.bench.BenchOptions;
-import java.util.concurrent.Callable;
-import turntable.cli.cluster.ClusterDirectory;
-import turntable.catalog.state.Command;
-import java.util.Comparator;
-import turntable.bench.client.Endpoint;
-import java.nio.file.Files;
 import java.io.IOException;
-import turntable.cli.cluster.LocalCluster;
-import turntable.cli.cluster.LocalSize;
-import turntable.catalog.api.Member;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import turntable.bench.Report;
 import java.sql.SQLException;
+import java.util.Comparator;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
-
-import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
+import turntable.bench.Bench;
+import turntable.bench.BenchOptions;
+import turntable.bench.Report;
+import turntable.bench.client.Endpoint;
+import turntable.catalog.api.Member;
+import turntable.cli.cluster.ClusterDirectory;
+import turntable.cli.cluster.FreePorts;
+import turntable.cli.cluster.LocalCluster;
+import turntable.cli.cluster.LocalSize;
 
-@Command(name = "demo", description = "Run the main job: start a cluster sized to this machine, load Ledgerline, move every table under traffic, check every answer, and stop.")
+@Command(
+    name = "demo",
+    description =
+        "Run the main job: start a cluster sized to this machine, load Ledgerline, move every table under traffic, check every answer, and stop.")
 final class DemoCommand implements Callable<Integer> {
-  @Mixin private BenchOptions options = BenchOptions.sizedFor(Runtime.getRuntime().availableProcessors());
+  @Mixin
+  private BenchOptions options = BenchOptions.sizedFor(Runtime.getRuntime().availableProcessors());
+
   @Mixin private LocalSize size = new LocalSize();
 
   @Override
@@ -41,13 +40,21 @@ final class DemoCommand implements Callable<Integer> {
       cluster.down();
       delete(passed.get() ? directory.root() : directory.root().resolve("data"));
     });
-    System.out.printf("Starting %d nodes. Their logs are in %s, and stay there if the run fails.%n", cluster.description().nodes().size(), directory.root().resolve("logs"));
+    System.out.printf(
+        "Starting %d nodes. Their logs are in %s, and stay there if the run fails.%n",
+        cluster.description().nodes().size(), directory.root().resolve("logs"));
     cluster.up();
-    System.out.printf("While it runs, connect with: . %s && psql%n", directory.root().resolve("env"));
-    Report report = new Bench(Endpoint.fromEnvironment(directory.environment()), options).run(() -> {
-      System.out.println("Every table is on engine B. Stopping engine A.");
-      cluster.stop(cluster.description().withRole(Member.Role.ENGINE_A));
-    });
+    System.out.printf(
+        "While it runs, connect with: . %s && psql%n", directory.root().resolve("env"));
+    System.out.printf(
+        "The console is at http://127.0.0.1:%d/, with the same user and password.%n",
+        cluster.description().consolePort());
+    Report report =
+        new Bench(Endpoint.fromEnvironment(directory.environment()), options)
+            .run(() -> {
+              System.out.println("Every table is on engine B. Stopping engine A.");
+              cluster.stop(cluster.description().withRole(Member.Role.ENGINE_A));
+            });
     System.out.println(report.text());
     passed.set(report.passed());
     return report.passed() ? 0 : 1;
@@ -55,7 +62,9 @@ final class DemoCommand implements Callable<Integer> {
 
   private static void delete(Path root) throws IOException {
     try (Stream<Path> files = Files.walk(root)) {
-      for (Path file : files.sorted(Comparator.reverseOrder()).toList()) { Files.delete(file); }
+      for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(file);
+      }
     }
   }
 }

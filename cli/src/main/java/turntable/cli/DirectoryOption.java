@@ -1,17 +1,25 @@
 package turntable.cli;
 
-import turntable.cli.cluster.ClusterDirectory;
 import java.io.IOException;
-import turntable.cli.cluster.LocalCluster;
 import java.nio.file.Path;
-
 import picocli.CommandLine.Option;
+import turntable.cli.cluster.ClusterDirectory;
+import turntable.cli.cluster.LocalCluster;
 
 /** The option that names a cluster. */
 final class DirectoryOption {
-  @Option(names = "--dir", required = true, paramLabel = "DIR", description = "The cluster's directory.") Path path = Path.of("");
+  @Option(
+      names = "--dir",
+      required = true,
+      paramLabel = "DIR",
+      description = "The cluster's directory.")
+  Path path = Path.of("");
 
-  ClusterDirectory directory() { return new ClusterDirectory(path); }
+  ClusterDirectory directory() {
+    return new ClusterDirectory(path);
+  }
 
-  LocalCluster cluster() throws IOException { return new LocalCluster(directory()); }
+  LocalCluster cluster() throws IOException {
+    return new LocalCluster(directory());
+  }
 }

@@ -1,14 +1,9 @@
 package turntable.cli;
 
-import java.util.concurrent.Callable;
-import turntable.catalog.state.Command;
 import java.io.IOException;
-
-import picocli.CommandLine.ArgGroup;
+import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 @Command(name = "down", description = "Stop every node on this machine. The data stays.")
 final class DownCommand implements Callable<Integer> {

@@ -16,7 +16,16 @@ import turntable.net.RpcException;
     scope = ScopeType.INHERIT,
     version = "Turntable 0.1.0",
     description = "One PostgreSQL endpoint in front of two engines.",
-    subcommands = {DemoCommand.class, UpCommand.class, StatusCommand.class, MigrateCommand.class, NodeCommand.class, CatalogCommand.class, DownCommand.class, BenchCommand.class})
+    subcommands = {
+      DemoCommand.class,
+      UpCommand.class,
+      StatusCommand.class,
+      MigrateCommand.class,
+      NodeCommand.class,
+      CatalogCommand.class,
+      DownCommand.class,
+      BenchCommand.class
+    })
 public final class Main {
   private Main() {}
 

@@ -1,40 +1,46 @@
 package turntable.cli;
 
-import turntable.cli.cluster.ClusterDirectory;
-import turntable.catalog.state.Command;
 import java.io.IOException;
 import java.util.List;
-import turntable.cli.cluster.LocalCluster;
 import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+import turntable.cli.cluster.ClusterDirectory;
+import turntable.cli.cluster.LocalCluster;
 import turntable.cli.cluster.Node;
 import turntable.cli.cluster.NodeLock;
 
-import picocli.CommandLine.ArgGroup;
-import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
-
 @Command(name = "node", description = "Start, stop or run one node.")
 final class NodeCommand {
-  @Command(name = "start", description = "Start one stopped node again, whatever its data directory now holds.")
-  int start(@Parameters(paramLabel = "NAME") String name, @Mixin DirectoryOption where) throws IOException {
+  @Command(
+      name = "start",
+      description = "Start one stopped node again, whatever its data directory now holds.")
+  int start(@Parameters(paramLabel = "NAME") String name, @Mixin DirectoryOption where)
+      throws IOException {
     LocalCluster cluster = where.cluster();
-    System.out.println(name + (cluster.start(cluster.description().node(name)) ? " is up." : " is running, and waits for the catalog's members."));
+    System.out.println(
+        name
+            + (cluster.start(cluster.description().node(name))
+                ? " is up."
+                : " is running, and waits for the catalog's members."));
     return 0;
   }
 
   @Command(name = "stop", description = "Stop one node.")
-  int stop(@Parameters(paramLabel = "NAME") String name, @Mixin DirectoryOption where) throws IOException {
+  int stop(@Parameters(paramLabel = "NAME") String name, @Mixin DirectoryOption where)
+      throws IOException {
     LocalCluster cluster = where.cluster();
     cluster.stop(List.of(cluster.description().node(name)));
     return 0;
   }
 
   @Command(name = "run", hidden = true, description = "Be the node, in this process.")
-  int run(@Parameters(paramLabel = "NAME") String name, @Mixin DirectoryOption where) throws IOException {
+  int run(@Parameters(paramLabel = "NAME") String name, @Mixin DirectoryOption where)
+      throws IOException {
     ClusterDirectory directory = where.directory();
-    try (NodeLock lock = new NodeLock(directory, directory.description().node(name)); Node node = new Node(directory, name, transport -> transport)) {
+    try (NodeLock lock = new NodeLock(directory, directory.description().node(name));
+        Node node = new Node(directory, name, transport -> transport)) {
       AtExit.run(node::close);
       node.start();
       lock.markReady();

@@ -1,37 +1,45 @@
 package turntable.cli;
 
-import java.util.ArrayList;
-import java.util.concurrent.Callable;
-import turntable.catalog.api.CatalogStatus;
-import turntable.cli.cluster.ClusterDirectory;
-import turntable.catalog.state.Command;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
-import turntable.cli.cluster.LocalCluster;
 import java.util.Locale;
 import java.util.Map;
-import turntable.catalog.api.Member;
-import turntable.cli.cluster.NodeDescription;
-import org.jspecify.annotations.Nullable;
 import java.util.TreeMap;
-
-import com.fasterxml.jackson.annotation.JsonInclude;
-import picocli.CommandLine.ArgGroup;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
+import turntable.catalog.api.CatalogStatus;
+import turntable.catalog.api.Member;
+import turntable.cli.cluster.ClusterDirectory;
+import turntable.cli.cluster.LocalCluster;
+import turntable.cli.cluster.NodeDescription;
 
 @Command(name = "status", description = "Show the nodes, and the state of the catalog.")
 final class StatusCommand implements Callable<Integer> {
-  record NodeStatus(String name, String role, @JsonInclude @Nullable Long pid, boolean up, String dataDir, String log, String address, @Nullable Boolean leader, @Nullable String health, @Nullable Integer sqlPort) {}
+  record NodeStatus(
+      String name,
+      String role,
+      @JsonInclude @Nullable Long pid,
+      boolean up,
+      String dataDir,
+      String log,
+      String address,
+      @Nullable Boolean leader,
+      @Nullable String health,
+      @Nullable Integer sqlPort) {}
 
   record CatalogSummary(int term, long position, int tables, Map<String, Long> rejections) {}
 
   record Status(List<NodeStatus> nodes, int port, CatalogSummary catalog) {}
 
   @Mixin private DirectoryOption where = new DirectoryOption();
-  @Option(names = "--json", description = "Print JSON.") private boolean json;
+
+  @Option(names = "--json", description = "Print JSON.")
+  private boolean json;
 
   @Override
   public Integer call() throws IOException {
@@ -40,25 +48,65 @@ final class StatusCommand implements Callable<Integer> {
     List<NodeStatus> nodes = new ArrayList<>();
     for (NodeDescription node : cluster.description().nodes()) {
       Long pid = cluster.process(node).map(ProcessHandle::pid).orElse(null);
-      String health = catalog.members().stream().filter(seat -> seat.address().equals(node.address())).map(seat -> lowerCase(seat.health())).findFirst().orElse(null);
-      nodes.add(new NodeStatus(node.name(), node.role(), pid, pid != null, where.directory().dataDirectory(node).toString(), where.directory().logFile(node).toString(), node.address().toString(),
-          node.memberRole() == Member.Role.CATALOG ? node.address().equals(catalog.leader()) : null, health, node.sqlPort() == 0 ? null : node.sqlPort()));
+      String health =
+          catalog.members().stream()
+              .filter(seat -> seat.address().equals(node.address()))
+              .map(seat -> lowerCase(seat.health()))
+              .findFirst()
+              .orElse(null);
+      nodes.add(
+          new NodeStatus(
+              node.name(),
+              node.role(),
+              pid,
+              pid != null,
+              where.directory().dataDirectory(node).toString(),
+              where.directory().logFile(node).toString(),
+              node.address().toString(),
+              node.memberRole() == Member.Role.CATALOG
+                  ? node.address().equals(catalog.leader())
+                  : null,
+              health,
+              node.sqlPort() == 0 ? null : node.sqlPort()));
     }
     Map<String, Long> rejections = new TreeMap<>();
     catalog.rejections().forEach((reason, count) -> rejections.put(lowerCase(reason), count));
     if (json) {
-      System.out.println(ClusterDirectory.JSON.writeValueAsString(new Status(nodes, cluster.description().endpointPort(), new CatalogSummary(catalog.term(), catalog.position(), catalog.tables(), rejections))));
+      System.out.println(
+          ClusterDirectory.JSON.writeValueAsString(
+              new Status(
+                  nodes,
+                  cluster.description().endpointPort(),
+                  new CatalogSummary(
+                      catalog.term(), catalog.position(), catalog.tables(), rejections))));
     } else {
-      nodes.forEach(node -> System.out.printf("%-14s %-21s %-5s %s%n", node.name(), node.address(), node.up() ? "up" : "down", detail(node)));
-      System.out.println(catalog.leader() == null ? "The catalog has no leader." : "The catalog is at position " + catalog.position() + " with " + catalog.tables() + " tables.");
+      nodes.forEach(node ->
+          System.out.printf(
+              "%-14s %-21s %-5s %s%n",
+              node.name(), node.address(), node.up() ? "up" : "down", detail(node)));
+      System.out.println(
+          catalog.leader() == null
+              ? "The catalog has no leader."
+              : "The catalog is at position "
+                  + catalog.position()
+                  + " with "
+                  + catalog.tables()
+                  + " tables.");
     }
     return 0;
   }
 
-  private static String lowerCase(Enum<?> value) { return value.name().toLowerCase(Locale.ROOT); }
+  private static String lowerCase(Enum<?> value) {
+    return value.name().toLowerCase(Locale.ROOT);
+  }
 
   private static String detail(NodeStatus node) {
-    return !node.up() ? "" : "pid " + node.pid() + (Boolean.TRUE.equals(node.leader()) ? ", leader" : "") + (node.health() == null || node.health().equals("up") ? "" : ", " + node.health())
-        + (node.sqlPort() == null ? "" : ", SQL port " + node.sqlPort());
+    return !node.up()
+        ? ""
+        : "pid "
+            + node.pid()
+            + (Boolean.TRUE.equals(node.leader()) ? ", leader" : "")
+            + (node.health() == null || node.health().equals("up") ? "" : ", " + node.health())
+            + (node.sqlPort() == null ? "" : ", SQL port " + node.sqlPort());
   }
 }

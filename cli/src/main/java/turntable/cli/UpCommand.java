@@ -1,40 +1,65 @@
 package turntable.cli;
 
-import java.util.concurrent.Callable;
-import turntable.cli.cluster.ClusterDirectory;
-import turntable.catalog.state.Command;
 import java.io.IOException;
-import turntable.cli.cluster.LocalCluster;
-import turntable.cli.cluster.LocalSize;
+import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
-
-import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
+import turntable.cli.cluster.ClusterDirectory;
+import turntable.cli.cluster.LocalCluster;
+import turntable.cli.cluster.LocalSize;
 
-@Command(name = "up", showDefaultValues = true, description = "Start a cluster on this machine, or restart the one in DIR.")
+@Command(
+    name = "up",
+    showDefaultValues = true,
+    description = "Start a cluster on this machine, or restart the one in DIR.")
 final class UpCommand implements Callable<Integer> {
   private static final int DEFAULT_PORT = 6400;
 
   @Mixin private DirectoryOption where = new DirectoryOption();
-  @Option(names = "--port", description = "The endpoint's port, " + DEFAULT_PORT + " by default. The nodes take the ports after it.") private @Nullable Integer port;
-  @Option(names = "--detach", description = "Return once the cluster answers, and leave it running.") private boolean detach;
+
+  @Option(
+      names = "--port",
+      description =
+          "The endpoint's port, "
+              + DEFAULT_PORT
+              + " by default. The nodes take the ports after it.")
+  private @Nullable Integer port;
+
+  @Option(
+      names = "--detach",
+      description = "Return once the cluster answers, and leave it running.")
+  private boolean detach;
+
   @Mixin private LocalSize size = new LocalSize();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     ClusterDirectory directory = where.directory();
-    if (!directory.exists()) { directory.create(size.describe(port == null ? DEFAULT_PORT : port)); }
+    if (!directory.exists()) {
+      directory.create(size.describe(port == null ? DEFAULT_PORT : port));
+    }
     LocalCluster cluster = where.cluster();
     int actual = cluster.description().endpointPort();
     if (port != null && port != actual) {
-      throw new IllegalArgumentException("the cluster in " + directory.root() + " uses port " + actual + "; its nodes know each other by address, so leave --port out or give that one");
+      throw new IllegalArgumentException(
+          "the cluster in "
+              + directory.root()
+              + " uses port "
+              + actual
+              + "; its nodes know each other by address, so leave --port out or give that one");
     }
-    if (!detach) { AtExit.run(cluster::down); }
+    if (!detach) {
+      AtExit.run(cluster::down);
+    }
     cluster.up();
-    System.out.printf("Turntable is up on port %d. Connect with: . %s && psql%n", actual, directory.root().resolve("env"));
+    System.out.printf(
+        "Turntable is up on port %d. Connect with: . %s && psql%n",
+        actual, directory.root().resolve("env"));
+    System.out.printf(
+        "The console is at http://127.0.0.1:%d/, with the same user and password.%n",
+        cluster.description().consolePort());
     if (!detach) {
       System.out.println("Press Ctrl-C to stop it.");
       Thread.currentThread().join();

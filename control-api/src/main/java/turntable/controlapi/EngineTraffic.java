@@ -13,17 +13,30 @@ public record EngineTraffic(long faults, long[] waits) {
   public static final int BUCKETS = 32;
   public static final EngineTraffic NONE = new EngineTraffic(0, new long[BUCKETS]);
 
-  public static int bucketOf(long micros) { return Math.min(BUCKETS - 1, Long.SIZE - Long.numberOfLeadingZeros(micros)); }
+  public static int bucketOf(long micros) {
+    return Math.min(BUCKETS - 1, Long.SIZE - Long.numberOfLeadingZeros(micros));
+  }
 
-  public long statements() { return Arrays.stream(waits).sum(); }
+  public long statements() {
+    return Arrays.stream(waits).sum();
+  }
 
-  public EngineTraffic plus(EngineTraffic other) { return new EngineTraffic(faults + other.faults, IntStream.range(0, BUCKETS).mapToLong(i -> waits[i] + other.waits[i]).toArray()); }
+  public EngineTraffic plus(EngineTraffic other) {
+    return new EngineTraffic(
+        faults + other.faults,
+        IntStream.range(0, BUCKETS).mapToLong(i -> waits[i] + other.waits[i]).toArray());
+  }
 
-  /** The wait, in milliseconds, that this fraction of the statements kept within; interpolated inside its bucket. */
+  /**
+   * The wait, in milliseconds, that this fraction of the statements kept within; interpolated
+   * inside its bucket.
+   */
   public double millisAt(double fraction) {
     double left = statements() * fraction;
     for (int i = 0; i < BUCKETS; i++) {
-      if (waits[i] > 0 && left <= waits[i]) { return (1L << i) * (1 + left / waits[i]) / 2_000; }
+      if (waits[i] > 0 && left <= waits[i]) {
+        return (1L << i) * (1 + left / waits[i]) / 2_000;
+      }
       left -= waits[i];
     }
     return 0;

@@ -11,7 +11,17 @@ import turntable.sql.type.SqlType;
  * @param checkedUnder the builds of the rules and of engine B that gave the verdict
  * @param repeated whether any proxy has seen it more than once
  */
-public record KnownShape(long key, String text, List<String> searchPath, List<SqlType> parameters, String zone, boolean writes, boolean repeated, Verdict verdict, long checkedUnder, String reason) {
+public record KnownShape(
+    long key,
+    String text,
+    List<String> searchPath,
+    List<SqlType> parameters,
+    String zone,
+    boolean writes,
+    boolean repeated,
+    Verdict verdict,
+    long checkedUnder,
+    String reason) {
   public enum Verdict {
     UNCHECKED,
     PASSED,
@@ -20,7 +30,13 @@ public record KnownShape(long key, String text, List<String> searchPath, List<Sq
     DRIFTED
   }
 
-  public KnownShape judged(Verdict next, long under, String why) { return new KnownShape(key, text, searchPath, parameters, zone, writes, repeated, next, under, why); }
+  public KnownShape judged(Verdict next, long under, String why) {
+    return new KnownShape(
+        key, text, searchPath, parameters, zone, writes, repeated, next, under, why);
+  }
 
-  public KnownShape seenAgain() { return new KnownShape(key, text, searchPath, parameters, zone, writes, true, verdict, checkedUnder, reason); }
+  public KnownShape seenAgain() {
+    return new KnownShape(
+        key, text, searchPath, parameters, zone, writes, true, verdict, checkedUnder, reason);
+  }
 }

@@ -1,10 +1,10 @@
 package turntable.controlapi;
 
 import java.util.Comparator;
-import turntable.catalog.api.Engine;
-import turntable.catalog.api.Entry;
 import java.util.Optional;
 import java.util.stream.Stream;
+import turntable.catalog.api.Engine;
+import turntable.catalog.api.Entry;
 
 /**
  * One request to move tables, and how far it has come. Only the newest can be unfinished.
@@ -13,18 +13,58 @@ import java.util.stream.Stream;
  * @param undoes the migration whose tables it moves back, or 0 if {@code pattern} picks the tables
  * @param total 0 until the controller has counted the tables
  */
-public record Migration(long id, Engine to, String pattern, long undoes, String requestedBy, long startedMillis, State state, long moved, long total, long updatedMillis, String note) {
+public record Migration(
+    long id,
+    Engine to,
+    String pattern,
+    long undoes,
+    String requestedBy,
+    long startedMillis,
+    State state,
+    long moved,
+    long total,
+    long updatedMillis,
+    String note) {
   public static final RecordType<Migration> TYPE = new RecordType<>("migration", Migration.class);
 
   /** HALTED means that the controller stopped it, and the note says why. */
-  public enum State { RUNNING, PAUSED, HALTED, DONE }
+  public enum State {
+    RUNNING,
+    PAUSED,
+    HALTED,
+    DONE
+  }
 
-  public Migration in(State next, long nowMillis, String why) { return new Migration(id, to, pattern, undoes, requestedBy, startedMillis, next, moved, total, nowMillis, why); }
+  public Migration in(State next, long nowMillis, String why) {
+    return new Migration(
+        id, to, pattern, undoes, requestedBy, startedMillis, next, moved, total, nowMillis, why);
+  }
 
-  public Migration at(long nowMoved, long nowTotal, long nowMillis) { return new Migration(id, to, pattern, undoes, requestedBy, startedMillis, state, nowMoved, nowTotal, nowMillis, note); }
+  public Migration at(long nowMoved, long nowTotal, long nowMillis) {
+    return new Migration(
+        id,
+        to,
+        pattern,
+        undoes,
+        requestedBy,
+        startedMillis,
+        state,
+        nowMoved,
+        nowTotal,
+        nowMillis,
+        note);
+  }
 
   /** At the pace so far. */
-  public double secondsLeft() { return moved == 0 || state != State.RUNNING ? 0 : (updatedMillis - startedMillis) / 1e3 * (total - moved) / moved; }
+  public double secondsLeft() {
+    return moved == 0 || state != State.RUNNING
+        ? 0
+        : (updatedMillis - startedMillis) / 1e3 * (total - moved) / moved;
+  }
 
-  public static Optional<Entry> newest(Stream<Entry> entries) { return entries.filter(TYPE::holds).max(Comparator.comparingLong(entry -> TYPE.read(entry).id())); }
+  public static Optional<Entry> newest(Stream<Entry> entries) {
+    return entries
+        .filter(TYPE::holds)
+        .max(Comparator.comparingLong(entry -> TYPE.read(entry).id()));
+  }
 }

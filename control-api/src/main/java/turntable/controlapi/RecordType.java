@@ -2,15 +2,18 @@ package turntable.controlapi;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import turntable.net.Codec;
+import io.netty.buffer.Unpooled;
+import java.util.List;
+import java.util.stream.Stream;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryChange;
-import java.util.List;
-import java.util.stream.Stream;
-import io.netty.buffer.Unpooled;
+import turntable.net.Codec;
 
-/** One kind of catalog entry in the RECORD space. Its entries are named {@code prefix/key}; their bytes start with a format version. */
+/**
+ * One kind of catalog entry in the RECORD space. Its entries are named {@code prefix/key}; their
+ * bytes start with a format version.
+ */
 public final class RecordType<T> {
   private static final byte FORMAT = 1;
 
@@ -22,24 +25,41 @@ public final class RecordType<T> {
     this.codec = Codec.of(type);
   }
 
-  public Entry.Name name(String key) { return new Entry.Name(Entry.Space.RECORD, 0, prefix + key); }
+  public Entry.Name name(String key) {
+    return new Entry.Name(Entry.Space.RECORD, 0, prefix + key);
+  }
 
-  public boolean holds(Entry entry) { return entry.kind() == Entry.Kind.RECORD && entry.name().name().startsWith(prefix); }
+  public boolean holds(Entry entry) {
+    return entry.kind() == Entry.Kind.RECORD && entry.name().name().startsWith(prefix);
+  }
 
   public T read(Entry entry) {
     ByteBuf bytes = Unpooled.wrappedBuffer(entry.definition());
     byte format = bytes.readByte();
-    if (format != FORMAT) { throw new IllegalStateException(entry.name().name() + " has format " + format + ", but this release reads only format " + FORMAT); }
+    if (format != FORMAT) {
+      throw new IllegalStateException(
+          entry.name().name()
+              + " has format "
+              + format
+              + ", but this release reads only format "
+              + FORMAT);
+    }
     return codec.read(bytes);
   }
 
-  public List<T> readAll(Stream<Entry> entries) { return entries.filter(this::holds).map(this::read).toList(); }
+  public List<T> readAll(Stream<Entry> entries) {
+    return entries.filter(this::holds).map(this::read).toList();
+  }
 
   /** Rejected if the key is taken. */
-  public EntryChange create(String key, long entryId, T value) { return new EntryChange.Create(entry(name(key), entryId, value), Engine.A); }
+  public EntryChange create(String key, long entryId, T value) {
+    return new EntryChange.Create(entry(name(key), entryId, value), Engine.A);
+  }
 
   /** Rejected if the entry has changed since it was read. */
-  public EntryChange replace(Entry old, T value) { return new EntryChange.Replace(entry(old.name(), old.id(), value), old.definedAt()); }
+  public EntryChange replace(Entry old, T value) {
+    return new EntryChange.Replace(entry(old.name(), old.id(), value), old.definedAt());
+  }
 
   private Entry entry(Entry.Name name, long id, T value) {
     ByteBuf bytes = Unpooled.buffer().writeByte(FORMAT);

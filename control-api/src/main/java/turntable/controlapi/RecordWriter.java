@@ -1,17 +1,18 @@
 package turntable.controlapi;
 
+import java.time.Duration;
+import java.util.List;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Commit;
 import turntable.catalog.api.CommitId;
-import turntable.net.Deadline;
-import java.time.Duration;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.EntryChange;
-import java.util.List;
+import turntable.catalog.api.IdSource;
 import turntable.catalog.api.Outcome;
+import turntable.net.Deadline;
+import turntable.net.Transport;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
-import turntable.net.Transport;
 
 /** Commits changes to records. */
 public final class RecordWriter {
@@ -25,27 +26,37 @@ public final class RecordWriter {
     this.ids = ids;
   }
 
-  public long newId() { return ids.next(); }
+  public long newId() {
+    return ids.next();
+  }
 
   /** False if another node changed one of the records first. */
   public boolean commit(EntryChange... changes) {
     Deadline deadline = Deadline.after(MAX_WAIT);
-    return applied(Transport.await(catalog.commit(new Commit(commitId(deadline), List.of(), List.of(changes)), deadline)));
+    return applied(
+        Transport.await(
+            catalog.commit(new Commit(commitId(deadline), List.of(), List.of(changes)), deadline)));
   }
 
   /** With {@code distrust}, work that the old engine has under way can never commit. */
   public boolean flip(long[] tableIds, Engine to, boolean distrust) {
     Deadline deadline = Deadline.after(MAX_WAIT);
-    return applied(Transport.await(catalog.flip(commitId(deadline), tableIds, to, distrust, deadline)));
+    return applied(
+        Transport.await(catalog.flip(commitId(deadline), tableIds, to, distrust, deadline)));
   }
 
-  private CommitId commitId(Deadline deadline) { return new CommitId(Transport.await(catalog.readPoint(new long[0], deadline)).position(), ids.next()); }
+  private CommitId commitId(Deadline deadline) {
+    return new CommitId(
+        Transport.await(catalog.readPoint(new long[0], deadline)).position(), ids.next());
+  }
 
   private static boolean applied(Outcome outcome) {
     return switch (outcome) {
       case Outcome.Committed _ -> true;
       case Outcome.Rejected _ -> false;
-      case Outcome.Unknown _ -> throw new SqlException(SqlState.TRANSACTION_RESOLUTION_UNKNOWN, "the catalog did not confirm the change");
+      case Outcome.Unknown _ ->
+          throw new SqlException(
+              SqlState.TRANSACTION_RESOLUTION_UNKNOWN, "the catalog did not confirm the change");
     };
   }
 }

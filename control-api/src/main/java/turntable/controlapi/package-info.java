@@ -1,4 +1,6 @@
-/** What proxies and the controller share through the catalog, so that it outlives any one of them. */
+/**
+ * What proxies and the controller share through the catalog, so that it outlives any one of them.
+ */
 @NullMarked
 package turntable.controlapi;
 

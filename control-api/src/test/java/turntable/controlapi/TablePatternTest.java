@@ -1,12 +1,29 @@
 package turntable.controlapi;
 
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class TablePatternTest {
   @ParameterizedTest
-  @CsvSource(delimiter = '|', value = {"*|true", "pay_2|true", "pay_|false", "pay*|true", "pay%|true", "ledger.*|true", "other.*|false", "x, ledger.pay_2|true", "p*y*2|true", "pay_2*2|false", "pay.2|false", "payx2|false"})
-  void matchesNamesAsText(String pattern, boolean matches) { assertThat(new TablePattern(pattern).matches("ledger", "pay_2")).isEqualTo(matches); }
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "*|true",
+        "pay_2|true",
+        "pay_|false",
+        "pay*|true",
+        "pay%|true",
+        "ledger.*|true",
+        "other.*|false",
+        "x, ledger.pay_2|true",
+        "p*y*2|true",
+        "pay_2*2|false",
+        "pay.2|false",
+        "payx2|false"
+      })
+  void matchesNamesAsText(String pattern, boolean matches) {
+    assertThat(new TablePattern(pattern).matches("ledger", "pay_2")).isEqualTo(matches);
+  }
 }

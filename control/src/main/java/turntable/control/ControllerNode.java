@@ -1,27 +1,25 @@
 package turntable.control;
 
-import turntable.controlapi.Quarantine;
-
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import turntable.blob.BlobException;
 import turntable.blob.BlobStore;
 import turntable.catalog.api.Catalog;
-import turntable.controlapi.ControlProtocol;
-import turntable.controlapi.DriftReport;
-import java.time.Duration;
 import turntable.catalog.api.Engine;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import turntable.catalog.api.IdSource;
 import turntable.catalog.api.Member;
-import turntable.controlapi.RecordWriter;
-import turntable.net.RpcException;
-import java.util.Set;
-import turntable.sql.SqlException;
-import turntable.controlapi.TablePattern;
-import turntable.net.Transport;
-
+import turntable.controlapi.ControlProtocol;
 import turntable.controlapi.ControlProtocol.*;
+import turntable.controlapi.Quarantine;
+import turntable.controlapi.RecordWriter;
+import turntable.controlapi.TablePattern;
+import turntable.net.RpcException;
+import turntable.net.Transport;
+import turntable.sql.SqlException;
 
 /** The controller. It works from when its constructor returns until it is closed. */
 public final class ControllerNode implements AutoCloseable {
@@ -40,55 +38,88 @@ public final class ControllerNode implements AutoCloseable {
     entries = new EntryCache(catalog);
     archive = new ShapeArchive(store, registry, entries::refresh);
     TrafficWindow traffic = new TrafficWindow();
-    transport.serveBlocking(ControlProtocol.OBSERVE, seen -> {
-      traffic.add(seen.traffic());
-      return registry.observe(seen);
-    });
+    transport.serveBlocking(
+        ControlProtocol.OBSERVE,
+        seen -> {
+          traffic.add(seen.traffic());
+          return registry.observe(seen);
+        });
     transport.serveBlocking(ControlProtocol.TRAFFIC, _ -> traffic.recent());
     transport.serveBlocking(ControlProtocol.READINESS, this::readiness);
     catalog.join(self, () -> Long.MAX_VALUE);
-    Migrator migrator = new Migrator(catalog, entries, new RecordWriter(catalog, new IdSource(catalog)), new Warmer(transport, catalog), traffic, this::survey);
+    Migrator migrator =
+        new Migrator(
+            catalog,
+            entries,
+            new RecordWriter(catalog, new IdSource(catalog)),
+            new Warmer(transport, catalog),
+            traffic,
+            this::survey);
     every(Duration.ofMillis(100), "migration", migrator::runIfAsked);
     every(Duration.ofSeconds(30), "saving shapes", archive::saveIfChanged);
   }
 
-  /** Repeats a chore with a pause between runs. A failed run is tried again, as the cluster may be in the middle of a fault. */
+  /**
+   * Repeats a chore with a pause between runs. A failed run is tried again, as the cluster may be
+   * in the middle of a fault.
+   */
   private void every(Duration pause, String name, Runnable chore) {
-    chores.add(Thread.ofPlatform().daemon().name(name).start(() -> {
-      try {
-        while (true) {
-          try {
-            chore.run();
-          } catch (RpcException | BlobException | SqlException e) {
-            LOG.info("{} will be tried again: {}", name, e.getMessage());
-          } catch (RuntimeException e) {
-            LOG.error("{} failed", name, e);
-          }
-          Thread.sleep(pause);
-        }
-      } catch (InterruptedException _) {
-        // Closed.
-      }
-    }));
+    chores.add(
+        Thread.ofPlatform()
+            .daemon()
+            .name(name)
+            .start(() -> {
+              try {
+                while (true) {
+                  try {
+                    chore.run();
+                  } catch (RpcException | BlobException | SqlException e) {
+                    LOG.info("{} will be tried again: {}", name, e.getMessage());
+                  } catch (RuntimeException e) {
+                    LOG.error("{} failed", name, e);
+                  }
+                  Thread.sleep(pause);
+                }
+              } catch (InterruptedException _) {
+                // Closed.
+              }
+            }));
   }
 
   private Survey survey(Set<Long> tables) {
     archive.restore();
-    return Survey.take(tables, registry, Quarantine.TYPE.readAll(entries.records()).stream().anyMatch(quarantine -> !quarantine.bans().isEmpty()), shape -> {
-      List<Member> proxies = catalog.fleet().withRole(Member.Role.PROXY);
-      if (proxies.isEmpty()) { throw new RpcException(RpcException.Reason.NOT_SENT, "no proxy is running"); }
-      return Transport.await(transport.call(proxies.get(Math.floorMod(shape.key(), proxies.size())).address(), ControlProtocol.CHECK, shape, EntryCache.deadline()));
-    });
+    return Survey.take(
+        tables,
+        registry,
+        Quarantine.TYPE.readAll(entries.records()).stream()
+            .anyMatch(quarantine -> !quarantine.bans().isEmpty()),
+        shape -> {
+          List<Member> proxies = catalog.fleet().withRole(Member.Role.PROXY);
+          if (proxies.isEmpty()) {
+            throw new RpcException(RpcException.Reason.NOT_SENT, "no proxy is running");
+          }
+          return Transport.await(
+              transport.call(
+                  proxies.get(Math.floorMod(shape.key(), proxies.size())).address(),
+                  ControlProtocol.CHECK,
+                  shape,
+                  EntryCache.deadline()));
+        });
   }
 
   private Readiness readiness(String pattern) {
     entries.refresh();
     Set<Long> tables = Set.copyOf(entries.tables(new TablePattern(pattern)));
     Survey survey = survey(tables);
-    long onB = Transport.await(catalog.allTables(EntryCache.deadline())).tables().values().stream().filter(head -> tables.contains(head.id()) && head.route().engine() == Engine.B).count();
+    long onB =
+        Transport.await(catalog.allTables(EntryCache.deadline())).tables().values().stream()
+            .filter(head -> tables.contains(head.id()) && head.route().engine() == Engine.B)
+            .count();
     return new Readiness(tables.size(), onB, survey.shapes(), survey.obstacles());
   }
 
   @Override
-  public void close() { chores.forEach(Thread::interrupt); }
+  public void close() {
+    chores.forEach(Thread::interrupt);
+  }
 }

@@ -1,21 +1,22 @@
 package turntable.control;
 
-import turntable.catalog.api.Catalog;
-import turntable.net.Deadline;
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
-import turntable.catalog.api.Entry;
-import turntable.catalog.api.EntryUpdates;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
+import turntable.catalog.api.Catalog;
+import turntable.catalog.api.Entry;
+import turntable.catalog.api.EntryUpdates;
 import turntable.catalog.api.ReadPoint;
+import turntable.controlapi.TablePattern;
+import turntable.net.Deadline;
+import turntable.net.Transport;
 import turntable.sql.schema.Relation;
 import turntable.sql.schema.StoredObject;
-import java.util.stream.Stream;
-import turntable.controlapi.TablePattern;
-import turntable.net.Transport;
-import static java.util.Objects.requireNonNull;
 
 /** The catalog's entries, as of the last refresh. */
 final class EntryCache {
@@ -26,15 +27,20 @@ final class EntryCache {
   private final Map<Long, Entry> records = new HashMap<>();
   private long definitionsAt;
 
-  EntryCache(Catalog catalog) { this.catalog = catalog; }
+  EntryCache(Catalog catalog) {
+    this.catalog = catalog;
+  }
 
-  static Deadline deadline() { return Deadline.after(MAX_WAIT); }
+  static Deadline deadline() {
+    return Deadline.after(MAX_WAIT);
+  }
 
   /** Catches up with a newly confirmed read point, and returns its position. */
   synchronized long refresh() {
     ReadPoint point = Transport.await(catalog.readPoint(new long[0], deadline()));
     while (definitionsAt < point.definitionsAt()) {
-      EntryUpdates updates = Transport.await(catalog.entriesSince(definitionsAt, point.definitionsAt(), deadline()));
+      EntryUpdates updates =
+          Transport.await(catalog.entriesSince(definitionsAt, point.definitionsAt(), deadline()));
       if (updates.complete()) {
         objects.clear();
         records.clear();
@@ -43,24 +49,45 @@ final class EntryCache {
         objects.remove(id);
         records.remove(id);
       }
-      updates.put().forEach(entry -> (entry.kind() == Entry.Kind.RECORD ? records : objects).put(entry.id(), entry));
+      updates
+          .put()
+          .forEach(entry ->
+              (entry.kind() == Entry.Kind.RECORD ? records : objects).put(entry.id(), entry));
       definitionsAt = updates.definitionsAt();
     }
     return point.position();
   }
 
-  synchronized Stream<Entry> records() { return List.copyOf(records.values()).stream(); }
+  synchronized Stream<Entry> records() {
+    return List.copyOf(records.values()).stream();
+  }
 
-  synchronized boolean exists(long id) { return objects.containsKey(id); }
+  synchronized boolean exists(long id) {
+    return objects.containsKey(id);
+  }
 
   /** The ids of the matching tables, oldest first. */
   synchronized List<Long> tables(TablePattern pattern) {
-    return objects.values().stream().filter(entry -> entry.kind() == Entry.Kind.TABLE && pattern.matches(schemaOf(entry), entry.name().name())).map(Entry::id).sorted().toList();
+    return objects.values().stream()
+        .filter(entry ->
+            entry.kind() == Entry.Kind.TABLE
+                && pattern.matches(schemaOf(entry), entry.name().name()))
+        .map(Entry::id)
+        .sorted()
+        .toList();
   }
 
   synchronized Optional<Relation> table(long id) {
-    return Optional.ofNullable(objects.get(id)).map(entry -> new Relation(id, schemaOf(entry), entry.name().name(), StoredObject.tableDefinition(entry.definition())));
+    return Optional.ofNullable(objects.get(id))
+        .map(entry ->
+            new Relation(
+                id,
+                schemaOf(entry),
+                entry.name().name(),
+                StoredObject.tableDefinition(entry.definition())));
   }
 
-  private String schemaOf(Entry table) { return requireNonNull(objects.get(table.name().parent())).name().name(); }
+  private String schemaOf(Entry table) {
+    return requireNonNull(objects.get(table.name().parent())).name().name();
+  }
 }

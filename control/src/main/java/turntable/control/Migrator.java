@@ -1,36 +1,37 @@
 package turntable.control;
 
-import java.util.Arrays;
-import turntable.catalog.api.Catalog;
-import java.util.stream.Collectors;
-import turntable.controlapi.ControlProtocol;
-import turntable.controlapi.DriftReport;
-import turntable.catalog.api.Engine;
-import turntable.controlapi.EngineTraffic;
-import turntable.catalog.api.Entry;
-import turntable.catalog.api.EntryChange;
-import java.util.function.Function;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
-import turntable.controlapi.Migration;
-import java.util.Optional;
-import turntable.controlapi.RecordWriter;
-import java.util.Set;
-import java.util.stream.Stream;
-import turntable.catalog.api.TableHead;
-import turntable.controlapi.TablePattern;
-import turntable.net.Transport;
-import java.util.function.UnaryOperator;
-import turntable.controlapi.Wave;
 import static java.util.Objects.requireNonNull;
 
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import turntable.catalog.api.Catalog;
+import turntable.catalog.api.Engine;
+import turntable.catalog.api.Entry;
+import turntable.catalog.api.EntryChange;
+import turntable.catalog.api.TableHead;
+import turntable.controlapi.ControlProtocol;
+import turntable.controlapi.DriftReport;
+import turntable.controlapi.EngineTraffic;
+import turntable.controlapi.Migration;
 import turntable.controlapi.Migration.State;
+import turntable.controlapi.RecordWriter;
+import turntable.controlapi.TablePattern;
+import turntable.controlapi.Wave;
+import turntable.net.Transport;
 
 /**
- * Runs the newest migration. What is left to move is always worked out from the catalog's routes, and every step is tied to
- * the migration's record by compare-and-swap, so any step may be repeated and a pause takes hold at the next wave.
+ * Runs the newest migration. What is left to move is always worked out from the catalog's routes,
+ * and every step is tied to the migration's record by compare-and-swap, so any step may be repeated
+ * and a pause takes hold at the next wave.
  */
 final class Migrator {
   private static final Logger LOG = LoggerFactory.getLogger(Migrator.class);
@@ -43,7 +44,13 @@ final class Migrator {
   private final TrafficWindow traffic;
   private final Function<Set<Long>, Survey> surveyor;
 
-  Migrator(Catalog catalog, EntryCache entries, RecordWriter writer, Warmer warmer, TrafficWindow traffic, Function<Set<Long>, Survey> surveyor) {
+  Migrator(
+      Catalog catalog,
+      EntryCache entries,
+      RecordWriter writer,
+      Warmer warmer,
+      TrafficWindow traffic,
+      Function<Set<Long>, Survey> surveyor) {
     this.catalog = catalog;
     this.entries = entries;
     this.writer = writer;
@@ -54,7 +61,10 @@ final class Migrator {
 
   void runIfAsked() {
     entries.refresh();
-    Migration.newest(entries.records()).map(Migration.TYPE::read).filter(migration -> migration.state() == State.RUNNING).ifPresent(this::run);
+    Migration.newest(entries.records())
+        .map(Migration.TYPE::read)
+        .filter(migration -> migration.state() == State.RUNNING)
+        .ifPresent(this::run);
   }
 
   private void run(Migration migration) {
@@ -64,62 +74,140 @@ final class Migrator {
       return;
     }
     Map<Long, TableHead> heads = heads();
-    List<Long> chosen = (migration.undoes() == 0 ? entries.tables(new TablePattern(migration.pattern())).stream() : movedBy(migration.undoes())).filter(heads::containsKey).toList();
-    List<Long> elsewhere = chosen.stream().filter(table -> requireNonNull(heads.get(table)).route().engine() != to).toList();
+    List<Long> chosen =
+        (migration.undoes() == 0
+                ? entries.tables(new TablePattern(migration.pattern())).stream()
+                : movedBy(migration.undoes()))
+            .filter(heads::containsKey)
+            .toList();
+    List<Long> elsewhere =
+        chosen.stream()
+            .filter(table -> requireNonNull(heads.get(table)).route().engine() != to)
+            .toList();
     Survey survey = to == Engine.B ? surveyor.apply(Set.copyOf(elsewhere)) : Survey.EMPTY;
     Set<Long> held = survey.held();
-    String evidence = to == Engine.B ? survey.shapes() + " known shapes checked; " + held.size() + " tables held back" : "engine A runs every statement";
+    String evidence =
+        to == Engine.B
+            ? survey.shapes() + " known shapes checked; " + held.size() + " tables held back"
+            : "engine A runs every statement";
     EngineTraffic before = traffic.recent().a();
     long startedAt = System.currentTimeMillis();
-    long moved = chosen.size() - elsewhere.size();
-    for (List<Long> wave : Waves.plan(elsewhere.stream().filter(table -> !held.contains(table)).toList(), survey.usedTogether())) {
-      warmer.warm(wave.stream().flatMap(table -> entries.table(table).stream()).toList(), to, entries.refresh());
-      if (haltedForHarm(migration, before, startedAt) || !flip(migration, wave, moved, chosen.size(), evidence)) { return; }
+    long moved = (long) chosen.size() - elsewhere.size();
+    for (List<Long> wave :
+        Waves.plan(
+            elsewhere.stream().filter(table -> !held.contains(table)).toList(),
+            survey.usedTogether())) {
+      warmer.warm(
+          wave.stream().flatMap(table -> entries.table(table).stream()).toList(),
+          to,
+          entries.refresh());
+      if (haltedForHarm(migration, before, startedAt)
+          || !flip(migration, wave, moved, chosen.size(), evidence)) {
+        return;
+      }
       moved += wave.size();
     }
     if (!haltedForHarm(migration, before, startedAt)) {
       long total = moved;
       String note = to == Engine.B ? verdictOnEngineA(held.size()) : "";
-      update(migration, current -> current.at(total, chosen.size(), System.currentTimeMillis()).in(State.DONE, System.currentTimeMillis(), note));
+      update(
+          migration,
+          current ->
+              current
+                  .at(total, chosen.size(), System.currentTimeMillis())
+                  .in(State.DONE, System.currentTimeMillis(), note));
     }
   }
 
-  private Map<Long, TableHead> heads() { return Transport.await(catalog.allTables(EntryCache.deadline())).tables(); }
+  private Map<Long, TableHead> heads() {
+    return Transport.await(catalog.allTables(EntryCache.deadline())).tables();
+  }
 
-  private Stream<Wave> wavesOf(long migration) { return Wave.TYPE.readAll(entries.records()).stream().filter(wave -> wave.migration() == migration); }
+  private Stream<Wave> wavesOf(long migration) {
+    return Wave.TYPE.readAll(entries.records()).stream()
+        .filter(wave -> wave.migration() == migration);
+  }
 
-  private Stream<Long> movedBy(long migration) { return wavesOf(migration).flatMapToLong(wave -> Arrays.stream(wave.tableIds())).distinct().boxed(); }
+  private Stream<Long> movedBy(long migration) {
+    return wavesOf(migration)
+        .flatMapToLong(wave -> Arrays.stream(wave.tableIds()))
+        .distinct()
+        .boxed();
+  }
 
   /** The wave is written down first, so that no table moves without a record. */
-  private boolean flip(Migration migration, List<Long> tables, long moved, long total, String evidence) {
+  private boolean flip(
+      Migration migration, List<Long> tables, long moved, long total, String evidence) {
     long[] ids = tables.stream().mapToLong(id -> id).toArray();
-    return update(migration, current -> current.at(moved, total, System.currentTimeMillis()), record(migration, migration.to(), ids, evidence)) && writer.flip(ids, migration.to(), false);
+    return update(
+            migration,
+            current -> current.at(moved, total, System.currentTimeMillis()),
+            record(migration, migration.to(), ids, evidence))
+        && writer.flip(ids, migration.to(), false);
   }
 
   private EntryChange record(Migration migration, Engine to, long[] tables, String evidence) {
     long id = writer.newId();
-    return Wave.TYPE.create(String.valueOf(id), id, new Wave(migration.id(), to, System.currentTimeMillis(), tables, evidence));
+    return Wave.TYPE.create(
+        String.valueOf(id),
+        id,
+        new Wave(migration.id(), to, System.currentTimeMillis(), tables, evidence));
   }
 
-  /** Drift moves back the tables that it was found on; errors or a slowdown, every table that this migration moved. */
+  /**
+   * Drift moves back the tables that it was found on; errors or a slowdown, every table that this
+   * migration moved.
+   */
   private boolean haltedForHarm(Migration migration, EngineTraffic before, long sinceMillis) {
-    if (migration.to() != Engine.B) { return false; }
+    if (migration.to() != Engine.B) {
+      return false;
+    }
     entries.refresh();
-    List<DriftReport> drift = DriftReport.TYPE.readAll(entries.records()).stream().filter(report -> report.atMillis() >= sinceMillis).toList();
-    Optional<String> harm = drift.isEmpty() ? TrafficWindow.harm(before, traffic.recent()) : Optional.of("drift was found: see report " + drift.getFirst().id() + " in turntable.drift");
-    if (harm.isEmpty()) { return false; }
-    Set<Long> affected = drift.stream().flatMapToLong(report -> Arrays.stream(report.tableIds())).boxed().collect(Collectors.toSet());
-    long[] back = movedBy(migration.id()).filter(table -> drift.isEmpty() || affected.contains(table)).mapToLong(id -> id).toArray();
-    if (back.length > 0 && writer.commit(record(migration, Engine.A, back, harm.get()))) { writer.flip(back, Engine.A, !drift.isEmpty()); }
+    List<DriftReport> drift =
+        DriftReport.TYPE.readAll(entries.records()).stream()
+            .filter(report -> report.atMillis() >= sinceMillis)
+            .toList();
+    Optional<String> harm =
+        drift.isEmpty()
+            ? TrafficWindow.harm(before, traffic.recent())
+            : Optional.of(
+                "drift was found: see report " + drift.getFirst().id() + " in turntable.drift");
+    if (harm.isEmpty()) {
+      return false;
+    }
+    Set<Long> affected =
+        drift.stream()
+            .flatMapToLong(report -> Arrays.stream(report.tableIds()))
+            .boxed()
+            .collect(Collectors.toSet());
+    long[] back =
+        movedBy(migration.id())
+            .filter(table -> drift.isEmpty() || affected.contains(table))
+            .mapToLong(id -> id)
+            .toArray();
+    if (back.length > 0 && writer.commit(record(migration, Engine.A, back, harm.get()))) {
+      writer.flip(back, Engine.A, !drift.isEmpty());
+    }
     end(migration, State.HALTED, harm.get() + "; " + back.length + " tables were moved back");
     return true;
   }
 
   private String verdictOnEngineA(int heldBack) {
     long onA = heads().values().stream().filter(head -> head.route().engine() == Engine.A).count();
-    long needingA = surveyor.apply(Set.copyOf(entries.tables(ALL))).obstacles().stream().map(ControlProtocol.Obstacle::statement).distinct().count();
-    return onA == 0 && needingA == 0 ? "Engine A can be turned off."
-        : "Engine A is still needed: it owns " + onA + " tables (" + heldBack + " held back), and " + needingA + " statements in turntable.blockers run only there.";
+    long needingA =
+        surveyor.apply(Set.copyOf(entries.tables(ALL))).obstacles().stream()
+            .map(ControlProtocol.Obstacle::statement)
+            .distinct()
+            .count();
+    return onA == 0 && needingA == 0
+        ? "Engine A can be turned off."
+        : "Engine A is still needed: it owns "
+            + onA
+            + " tables ("
+            + heldBack
+            + " held back), and "
+            + needingA
+            + " statements in turntable.blockers run only there.";
   }
 
   private void end(Migration migration, State state, String why) {
@@ -128,11 +216,17 @@ final class Migrator {
   }
 
   /** False if the migration is no longer running. */
-  private boolean update(Migration migration, UnaryOperator<Migration> change, EntryChange... also) {
+  private boolean update(
+      Migration migration, UnaryOperator<Migration> change, EntryChange... also) {
     entries.refresh();
     Entry entry = Migration.newest(entries.records()).orElseThrow();
     Migration current = Migration.TYPE.read(entry);
-    return current.id() == migration.id() && current.state() == State.RUNNING
-        && writer.commit(Stream.concat(Stream.of(Migration.TYPE.replace(entry, change.apply(current))), Stream.of(also)).toArray(EntryChange[]::new));
+    return current.id() == migration.id()
+        && current.state() == State.RUNNING
+        && writer.commit(
+            Stream.concat(
+                    Stream.of(Migration.TYPE.replace(entry, change.apply(current))),
+                    Stream.of(also))
+                .toArray(EntryChange[]::new));
   }
 }

@@ -1,22 +1,24 @@
 package turntable.control;
 
-import turntable.blob.BlobStore;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
-import turntable.net.Codec;
-import java.util.HexFormat;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.List;
-import java.util.function.LongSupplier;
 import java.io.OutputStream;
-import java.util.UUID;
 import java.io.UncheckedIOException;
-
+import java.util.HexFormat;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.LongSupplier;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
+import turntable.blob.BlobStore;
+import turntable.net.Codec;
 
-/** Keeps the shape registry in the blob store, so that a controller on a new disk still knows last month's statements. */
+/**
+ * Keeps the shape registry in the blob store, so that a controller on a new disk still knows last
+ * month's statements.
+ */
 final class ShapeArchive {
   private static final String PREFIX = "shapes/";
   private static final byte FORMAT = 1;
@@ -36,14 +38,20 @@ final class ShapeArchive {
   }
 
   synchronized void restore() {
-    if (restored) { return; }
+    if (restored) {
+      return;
+    }
     List<String> names = saved();
     if (!names.isEmpty()) {
       String name = names.getLast();
-      byte[] bytes = store.get(name, 0, Integer.parseInt(name.substring(name.lastIndexOf('-') + 1)));
+      byte[] bytes =
+          store.get(name, 0, Integer.parseInt(name.substring(name.lastIndexOf('-') + 1)));
       try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(bytes))) {
         int format = in.read();
-        if (format != FORMAT) { throw new IllegalStateException(name + " has format " + format + ", but this release reads only format " + FORMAT); }
+        if (format != FORMAT) {
+          throw new IllegalStateException(
+              name + " has format " + format + ", but this release reads only format " + FORMAT);
+        }
         registry.restore(CODEC.fromBytes(in.readAllBytes()));
       } catch (IOException e) {
         throw new UncheckedIOException(e);
@@ -55,7 +63,9 @@ final class ShapeArchive {
   synchronized void saveIfChanged() {
     restore();
     long changes = registry.changes();
-    if (changes == savedChanges) { return; }
+    if (changes == savedChanges) {
+      return;
+    }
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (OutputStream out = new GZIPOutputStream(bytes)) {
       out.write(FORMAT);
@@ -64,10 +74,19 @@ final class ShapeArchive {
       throw new UncheckedIOException(e);
     }
     List<String> older = saved();
-    store.put(PREFIX + HexFormat.of().toHexDigits(position.getAsLong()) + "-" + UUID.randomUUID() + "-" + bytes.size(), bytes.toByteArray());
+    store.put(
+        PREFIX
+            + HexFormat.of().toHexDigits(position.getAsLong())
+            + "-"
+            + UUID.randomUUID()
+            + "-"
+            + bytes.size(),
+        bytes.toByteArray());
     older.forEach(store::delete);
     savedChanges = changes;
   }
 
-  private List<String> saved() { return store.list(PREFIX, LIST_LIMIT).stream().filter(name -> name.startsWith(PREFIX)).toList(); }
+  private List<String> saved() {
+    return store.list(PREFIX, LIST_LIMIT).stream().filter(name -> name.startsWith(PREFIX)).toList();
+  }
 }

@@ -4,21 +4,24 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import turntable.controlapi.KnownShape;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-
 import turntable.controlapi.ControlProtocol.*;
+import turntable.controlapi.KnownShape;
 import turntable.controlapi.KnownShape.Verdict;
 
-/** The shapes seen on each table, with their verdicts. When full it forgets first the shapes that came only once. */
+/**
+ * The shapes seen on each table, with their verdicts. When full it forgets first the shapes that
+ * came only once.
+ */
 final class ShapeRegistry {
   /** Similar tables share a shape, so this is far more than 150,000 statements need. */
   static final int MAX_SHAPES = 50_000;
+
   static final int MAX_USES = 2_000_000;
 
   /** The registry as it is saved. */
@@ -41,51 +44,88 @@ final class ShapeRegistry {
     seen.shapes().forEach(this::put);
     seen.uses().forEach(use -> addUse(use.shape(), use.tableIds()));
     trim();
-    return new Verdicts(passCount, recentPasses.tailMap(seen.verdictsSeen(), false).values().stream().filter(shape -> shape.checkedUnder() == builds).mapToLong(KnownShape::key).toArray());
+    return new Verdicts(
+        passCount,
+        recentPasses.tailMap(seen.verdictsSeen(), false).values().stream()
+            .filter(shape -> shape.checkedUnder() == builds)
+            .mapToLong(KnownShape::key)
+            .toArray());
   }
 
   synchronized void put(KnownShape reported) {
     KnownShape old = shapes.remove(reported.key());
     KnownShape shape = old != null && reported.verdict() == Verdict.UNCHECKED ? old : reported;
-    shapes.put(shape.key(), old != null && (old.repeated() || reported.repeated()) ? shape.seenAgain() : shape);
-    if (reported.verdict() == Verdict.PASSED) { recentPasses.put(++passCount, reported); }
+    shapes.put(
+        shape.key(),
+        old != null && (old.repeated() || reported.repeated()) ? shape.seenAgain() : shape);
+    if (reported.verdict() == Verdict.PASSED) {
+      recentPasses.put(++passCount, reported);
+    }
     changes++;
   }
 
   private void addUse(long shape, long[] tableIds) {
-    if (shapes.containsKey(shape) && uses.computeIfAbsent(shape, _ -> new HashSet<>()).add(Arrays.stream(tableIds).boxed().toList())) {
+    if (shapes.containsKey(shape)
+        && uses.computeIfAbsent(shape, _ -> new HashSet<>())
+            .add(Arrays.stream(tableIds).boxed().toList())) {
       useCount++;
       changes++;
     }
   }
 
   private void trim() {
-    while (recentPasses.size() > MAX_SHAPES) { recentPasses.pollFirstEntry(); }
-    if (shapes.size() <= MAX_SHAPES && useCount <= MAX_USES) { return; }
-    for (KnownShape shape : shapes.values().stream().sorted(Comparator.comparing(each -> each.repeated() || each.verdict() == Verdict.BLOCKED)).toList()) {
-      if (shapes.size() < MAX_SHAPES * 0.9 && useCount < MAX_USES * 0.9) { return; }
+    while (recentPasses.size() > MAX_SHAPES) {
+      recentPasses.pollFirstEntry();
+    }
+    if (shapes.size() <= MAX_SHAPES && useCount <= MAX_USES) {
+      return;
+    }
+    for (KnownShape shape :
+        shapes.values().stream()
+            .sorted(
+                Comparator.comparing(each -> each.repeated() || each.verdict() == Verdict.BLOCKED))
+            .toList()) {
+      if (shapes.size() < MAX_SHAPES * 0.9 && useCount < MAX_USES * 0.9) {
+        return;
+      }
       shapes.remove(shape.key());
       Set<List<Long>> dropped = uses.remove(shape.key());
       useCount -= dropped == null ? 0 : dropped.size();
     }
   }
 
-  /** Whether the shape lacks a verdict under today's builds. One that came only once is left until it comes again. */
+  /**
+   * Whether the shape lacks a verdict under today's builds. One that came only once is left until
+   * it comes again.
+   */
   synchronized boolean needsCheck(KnownShape shape) {
-    return shape.verdict() == Verdict.UNCHECKED ? shape.repeated() : shape.verdict() == Verdict.DRIFTED || shape.checkedUnder() != builds;
+    return shape.verdict() == Verdict.UNCHECKED
+        ? shape.repeated()
+        : shape.verdict() == Verdict.DRIFTED || shape.checkedUnder() != builds;
   }
 
-  synchronized long changes() { return changes; }
+  synchronized long changes() {
+    return changes;
+  }
 
   synchronized Contents contents() {
-    return new Contents(shapes.values().stream().map(shape -> new Known(shape,
-        uses.getOrDefault(shape.key(), Set.of()).stream().map(tables -> tables.stream().mapToLong(id -> id).toArray()).toList())).toList());
+    return new Contents(
+        shapes.values().stream()
+            .map(shape ->
+                new Known(
+                    shape,
+                    uses.getOrDefault(shape.key(), Set.of()).stream()
+                        .map(tables -> tables.stream().mapToLong(id -> id).toArray())
+                        .toList()))
+            .toList());
   }
 
   /** Adds saved contents beneath whatever has been reported since. */
   synchronized void restore(Contents saved) {
     for (Known known : saved.shapes()) {
-      if (!shapes.containsKey(known.shape().key())) { put(known.shape()); }
+      if (!shapes.containsKey(known.shape().key())) {
+        put(known.shape());
+      }
       known.uses().forEach(tables -> addUse(known.shape().key(), tables));
     }
   }

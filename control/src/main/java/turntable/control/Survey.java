@@ -2,45 +2,71 @@ package turntable.control;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
-import turntable.controlapi.DriftReport;
-import java.util.HashMap;
-import turntable.controlapi.KnownShape;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
-
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import turntable.controlapi.ControlProtocol.Obstacle;
+import turntable.controlapi.KnownShape;
 import turntable.controlapi.KnownShape.Verdict;
 
-/** What is known about some tables once each of their shapes has been checked: which need engine A, and which go together. */
+/**
+ * What is known about some tables once each of their shapes has been checked: which need engine A,
+ * and which go together.
+ */
 record Survey(long shapes, List<Obstacle> obstacles, List<long[]> usedTogether) {
   private static final int CHECKS_AT_ONCE = 4;
 
   static final Survey EMPTY = new Survey(0, List.of(), List.of());
 
-  static Survey take(Set<Long> tables, ShapeRegistry registry, boolean anyQuarantine, UnaryOperator<KnownShape> check) {
-    List<ShapeRegistry.Known> known = registry.contents().shapes().stream().filter(each -> each.uses().stream().flatMapToLong(Arrays::stream).anyMatch(tables::contains)).toList();
-    List<KnownShape> checked = known.stream().map(ShapeRegistry.Known::shape).gather(Gatherers.mapConcurrent(CHECKS_AT_ONCE, shape -> {
-      if (!anyQuarantine && !registry.needsCheck(shape)) { return shape; }
-      KnownShape judged = check.apply(shape);
-      registry.put(judged);
-      return judged;
-    })).toList();
+  static Survey take(
+      Set<Long> tables,
+      ShapeRegistry registry,
+      boolean anyQuarantine,
+      UnaryOperator<KnownShape> check) {
+    List<ShapeRegistry.Known> known =
+        registry.contents().shapes().stream()
+            .filter(each ->
+                each.uses().stream().flatMapToLong(Arrays::stream).anyMatch(tables::contains))
+            .toList();
+    List<KnownShape> checked =
+        known.stream()
+            .map(ShapeRegistry.Known::shape)
+            .gather(
+                Gatherers.mapConcurrent(
+                    CHECKS_AT_ONCE,
+                    shape -> {
+                      if (!anyQuarantine && !registry.needsCheck(shape)) {
+                        return shape;
+                      }
+                      KnownShape judged = check.apply(shape);
+                      registry.put(judged);
+                      return judged;
+                    }))
+            .toList();
     List<Obstacle> obstacles = new ArrayList<>();
     List<long[]> together = new ArrayList<>();
     for (int i = 0; i < known.size(); i++) {
       KnownShape shape = checked.get(i);
       known.get(i).uses().stream().filter(use -> use.length > 1).forEach(together::add);
       if (shape.verdict() == Verdict.BLOCKED || shape.verdict() == Verdict.DRIFTED) {
-        known.get(i).uses().stream().flatMapToLong(Arrays::stream).distinct().filter(tables::contains).forEach(table -> obstacles.add(new Obstacle(table, shape.text(), shape.writes(), shape.reason())));
+        known.get(i).uses().stream()
+            .flatMapToLong(Arrays::stream)
+            .distinct()
+            .filter(tables::contains)
+            .forEach(table ->
+                obstacles.add(new Obstacle(table, shape.text(), shape.writes(), shape.reason())));
       }
     }
     return new Survey(known.size(), obstacles, together);
   }
 
   /** The tables that a write would only move back. */
-  Set<Long> held() { return obstacles.stream().filter(Obstacle::writes).map(Obstacle::tableId).collect(Collectors.toSet()); }
+  Set<Long> held() {
+    return obstacles.stream()
+        .filter(Obstacle::writes)
+        .map(Obstacle::tableId)
+        .collect(Collectors.toSet());
+  }
 }

@@ -1,22 +1,25 @@
 package turntable.control;
 
-import java.util.ArrayList;
-import turntable.catalog.api.Catalog;
-import turntable.net.Deadline;
 import java.time.Duration;
-import turntable.catalog.api.Engine;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import turntable.catalog.api.Fleet;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import turntable.catalog.api.Catalog;
+import turntable.catalog.api.Engine;
+import turntable.catalog.api.Fleet;
 import turntable.catalog.api.Member;
-import turntable.sql.schema.Relation;
+import turntable.engineapi.EngineProtocol;
+import turntable.net.Deadline;
 import turntable.net.RpcException;
 import turntable.net.Transport;
+import turntable.sql.schema.Relation;
 
-/** Has the new writers load tables before they flip. It only saves time, so failures are ignored. */
+/**
+ * Has the new writers load tables before they flip. It only saves time, so failures are ignored.
+ */
 final class Warmer {
   private static final int TABLES_PER_REQUEST = 25;
   private static final Duration MAX_WAIT = Duration.ofSeconds(2);
@@ -35,7 +38,9 @@ final class Warmer {
     Map<Member, List<Relation>> shares = new HashMap<>();
     for (Relation table : tables) {
       Member writer = fleet.writer(engine, table.id());
-      if (writer != null) { shares.computeIfAbsent(writer, _ -> new ArrayList<>()).add(table); }
+      if (writer != null) {
+        shares.computeIfAbsent(writer, _ -> new ArrayList<>()).add(table);
+      }
     }
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       shares.forEach((writer, share) -> threads.execute(() -> warm(writer, share, position)));
@@ -45,8 +50,12 @@ final class Warmer {
   private void warm(Member writer, List<Relation> tables, long position) {
     try {
       for (int from = 0; from < tables.size(); from += TABLES_PER_REQUEST) {
-        EngineProtocol.Warm request = new EngineProtocol.Warm(position, tables.subList(from, Math.min(tables.size(), from + TABLES_PER_REQUEST)));
-        Transport.await(transport.call(writer.address(), EngineProtocol.WARM, request, Deadline.after(MAX_WAIT)));
+        EngineProtocol.Warm request =
+            new EngineProtocol.Warm(
+                position, tables.subList(from, Math.min(tables.size(), from + TABLES_PER_REQUEST)));
+        Transport.await(
+            transport.call(
+                writer.address(), EngineProtocol.WARM, request, Deadline.after(MAX_WAIT)));
       }
     } catch (RpcException _) {
       // The first statements will load the rest.

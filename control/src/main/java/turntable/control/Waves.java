@@ -1,13 +1,16 @@
 package turntable.control;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import static java.util.Objects.requireNonNull;
 
-/** Cuts tables into waves that start small and double, keeping tables that are used together in one. */
+/**
+ * Cuts tables into waves that start small and double, keeping tables that are used together in one.
+ */
 final class Waves {
   static final int FIRST = 16;
   static final int LARGEST = 1_000;
@@ -18,12 +21,19 @@ final class Waves {
     Map<Long, List<Long>> groupOf = new HashMap<>();
     tables.forEach(table -> groupOf.put(table, new ArrayList<>(List.of(table))));
     for (long[] use : usedTogether) {
-      for (long other : use) { merge(groupOf, use[0], other); }
+      for (long other : use) {
+        merge(groupOf, use[0], other);
+      }
     }
     List<List<Long>> waves = new ArrayList<>();
     List<Long> wave = new ArrayList<>();
     int size = FIRST;
-    for (List<Long> group : tables.stream().filter(table -> table.equals(requireNonNull(groupOf.get(table)).getFirst())).map(table -> requireNonNull(groupOf.get(table))).sorted(Comparator.comparingInt(List::size)).toList()) {
+    for (List<Long> group :
+        tables.stream()
+            .filter(table -> table.equals(requireNonNull(groupOf.get(table)).getFirst()))
+            .map(table -> requireNonNull(groupOf.get(table)))
+            .sorted(Comparator.comparingInt(List::size))
+            .toList()) {
       if (!wave.isEmpty() && wave.size() + group.size() > size) {
         waves.add(wave);
         wave = new ArrayList<>();
@@ -31,7 +41,9 @@ final class Waves {
       }
       wave.addAll(group);
     }
-    if (!wave.isEmpty()) { waves.add(wave); }
+    if (!wave.isEmpty()) {
+      waves.add(wave);
+    }
     return waves;
   }
 
@@ -39,7 +51,12 @@ final class Waves {
   private static void merge(Map<Long, List<Long>> groupOf, long one, long other) {
     List<Long> kept = groupOf.get(one);
     List<Long> joining = groupOf.get(other);
-    if (kept == null || joining == null || kept.getFirst().equals(joining.getFirst()) || kept.size() + joining.size() > LARGEST) { return; }
+    if (kept == null
+        || joining == null
+        || kept.getFirst().equals(joining.getFirst())
+        || kept.size() + joining.size() > LARGEST) {
+      return;
+    }
     kept.addAll(joining);
     joining.forEach(table -> groupOf.put(table, kept));
   }

@@ -1,4 +1,7 @@
-/** The controller: migrations and upkeep. It holds nothing that it cannot read again, so it may die at any step. */
+/**
+ * The controller: migrations and upkeep. It holds nothing that it cannot read again, so it may die
+ * at any step.
+ */
 @NullMarked
 package turntable.control;
 

@@ -17,8 +17,11 @@ import turntable.sql.schema.Definition;
 public record Request(long id, long owner, Address caller, Work work) {
   public sealed interface Work {}
 
-  /** Runs a query. Of a write, it runs only the {@code changes} query. */
-  public record Read(Call call) implements Work {}
+  /**
+   * Runs a query. Of a write, it runs only the {@code changes} query. Only clients' statements are
+   * counted.
+   */
+  public record Read(Call call, boolean counted) implements Work {}
 
   /**
    * Runs a write or a locking read.

@@ -70,6 +70,9 @@ public final class EngineNode implements AutoCloseable {
     writer = new Writer(services);
     sweeper = new Sweeper(transport, writer, jobs);
     serve(transport, tables);
+    if (engine == Engine.B) {
+      WitnessService.serve(transport);
+    }
     // Proxies report the positions of all that an engine reads.
     catalog.join(settings.self(), () -> Long.MAX_VALUE);
   }
@@ -106,8 +109,12 @@ public final class EngineNode implements AutoCloseable {
 
   private CompletableFuture<Reply> run(Job job, Request.Work work) {
     return switch (work) {
-      case Request.Read(Call call) ->
-          CompletableFuture.completedFuture(read(new Execution(services, job, call)));
+      case Request.Read(Call call, boolean counted) -> {
+        if (counted) {
+          statements.increment();
+        }
+        yield CompletableFuture.completedFuture(read(new Execution(services, job, call)));
+      }
       case Request.Write write -> {
         Execution execution = new Execution(services, job, write.call());
         if (write.draft() == null) {
@@ -127,10 +134,7 @@ public final class EngineNode implements AutoCloseable {
     execution.loadTables(-1);
     PlannedQuery query =
         switch (execution.statement().program()) {
-          case Program.Read<PlannedQuery> read -> {
-            statements.increment();
-            yield read.query();
-          }
+          case Program.Read<PlannedQuery> read -> read.query();
           case Program.Write<PlannedQuery> write -> write.changes();
         };
     return execution.answer(execution.open(query), query.types());

@@ -1,27 +1,27 @@
 package turntable.system;
 
-import turntable.cli.cluster.FreePorts;
-
-import java.util.function.BiFunction;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Map;
 import java.util.concurrent.Callable;
-import turntable.cli.cluster.ClusterDescription;
-import turntable.cli.cluster.ClusterDirectory;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.nio.file.Files;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import turntable.cli.cluster.ClusterDescription;
+import turntable.cli.cluster.ClusterDirectory;
+import turntable.cli.cluster.FreePorts;
 import turntable.cli.cluster.LocalSize;
-import java.util.Map;
 import turntable.cli.cluster.Node;
 import turntable.cli.cluster.NodeDescription;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import java.sql.SQLException;
 import turntable.net.Transport;
 
-import java.sql.Connection;
-import picocli.CommandLine;
-
-/** A cluster of real nodes, sockets and disks in the test's own process. It starts in a few seconds. */
+/**
+ * A cluster of real nodes, sockets and disks in the test's own process. It starts in a few seconds.
+ */
 public final class EmbeddedCluster implements Server {
   private static @Nullable EmbeddedCluster shared;
 
@@ -34,17 +34,32 @@ public final class EmbeddedCluster implements Server {
     this.directory = new ClusterDirectory(root);
     this.wrapper = wrapper;
     unchecked(() -> {
-      directory.create(CommandLine.populateCommand(new LocalSize(), "--memory", "3000").describe(FreePorts.block()));
+      directory.create(
+          CommandLine.populateCommand(new LocalSize(), "--memory", "3000")
+              .describe(FreePorts.block()));
       return root;
     });
-    description().nodes().stream().map(node -> CompletableFuture.runAsync(() -> start(node.name()), Thread::startVirtualThread)).toList().forEach(Transport::await);
+    description().nodes().stream()
+        .map(node ->
+            CompletableFuture.runAsync(() -> start(node.name()), Thread::startVirtualThread))
+        .toList()
+        .forEach(Transport::await);
   }
 
-  public EmbeddedCluster(Path root) { this(root, (_, transport) -> transport); }
+  public EmbeddedCluster(Path root) {
+    this(root, (_, transport) -> transport);
+  }
 
-  /** One cluster for all the tests that break nothing. Work in a schema of your own, and do not close it. */
+  /**
+   * One cluster for all the tests that break nothing. Work in a schema of your own, and do not
+   * close it.
+   */
   public static synchronized EmbeddedCluster shared() {
-    if (shared == null) { shared = new EmbeddedCluster(unchecked(() -> Files.createTempDirectory(Path.of("target"), "cluster"))); }
+    if (shared == null) {
+      shared =
+          new EmbeddedCluster(
+              unchecked(() -> Files.createTempDirectory(Path.of("target"), "cluster")));
+    }
     return shared;
   }
 
@@ -56,9 +71,13 @@ public final class EmbeddedCluster implements Server {
     }
   }
 
-  public ClusterDirectory directory() { return directory; }
+  public ClusterDirectory directory() {
+    return directory;
+  }
 
-  public ClusterDescription description() { return unchecked(directory::description); }
+  public ClusterDescription description() {
+    return unchecked(directory::description);
+  }
 
   public void start(String name) {
     unchecked(() -> {
@@ -69,14 +88,25 @@ public final class EmbeddedCluster implements Server {
     });
   }
 
-  public void stop(String name) { nodes.remove(name).close(); }
+  public void stop(String name) {
+    nodes.remove(name).close();
+  }
 
   @Override
-  public Map<String, String> environment() { return unchecked(directory::environment); }
+  public Map<String, String> environment() {
+    return unchecked(directory::environment);
+  }
 
   /** Connects to one proxy, such as proxy-1. */
-  public Connection connect(String proxy) throws SQLException { return connect(description().node(proxy).sqlPort()); }
+  public Connection connect(String proxy) throws SQLException {
+    return connect(description().node(proxy).sqlPort());
+  }
 
   @Override
-  public void close() { description().nodes().reversed().stream().map(NodeDescription::name).filter(nodes::containsKey).forEach(this::stop); }
+  public void close() {
+    description().nodes().reversed().stream()
+        .map(NodeDescription::name)
+        .filter(nodes::containsKey)
+        .forEach(this::stop);
+  }
 }

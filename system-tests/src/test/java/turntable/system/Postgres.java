@@ -1,11 +1,10 @@
 package turntable.system;
 
-import turntable.cli.cluster.FreePorts;
-
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import turntable.cli.cluster.FreePorts;
 
 /** A real PostgreSQL 15 with UTF8 and C collation: the oracle. */
 public final class Postgres implements Server {

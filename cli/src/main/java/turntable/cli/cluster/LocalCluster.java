@@ -1,25 +1,24 @@
 package turntable.cli.cluster;
 
-import java.util.function.BiFunction;
-import turntable.catalog.api.CatalogStatus;
-import turntable.net.Deadline;
-import java.time.Duration;
-import java.nio.file.Files;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
 import java.util.Map;
-import turntable.net.Network;
 import java.util.Optional;
-import java.nio.file.Path;
 import java.util.Set;
-import java.util.stream.Stream;
 import java.util.concurrent.TimeUnit;
-import turntable.net.Transport;
-
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import turntable.catalog.CatalogClient;
+import turntable.catalog.api.CatalogStatus;
 import turntable.catalog.api.Member.Role;
+import turntable.net.Deadline;
+import turntable.net.Network;
+import turntable.net.Transport;
 
 /** Starts and stops a cluster's nodes as processes on this machine. */
 public final class LocalCluster {
@@ -28,8 +27,13 @@ public final class LocalCluster {
   private static final Duration STATUS_WAIT = Duration.ofSeconds(3);
   private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
   private static final Path SETSID = Path.of("/usr/bin/setsid");
+
   /** Those that serve others stop last. */
-  private static final List<Set<Role>> STOP_ORDER = List.of(Set.of(Role.PROXY, Role.CONTROLLER), Set.of(Role.ENGINE_A, Role.ENGINE_B), Set.of(Role.BLOB, Role.RELAY, Role.CATALOG));
+  private static final List<Set<Role>> STOP_ORDER =
+      List.of(
+          Set.of(Role.PROXY, Role.CONTROLLER),
+          Set.of(Role.ENGINE_A, Role.ENGINE_B),
+          Set.of(Role.BLOB, Role.RELAY, Role.CATALOG));
 
   private final ClusterDirectory directory;
   private final ClusterDescription description;
@@ -39,15 +43,24 @@ public final class LocalCluster {
     this.description = directory.description();
   }
 
-  public ClusterDescription description() { return description; }
+  public ClusterDescription description() {
+    return description;
+  }
 
-  public Optional<ProcessHandle> process(NodeDescription node) throws IOException { return NodeLock.holder(directory, node); }
+  public Optional<ProcessHandle> process(NodeDescription node) throws IOException {
+    return NodeLock.holder(directory, node);
+  }
 
-  /** Starts whatever is not running, and waits until all of it serves. If a node fails, those started here are stopped again. */
+  /**
+   * Starts whatever is not running, and waits until all of it serves. If a node fails, those
+   * started here are stopped again.
+   */
   public void up() throws IOException {
     Map<NodeDescription, Process> started = new LinkedHashMap<>();
     for (NodeDescription node : description.nodes()) {
-      if (process(node).isEmpty()) { started.put(node, launch(node)); }
+      if (process(node).isEmpty()) {
+        started.put(node, launch(node));
+      }
     }
     try {
       await(started, node -> NodeLock.isReady(directory, node), Deadline.after(START_WAIT));
@@ -57,22 +70,44 @@ public final class LocalCluster {
     }
   }
 
-  /** Starts one node, and returns whether it serves. It cannot while too few catalog members are up, and is then left waiting. */
+  /**
+   * Starts one node, and returns whether it serves. It cannot while too few catalog members are up,
+   * and is then left waiting.
+   */
   public boolean start(NodeDescription node) throws IOException {
-    if (process(node).isPresent()) { throw new IllegalStateException(node.name() + " is already running"); }
+    if (process(node).isPresent()) {
+      throw new IllegalStateException(node.name() + " is already running");
+    }
     Map<NodeDescription, Process> started = Map.of(node, launch(node));
     await(started, _ -> process(node).isPresent(), Deadline.after(START_WAIT));
     boolean othersUp = true;
-    for (NodeDescription member : description.withRole(Role.CATALOG)) { othersUp &= process(member).isPresent(); }
-    Deadline patience = Deadline.after(othersUp || catalogStatus().leader() != null ? Duration.ofSeconds(30) : Duration.ofSeconds(2));
-    await(started, _ -> NodeLock.isReady(directory, node) || patience.passed(), Deadline.after(START_WAIT));
+    for (NodeDescription member : description.withRole(Role.CATALOG)) {
+      othersUp &= process(member).isPresent();
+    }
+    Deadline patience =
+        Deadline.after(
+            othersUp || catalogStatus().leader() != null
+                ? Duration.ofSeconds(30)
+                : Duration.ofSeconds(2));
+    await(
+        started,
+        _ -> NodeLock.isReady(directory, node) || patience.passed(),
+        Deadline.after(START_WAIT));
     return NodeLock.isReady(directory, node);
   }
 
   private Process launch(NodeDescription node) throws IOException {
     // A session of its own keeps the node alive when the terminal that started it closes.
-    List<String> command = Stream.concat(Files.isExecutable(SETSID) ? Stream.of(SETSID.toString()) : Stream.empty(), NodeLauncher.command(directory, node).stream()).toList();
-    Process process = new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(ProcessBuilder.Redirect.appendTo(directory.logFile(node).toFile())).start();
+    List<String> command =
+        Stream.concat(
+                Files.isExecutable(SETSID) ? Stream.of(SETSID.toString()) : Stream.empty(),
+                NodeLauncher.command(directory, node).stream())
+            .toList();
+    Process process =
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(directory.logFile(node).toFile()))
+            .start();
     process.getOutputStream().close();
     return process;
   }
@@ -81,13 +116,18 @@ public final class LocalCluster {
     boolean holdsFor(NodeDescription node) throws IOException;
   }
 
-  private void await(Map<NodeDescription, Process> started, NodeTest test, Deadline deadline) throws IOException {
+  private void await(Map<NodeDescription, Process> started, NodeTest test, Deadline deadline)
+      throws IOException {
     for (NodeDescription awaited : started.keySet()) {
       while (!test.holdsFor(awaited)) {
         for (Map.Entry<NodeDescription, Process> each : started.entrySet()) {
-          if (!each.getValue().isAlive()) { throw failure(each.getKey(), "stopped"); }
+          if (!each.getValue().isAlive()) {
+            throw failure(each.getKey(), "stopped");
+          }
         }
-        if (deadline.passed()) { throw failure(awaited, "did not start in time"); }
+        if (deadline.passed()) {
+          throw failure(awaited, "did not start in time");
+        }
         LockSupport.parkNanos(POLL_NANOS);
       }
     }
@@ -95,30 +135,49 @@ public final class LocalCluster {
 
   private IllegalStateException failure(NodeDescription node, String what) throws IOException {
     List<String> log = Files.readAllLines(directory.logFile(node));
-    return new IllegalStateException(node.name() + " " + what + ". The end of " + directory.logFile(node) + ":\n" + String.join("\n", log.subList(Math.max(0, log.size() - 8), log.size())));
+    return new IllegalStateException(
+        node.name()
+            + " "
+            + what
+            + ". The end of "
+            + directory.logFile(node)
+            + ":\n"
+            + String.join("\n", log.subList(Math.max(0, log.size() - 8), log.size())));
   }
 
   public void down() throws IOException {
-    for (Set<Role> roles : STOP_ORDER) { stop(description.nodes().stream().filter(node -> roles.contains(node.memberRole())).toList()); }
+    for (Set<Role> roles : STOP_ORDER) {
+      stop(description.nodes().stream().filter(node -> roles.contains(node.memberRole())).toList());
+    }
   }
 
   /** Asks the nodes to stop, and kills any that does not. */
   public void stop(List<NodeDescription> nodes) throws IOException {
-    for (NodeDescription node : nodes) { process(node).ifPresent(ProcessHandle::destroy); }
+    for (NodeDescription node : nodes) {
+      process(node).ifPresent(ProcessHandle::destroy);
+    }
     Deadline patience = Deadline.after(STOP_WAIT);
     for (NodeDescription node : nodes) {
-      for (Optional<ProcessHandle> running = process(node); running.isPresent(); running = process(node)) {
-        if (patience.passed()) { running.get().destroyForcibly(); }
+      for (Optional<ProcessHandle> running = process(node);
+          running.isPresent();
+          running = process(node)) {
+        if (patience.passed()) {
+          running.get().destroyForcibly();
+        }
         LockSupport.parkNanos(POLL_NANOS);
       }
     }
   }
 
-  public CatalogStatus catalogStatus() throws IOException { return withCatalog((_, catalog) -> Transport.await(catalog.status(Deadline.after(STATUS_WAIT)))); }
+  public CatalogStatus catalogStatus() throws IOException {
+    return withCatalog(
+        (_, catalog) -> Transport.await(catalog.status(Deadline.after(STATUS_WAIT))));
+  }
 
   /** Talks to the cluster as one of its own, with its secret. */
   public <T> T withCatalog(BiFunction<Transport, CatalogClient, T> action) throws IOException {
-    try (Network network = new Network(null, directory.credentials()); CatalogClient catalog = CatalogClient.connect(network, description.catalogAddresses())) {
+    try (Network network = new Network(null, directory.credentials());
+        CatalogClient catalog = CatalogClient.connect(network, description.catalogAddresses())) {
       return action.apply(network, catalog);
     }
   }

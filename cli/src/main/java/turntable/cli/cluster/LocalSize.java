@@ -1,47 +1,91 @@
 package turntable.cli.cluster;
 
-import java.util.ArrayList;
-import java.util.List;
-
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
 import picocli.CommandLine.Option;
 import turntable.catalog.api.Member.Role;
 
 /** The size of a new cluster on this machine. */
 public final class LocalSize {
   private static final String LOOPBACK = "127.0.0.1";
+
   /** The rest is left for the page cache and for clients. */
   private static final double MEMORY_SHARE = 0.7;
+
   private static final int LEAST_MB = 256;
 
-  @Option(names = "--proxies", description = "Proxies in a new cluster.") int proxies = 2;
-  @Option(names = "--engines-a", description = "Engine A nodes in a new cluster.") int enginesA = 2;
-  @Option(names = "--engines-b", description = "Engine B nodes in a new cluster.") int enginesB = 2;
-  @Option(names = "--blobs", description = "Blob nodes in a new cluster.") int blobs = 3;
-  @Option(names = "--catalogs", description = "Catalog members in a new cluster: 1, 3 or 5.") int catalogs = 3;
-  @Option(names = "--memory", paramLabel = "MB", description = "Heap for all nodes of a new cluster together; 0 for 70%% of this machine's memory.") long memoryMb;
+  @Option(names = "--proxies", description = "Proxies in a new cluster.")
+  int proxies = 2;
+
+  @Option(names = "--engines-a", description = "Engine A nodes in a new cluster.")
+  int enginesA = 2;
+
+  @Option(names = "--engines-b", description = "Engine B nodes in a new cluster.")
+  int enginesB = 2;
+
+  @Option(names = "--blobs", description = "Blob nodes in a new cluster.")
+  int blobs = 3;
+
+  @Option(names = "--catalogs", description = "Catalog members in a new cluster: 1, 3 or 5.")
+  int catalogs = 3;
+
+  @Option(
+      names = "--memory",
+      paramLabel = "MB",
+      description =
+          "Heap for all nodes of a new cluster together; 0 for 70%% of this machine's memory.")
+  long memoryMb;
 
   private record Group(Role role, int count, int memoryWeight) {}
 
   /** Takes the ports from {@code port} up: the endpoint, the console, then each node's. */
   public ClusterDescription describe(int port) {
-    if (proxies < 1 || blobs < 1 || enginesA < 0 || enginesB < 0 || enginesA + enginesB < 1 || !List.of(1, 3, 5).contains(catalogs)) {
-      throw new IllegalArgumentException("a cluster needs a proxy, an engine node, a blob node, and 1, 3 or 5 catalog members");
+    if (proxies < 1
+        || blobs < 1
+        || enginesA < 0
+        || enginesB < 0
+        || enginesA + enginesB < 1
+        || !List.of(1, 3, 5).contains(catalogs)) {
+      throw new IllegalArgumentException(
+          "a cluster needs a proxy, an engine node, a blob node, and 1, 3 or 5 catalog members");
     }
-    List<Group> groups = List.of(new Group(Role.CATALOG, catalogs, 3), new Group(Role.BLOB, blobs, 2), new Group(Role.ENGINE_A, enginesA, 16),
-        new Group(Role.ENGINE_B, enginesB, 16), new Group(Role.PROXY, proxies, 8), new Group(Role.CONTROLLER, 1, 4));
-    double totalMb = memoryMb > 0 ? memoryMb : (ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20) * MEMORY_SHARE;
-    double mbPerWeight = totalMb / groups.stream().mapToInt(group -> group.count() * group.memoryWeight()).sum();
+    List<Group> groups =
+        List.of(
+            new Group(Role.CATALOG, catalogs, 3),
+            new Group(Role.BLOB, blobs, 2),
+            new Group(Role.ENGINE_A, enginesA, 16),
+            new Group(Role.ENGINE_B, enginesB, 16),
+            new Group(Role.PROXY, proxies, 8),
+            new Group(Role.CONTROLLER, 1, 4));
+    double totalMb =
+        memoryMb > 0
+            ? memoryMb
+            : (ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
+                    >> 20)
+                * MEMORY_SHARE;
+    double mbPerWeight =
+        totalMb / groups.stream().mapToInt(group -> group.count() * group.memoryWeight()).sum();
     List<NodeDescription> nodes = new ArrayList<>();
     int next = port + 2;
     for (Group group : groups) {
       String role = NodeDescription.roleName(group.role());
       for (int number = 1; number <= group.count(); number++) {
         int sqlPort = group.role() == Role.PROXY ? next++ : 0;
-        nodes.add(new NodeDescription(role + "-" + number, role, LOOPBACK, next++, null, null, sqlPort, Math.max(LEAST_MB, (int) (mbPerWeight * group.memoryWeight()))));
+        nodes.add(
+            new NodeDescription(
+                role + "-" + number,
+                role,
+                LOOPBACK,
+                next++,
+                null,
+                null,
+                sqlPort,
+                Math.max(LEAST_MB, (int) (mbPerWeight * group.memoryWeight()))));
       }
     }
-    return new ClusterDescription(ClusterDescription.FORMAT, "turntable", "admin", port, port + 1, nodes);
+    return new ClusterDescription(
+        ClusterDescription.FORMAT, "turntable", "admin", port, port + 1, nodes);
   }
 }

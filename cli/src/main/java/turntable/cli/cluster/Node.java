@@ -1,38 +1,44 @@
 package turntable.cli.cluster;
 
-import turntable.blob.BlobStore;
-import turntable.catalog.api.Catalog;
-import java.util.concurrent.CompletableFuture;
-import turntable.control.ControllerNode;
-import turntable.net.Deadline;
-import java.util.Deque;
-import java.time.Duration;
-import java.nio.file.Files;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import turntable.catalog.api.Member;
-import turntable.net.Method;
-import turntable.net.Network;
-import java.nio.file.Path;
-import turntable.proxy.ProxyNode;
-import turntable.proxy.ProxySettings;
-import turntable.net.RpcException;
-import java.security.SecureRandom;
-import turntable.net.Transport;
-import java.util.function.UnaryOperator;
-
-import java.util.concurrent.ConcurrentLinkedDeque;
+import turntable.bench.client.Endpoint;
 import turntable.blob.BlobNode;
+import turntable.blob.BlobStore;
 import turntable.blob.ReplicatedStore;
 import turntable.catalog.CatalogClient;
 import turntable.catalog.CatalogNode;
+import turntable.catalog.api.Catalog;
+import turntable.catalog.api.Member;
+import turntable.control.ControllerNode;
+import turntable.control.console.Console;
 import turntable.engine.EngineNode;
+import turntable.net.Deadline;
+import turntable.net.Method;
+import turntable.net.Network;
+import turntable.net.RpcException;
+import turntable.net.Transport;
+import turntable.proxy.ProxyNode;
+import turntable.proxy.ProxySettings;
 import turntable.table.StoredTables;
 
-/** One node, running in this process. This is the only place where a role's parts are wired together. */
+/**
+ * One node, running in this process. This is the only place where a role's parts are wired
+ * together.
+ */
 public final class Node implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
   /** The rest of the heap is for running queries, and is the collector's room to work. */
   private static final double TABLE_CACHE_SHARE = 0.4;
 
@@ -44,7 +50,8 @@ public final class Node implements AutoCloseable {
   private final CompletableFuture<Method.Nothing> stopped = new CompletableFuture<>();
 
   /** Starts listening. {@code wrapper} lets a test stand between the node and the network. */
-  public Node(ClusterDirectory directory, String name, UnaryOperator<Transport> wrapper) throws IOException {
+  public Node(ClusterDirectory directory, String name, UnaryOperator<Transport> wrapper)
+      throws IOException {
     this.directory = directory;
     cluster = directory.description();
     self = cluster.node(name);
@@ -64,26 +71,72 @@ public final class Node implements AutoCloseable {
       case CATALOG -> startCatalog(member, data);
       case BLOB -> {
         Catalog catalog = awaitCatalog();
-        own(new BlobNode(transport, catalog, new BlobNode.Settings(data, cluster.withRole(Member.Role.BLOB).size())));
+        own(
+            new BlobNode(
+                transport,
+                catalog,
+                new BlobNode.Settings(data, cluster.withRole(Member.Role.BLOB).size())));
         catalog.join(member, () -> Long.MAX_VALUE);
       }
       case ENGINE_A, ENGINE_B -> {
         Catalog catalog = awaitCatalog();
-        own(new EngineNode(transport, catalog, tables(catalog, new ReplicatedStore(transport, catalog)), EngineNode.Settings.defaults(member, data)));
+        own(
+            new EngineNode(
+                transport,
+                catalog,
+                tables(catalog, new ReplicatedStore(transport, catalog)),
+                EngineNode.Settings.defaults(member, data)));
       }
-      case PROXY -> own(new ProxyNode(transport, awaitCatalog(), new ProxySettings(member, self.host(), cluster.endpointPort(), self.sqlPort(), cluster.database(),
-          cluster.administrator(), directory.firstPassword(), ProxySettings.DEFAULT_MAX_CONNECTIONS, null)));
+      case PROXY ->
+          own(
+              new ProxyNode(
+                  transport,
+                  awaitCatalog(),
+                  new ProxySettings(
+                      member,
+                      self.host(),
+                      cluster.endpointPort(),
+                      self.sqlPort(),
+                      cluster.database(),
+                      cluster.administrator(),
+                      directory.firstPassword(),
+                      ProxySettings.DEFAULT_MAX_CONNECTIONS,
+                      null)));
       case CONTROLLER -> {
         Catalog catalog = awaitCatalog();
-        own(new ControllerNode(transport, catalog, new ReplicatedStore(transport, catalog), member));
+        own(
+            new ControllerNode(
+                transport, catalog, new ReplicatedStore(transport, catalog), member));
+        List<String> proxies =
+            cluster.withRole(Member.Role.PROXY).stream()
+                .map(proxy -> proxy.address().host() + ":" + proxy.sqlPort())
+                .toList();
+        own(
+            new Console(
+                cluster.consolePort(),
+                (user, password) ->
+                    new Endpoint(proxies, 0, cluster.database(), user, password).connect()));
       }
-      case RELAY -> throw new IllegalArgumentException(self.name() + ": this release has no relays");
+      case RELAY ->
+          throw new IllegalArgumentException(self.name() + ": this release has no relays");
     }
   }
 
   private void startCatalog(Member member, Path data) {
-    CatalogNode node = own(CatalogNode.start(transport, new CatalogNode.Settings(member.address(), cluster.catalogAddresses(), data)));
-    var _ = node.stopped().whenComplete((nothing, failure) -> { if (failure == null) { stopped.complete(nothing); } else { stopped.completeExceptionally(failure); } });
+    CatalogNode node =
+        own(
+            CatalogNode.start(
+                transport,
+                new CatalogNode.Settings(member.address(), cluster.catalogAddresses(), data)));
+    var _ =
+        node.stopped()
+            .whenComplete((nothing, failure) -> {
+              if (failure == null) {
+                stopped.complete(nothing);
+              } else {
+                stopped.completeExceptionally(failure);
+              }
+            });
     Transport.await(CompletableFuture.anyOf(node.ready(), stopped));
     awaitCatalog().join(member, () -> Long.MAX_VALUE);
   }
@@ -95,18 +148,27 @@ public final class Node implements AutoCloseable {
         Transport.await(catalog.readPoint(new long[0], Deadline.after(Duration.ofSeconds(10))));
         return catalog;
       } catch (RpcException e) {
-        if (stopped.isDone()) { throw e; }
+        if (stopped.isDone()) {
+          throw e;
+        }
         LOG.info("waiting for the catalog: {}", e.getMessage());
       }
     }
   }
 
   private StoredTables tables(Catalog catalog, BlobStore store) {
-    return own(new StoredTables(catalog, store, StoredTables.Settings.defaults((long) (((long) self.memoryMb() << 20) * TABLE_CACHE_SHARE))));
+    return own(
+        new StoredTables(
+            catalog,
+            store,
+            StoredTables.Settings.defaults(
+                (long) (((long) self.memoryMb() << 20) * TABLE_CACHE_SHARE))));
   }
 
   /** Waits until the node is closed, or has stopped itself, as on a full disk. */
-  public void awaitStop() { Transport.await(stopped); }
+  public void awaitStop() {
+    Transport.await(stopped);
+  }
 
   @Override
   public void close() {

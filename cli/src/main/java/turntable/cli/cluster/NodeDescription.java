@@ -1,10 +1,10 @@
 package turntable.cli.cluster;
 
-import turntable.net.Address;
 import java.util.Arrays;
 import java.util.Locale;
-import turntable.catalog.api.Member;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Member;
+import turntable.net.Address;
 
 /**
  * One node of a cluster.
@@ -14,26 +14,60 @@ import org.jspecify.annotations.Nullable;
  * @param sqlPort for a proxy, the port that reaches it alone
  * @param memoryMb the most heap that it may use; caches take a part of it
  */
-public record NodeDescription(String name, String role, String host, int port, @Nullable String advertised, @Nullable String zone, int sqlPort, int memoryMb) {
+public record NodeDescription(
+    String name,
+    String role,
+    String host,
+    int port,
+    @Nullable String advertised,
+    @Nullable String zone,
+    int sqlPort,
+    int memoryMb) {
   private static final int LEAST_MEMORY_MB = 128;
 
   public NodeDescription {
-    if (name == null || !name.matches("[a-z0-9][a-z0-9-]{0,62}")) { throw new IllegalArgumentException("name must be lower-case letters, digits and hyphens, not \"" + name + "\""); }
-    if (Arrays.stream(Member.Role.values()).map(NodeDescription::roleName).noneMatch(each -> each.equals(role))) { throw new IllegalArgumentException(name + ": there is no role \"" + role + "\""); }
-    if (host == null || host.isEmpty()) { throw new IllegalArgumentException(name + ": host is missing"); }
-    if (port < 1 || port > 65_535) { throw new IllegalArgumentException(name + ": port must be from 1 to 65535"); }
-    if (role.equals("proxy") ? sqlPort < 1 || sqlPort > 65_535 : sqlPort != 0) { throw new IllegalArgumentException(name + ": sql_port must be from 1 to 65535 for a proxy, and absent otherwise"); }
-    if (memoryMb < LEAST_MEMORY_MB) { throw new IllegalArgumentException(name + ": memory_mb must be at least " + LEAST_MEMORY_MB); }
+    if (name == null || !name.matches("[a-z0-9][a-z0-9-]{0,62}")) {
+      throw new IllegalArgumentException(
+          "name must be lower-case letters, digits and hyphens, not \"" + name + "\"");
+    }
+    if (Arrays.stream(Member.Role.values())
+        .map(NodeDescription::roleName)
+        .noneMatch(each -> each.equals(role))) {
+      throw new IllegalArgumentException(name + ": there is no role \"" + role + "\"");
+    }
+    if (host == null || host.isEmpty()) {
+      throw new IllegalArgumentException(name + ": host is missing");
+    }
+    if (port < 1 || port > 65_535) {
+      throw new IllegalArgumentException(name + ": port must be from 1 to 65535");
+    }
+    if (role.equals("proxy") ? sqlPort < 1 || sqlPort > 65_535 : sqlPort != 0) {
+      throw new IllegalArgumentException(
+          name + ": sql_port must be from 1 to 65535 for a proxy, and absent otherwise");
+    }
+    if (memoryMb < LEAST_MEMORY_MB) {
+      throw new IllegalArgumentException(name + ": memory_mb must be at least " + LEAST_MEMORY_MB);
+    }
   }
 
-  public static String roleName(Member.Role role) { return role.name().toLowerCase(Locale.ROOT).replace('_', '-'); }
+  public static String roleName(Member.Role role) {
+    return role.name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
 
-  public Member.Role memberRole() { return Member.Role.valueOf(role.toUpperCase(Locale.ROOT).replace('-', '_')); }
+  public Member.Role memberRole() {
+    return Member.Role.valueOf(role.toUpperCase(Locale.ROOT).replace('-', '_'));
+  }
 
-  public Address listenAddress() { return new Address(host, port); }
+  public Address listenAddress() {
+    return new Address(host, port);
+  }
 
-  public Address address() { return advertised == null ? listenAddress() : Address.parse(advertised); }
+  public Address address() {
+    return advertised == null ? listenAddress() : Address.parse(advertised);
+  }
 
   /** A node with no stated zone is a zone of its own. */
-  public Member member(long incarnation) { return new Member(name, memberRole(), address(), zone == null ? name : zone, incarnation); }
+  public Member member(long incarnation) {
+    return new Member(name, memberRole(), address(), zone == null ? name : zone, incarnation);
+  }
 }

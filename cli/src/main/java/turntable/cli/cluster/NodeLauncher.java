@@ -1,23 +1,46 @@
 package turntable.cli.cluster;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Scanner;
-import java.nio.file.Path;
 
 /** The command line of a node's process. */
 public final class NodeLauncher {
-  private static final List<String> JVM_OPTIONS = List.of("-XX:+UseZGC", "-XX:+UseCompactObjectHeaders", "-XX:+ExitOnOutOfMemoryError", "-XX:-UsePerfData",
-      "--enable-native-access=ALL-UNNAMED", "-Dorg.slf4j.simpleLogger.showDateTime=true", "-Dorg.slf4j.simpleLogger.dateTimeFormat=yyyy-MM-dd'T'HH:mm:ss.SSSX",
-      "-Dorg.slf4j.simpleLogger.showShortLogName=true", "-Dorg.slf4j.simpleLogger.log.io.microraft=error", "-Dio.netty.leakDetection.level=disabled");
+  private static final List<String> JVM_OPTIONS =
+      List.of(
+          "-XX:+UseZGC",
+          "-XX:+UseCompactObjectHeaders",
+          "-XX:+ExitOnOutOfMemoryError",
+          "-XX:-UsePerfData",
+          "--enable-native-access=ALL-UNNAMED",
+          "-Dorg.slf4j.simpleLogger.showDateTime=true",
+          "-Dorg.slf4j.simpleLogger.dateTimeFormat=yyyy-MM-dd'T'HH:mm:ss.SSSX",
+          "-Dorg.slf4j.simpleLogger.showShortLogName=true",
+          "-Dorg.slf4j.simpleLogger.log.io.microraft=error",
+          "-Dio.netty.leakDetection.level=disabled");
 
   private NodeLauncher() {}
 
   public static List<String> command(ClusterDirectory directory, NodeDescription node) {
-    List<String> command = new ArrayList<>(List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString(), "-Xmx" + node.memoryMb() + "m"));
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx" + node.memoryMb() + "m"));
     command.addAll(JVM_OPTIONS);
-    command.addAll(new Scanner(System.getenv().getOrDefault("TURNTABLE_JAVA_OPTIONS", "")).tokens().toList());
-    command.addAll(List.of("-cp", System.getProperty("java.class.path"), "turntable.cli.Main", "node", "run", node.name(), "--dir", directory.root().toString()));
+    command.addAll(
+        new Scanner(System.getenv().getOrDefault("TURNTABLE_JAVA_OPTIONS", "")).tokens().toList());
+    command.addAll(
+        List.of(
+            "-cp",
+            System.getProperty("java.class.path"),
+            "turntable.cli.Main",
+            "node",
+            "run",
+            node.name(),
+            "--dir",
+            directory.root().toString()));
     return command;
   }
 }

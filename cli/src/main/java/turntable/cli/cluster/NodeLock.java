@@ -1,21 +1,22 @@
 package turntable.cli.cluster;
 
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.Optional;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Optional;
 
 /**
- * Says whether a node runs, by locks on a file that has its process id. The system drops them when the process dies, so a
- * reused process id cannot mislead.
+ * Says whether a node runs, by locks on a file that has its process id. The system drops them when
+ * the process dies, so a reused process id cannot mislead.
  */
 public final class NodeLock implements AutoCloseable {
-  // Onlookers never test the first byte, so they cannot make a starting node think that it has a twin.
+  // Onlookers never test the first byte, so they cannot make a starting node think that it has a
+  // twin.
   private static final int EXCLUSIVE = 0;
   private static final int RUNNING = 1;
   private static final int READY = 2;
@@ -23,7 +24,9 @@ public final class NodeLock implements AutoCloseable {
   private final FileChannel file;
 
   public NodeLock(ClusterDirectory directory, NodeDescription node) throws IOException {
-    file = FileChannel.open(directory.lockFile(node), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    file =
+        FileChannel.open(
+            directory.lockFile(node), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     if (file.tryLock(EXCLUSIVE, 1, false) == null) {
       file.close();
       throw new IllegalStateException(node.name() + " is already running");
@@ -32,20 +35,35 @@ public final class NodeLock implements AutoCloseable {
     file.lock(RUNNING, 1, false);
   }
 
-  public void markReady() throws IOException { file.lock(READY, 1, false); }
-
-  @Override
-  public void close() throws IOException { file.close(); }
-
-  /** The node's process, if it runs on this machine. */
-  public static Optional<ProcessHandle> holder(ClusterDirectory directory, NodeDescription node) throws IOException {
-    return isHeld(directory.lockFile(node), RUNNING) ? ProcessHandle.of(Long.parseLong(Files.readString(directory.lockFile(node)))) : Optional.empty();
+  public void markReady() throws IOException {
+    file.lock(READY, 1, false);
   }
 
-  public static boolean isReady(ClusterDirectory directory, NodeDescription node) throws IOException { return isHeld(directory.lockFile(node), READY); }
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+
+  /** The node's process, if it runs on this machine. */
+  public static Optional<ProcessHandle> holder(ClusterDirectory directory, NodeDescription node)
+      throws IOException {
+    return isHeld(directory.lockFile(node), RUNNING)
+        ? ProcessHandle.of(Long.parseLong(Files.readString(directory.lockFile(node))))
+        : Optional.empty();
+  }
+
+  public static boolean isReady(ClusterDirectory directory, NodeDescription node)
+      throws IOException {
+    return isHeld(directory.lockFile(node), READY);
+  }
 
   private static synchronized boolean isHeld(Path path, int which) throws IOException {
-    if (!Files.exists(path)) { return false; }
-    try (FileChannel file = FileChannel.open(path); FileLock free = file.tryLock(which, 1, true)) { return free == null; }
+    if (!Files.exists(path)) {
+      return false;
+    }
+    try (FileChannel file = FileChannel.open(path);
+        FileLock free = file.tryLock(which, 1, true)) {
+      return free == null;
+    }
   }
 }

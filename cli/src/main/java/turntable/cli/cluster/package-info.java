@@ -1,4 +1,7 @@
-/** A cluster's directory: its description, its secrets, and the processes started from it on this machine. */
+/**
+ * A cluster's directory: its description, its secrets, and the processes started from it on this
+ * machine.
+ */
 @NullMarked
 package turntable.cli.cluster;
 

@@ -4,14 +4,31 @@ import java.util.Arrays;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Markup. Anything that is not already Html is escaped on its way in, so users' text stays text. */
+/**
+ * Markup. Anything that is not already Html is escaped on its way in, so users' text stays text.
+ */
 record Html(String markup) {
   static final Html NONE = new Html("");
 
   /** Fills each %s of a fixed template. */
-  static Html of(String template, Object... values) { return new Html(template.formatted(Arrays.stream(values).map(value -> value instanceof Html html ? html.markup() : escape(String.valueOf(value))).toArray())); }
+  static Html of(String template, Object... values) {
+    return new Html(
+        template.formatted(
+            Arrays.stream(values)
+                .map(value ->
+                    value instanceof Html html ? html.markup() : escape(String.valueOf(value)))
+                .toArray()));
+  }
 
-  static Html join(Stream<Html> parts) { return new Html(parts.map(Html::markup).collect(Collectors.joining())); }
+  static Html join(Stream<Html> parts) {
+    return new Html(parts.map(Html::markup).collect(Collectors.joining()));
+  }
 
-  private static String escape(String text) { return text.replace("&", "&amp;").replace("<", "&lt;").replace(">", "&gt;").replace("\"", "&quot;").replace("'", "&#39;"); }
+  private static String escape(String text) {
+    return text.replace("&", "&amp;")
+        .replace("<", "&lt;")
+        .replace(">", "&gt;")
+        .replace("\"", "&quot;")
+        .replace("'", "&#39;");
+  }
 }

@@ -15,7 +15,11 @@ public record Answer(List<List<String>> rows, @Nullable SqlState error, boolean 
 
   public static final Answer STOPPED = new Answer(List.of(), null, false);
 
-  public static Answer of(List<List<String>> rows) { return new Answer(rows, null, true); }
+  public static Answer of(List<List<String>> rows) {
+    return new Answer(rows, null, true);
+  }
 
-  public static Answer failed(SqlState error) { return new Answer(List.of(), error, true); }
+  public static Answer failed(SqlState error) {
+    return new Answer(List.of(), error, true);
+  }
 }

@@ -1,14 +1,15 @@
 package turntable.engineapi.witness;
 
-import java.util.zip.CRC32C;
-import java.nio.file.Files;
 import java.io.IOException;
+import java.net.URISyntaxException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 
-import java.net.URISyntaxException;
-
-/** Names a build by its code, so that any change to the rules or to an engine voids earlier passes. */
+/**
+ * Names a build by its code, so that any change to the rules or to an engine voids earlier passes.
+ */
 public final class Builds {
   private Builds() {}
 
@@ -16,8 +17,11 @@ public final class Builds {
   public static long of(Class<?>... classes) {
     CRC32C checksum = new CRC32C();
     for (Class<?> each : classes) {
-      try (Stream<Path> files = Files.walk(Path.of(each.getProtectionDomain().getCodeSource().getLocation().toURI()))) {
-        for (Path file : files.filter(Files::isRegularFile).sorted().toList()) { checksum.update(Files.readAllBytes(file)); }
+      try (Stream<Path> files =
+          Files.walk(Path.of(each.getProtectionDomain().getCodeSource().getLocation().toURI()))) {
+        for (Path file : files.filter(Files::isRegularFile).sorted().toList()) {
+          checksum.update(Files.readAllBytes(file));
+        }
       } catch (IOException | URISyntaxException e) {
         throw new IllegalStateException("cannot read the code of " + each, e);
       }

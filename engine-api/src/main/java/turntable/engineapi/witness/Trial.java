@@ -1,20 +1,27 @@
 package turntable.engineapi.witness;
 
-import java.util.ArrayList;
-import turntable.sql.plan.Column;
 import java.time.Duration;
-import turntable.sql.type.Environment;
+import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
+import turntable.engineapi.Values;
+import turntable.kernel.MemorySource;
+import turntable.kernel.Planner;
+import turntable.kernel.PreparedQuery;
+import turntable.kernel.Resources;
+import turntable.kernel.vector.Batch;
+import turntable.kernel.vector.BatchStream;
 import turntable.net.Method;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.plan.Column;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Program;
 import turntable.sql.plan.Rewritten;
 import turntable.sql.plan.Source;
-import turntable.sql.SqlException;
-import turntable.sql.SqlState;
-import java.util.stream.Stream;
+import turntable.sql.type.Environment;
 import turntable.sql.type.Types;
-import java.time.ZoneId;
 
 /**
  * Rounds of inputs for one statement.
@@ -23,12 +30,18 @@ import java.time.ZoneId;
  */
 public record Trial(List<Round> rounds, String zone, long time) {
   /** Has engine B run the rounds. */
-  public static final Method<Request, Answers> RUN = Method.of("engine.witness", Request.class, Answers.class);
+  public static final Method<Request, Answers> RUN =
+      Method.of("engine.witness", Request.class, Answers.class);
+
   /** Which build of engine B a node runs. */
-  public static final Method<Method.Nothing, Long> BUILD = Method.of("engine.build", Method.Nothing.class, Long.class);
+  public static final Method<Method.Nothing, Long> BUILD =
+      Method.of("engine.build", Method.Nothing.class, Long.class);
 
   private static final int MAX_ROWS = 4_096;
-  /** Witness tables are tiny, so only a query that makes its own rows comes near this many batches. */
+
+  /**
+   * Witness tables are tiny, so only a query that makes its own rows comes near this many batches.
+   */
   private static final int MAX_STEPS = 200;
 
   /** The parameters, and each slot's rows, as Values encodes them. */
@@ -43,32 +56,59 @@ public record Trial(List<Round> rounds, String zone, long time) {
   public static <Q> List<Q> queries(Program<Q> program) {
     return switch (program) {
       case Program.Read<Q> read -> List.of(read.query());
-      case Program.Write<Q> write -> Stream.of(Stream.of(write.changes()), Stream.ofNullable(write.onConflict() == null ? null : write.onConflict().update()),
-          Stream.ofNullable(write.violations()), Stream.ofNullable(write.returning())).flatMap(query -> query).toList();
+      case Program.Write<Q> write ->
+          Stream.of(
+                  Stream.of(write.changes()),
+                  Stream.ofNullable(
+                      write.onConflict() == null ? null : write.onConflict().update()),
+                  Stream.ofNullable(write.violations()),
+                  Stream.ofNullable(write.returning()))
+              .flatMap(query -> query)
+              .toList();
     };
   }
 
-  /** {@code engineZone} is the zone that the dialect computes in. Answers are printed in the session's. */
+  /**
+   * {@code engineZone} is the zone that the dialect computes in. Answers are printed in the
+   * session's.
+   */
   public Answers run(Program<Plan> program, List<Source> sources, ZoneId engineZone) {
     List<Answer> answers = new ArrayList<>();
     for (Plan plan : queries(program)) {
       PreparedQuery query = Planner.prepare(plan, sources, _ -> 1, Resources.serial());
-      rounds.forEach(round -> answers.add(run(query, plan.output(), sources, round, new Sandbox(engineZone))));
+      rounds.forEach(
+          round -> answers.add(run(query, plan.output(), sources, round, new Sandbox(engineZone))));
     }
     return new Answers(answers);
   }
 
-  private Answer run(PreparedQuery query, List<Column> columns, List<Source> sources, Round round, Sandbox sandbox) {
+  private Answer run(
+      PreparedQuery query,
+      List<Column> columns,
+      List<Source> sources,
+      Round round,
+      Sandbox sandbox) {
     Sandbox session = new Sandbox(ZoneId.of(zone));
     List<List<String>> rows = new ArrayList<>();
-    try (BatchStream stream = query.open(slot -> MemorySource.ofRows(sources.get(slot).types(), Values.decodeRows(round.slots().get(slot))), Values.decode(round.parameters()), sandbox)) {
+    try (BatchStream stream =
+        query.open(
+            slot ->
+                MemorySource.ofRows(
+                    sources.get(slot).types(), Values.decodeRows(round.slots().get(slot))),
+            Values.decode(round.parameters()),
+            sandbox)) {
       for (Batch batch = stream.next(); batch != null; batch = stream.next()) {
-        if (rows.size() + batch.size() > MAX_ROWS) { return Answer.STOPPED; }
+        if (rows.size() + batch.size() > MAX_ROWS) {
+          return Answer.STOPPED;
+        }
         for (int row = 0; row < batch.size(); row++) {
           List<String> texts = new ArrayList<>();
           for (int column = 0; column < columns.size(); column++) {
             Object value = batch.columns()[column].get(row);
-            texts.add(value == null ? Answer.NULL : Types.codec(columns.get(column).type()).toText(value, session));
+            texts.add(
+                value == null
+                    ? Answer.NULL
+                    : Types.codec(columns.get(column).type()).toText(value, session));
           }
           rows.add(texts);
         }
@@ -85,18 +125,34 @@ public record Trial(List<Round> rounds, String zone, long time) {
     private int steps;
     private long sequence;
 
-    Sandbox(ZoneId timeZone) { this.timeZone = timeZone; }
-
-    @Override public ZoneId timeZone() { return timeZone; }
-
-    @Override public long transactionTime() { return time; }
-
-    @Override public long statementTime() { return time; }
-
-    @Override public void sleep(Duration duration) {}
+    Sandbox(ZoneId timeZone) {
+      this.timeZone = timeZone;
+    }
 
     @Override
-    public void checkCancelled() { if (++steps > MAX_STEPS) { throw new SqlException(SqlState.QUERY_CANCELED, "too long for a witness"); } }
+    public ZoneId timeZone() {
+      return timeZone;
+    }
+
+    @Override
+    public long transactionTime() {
+      return time;
+    }
+
+    @Override
+    public long statementTime() {
+      return time;
+    }
+
+    @Override
+    public void sleep(Duration duration) {}
+
+    @Override
+    public void checkCancelled() {
+      if (++steps > MAX_STEPS) {
+        throw new SqlException(SqlState.QUERY_CANCELED, "too long for a witness");
+      }
+    }
 
     @Override
     public long takeFromSequence(long sequenceId, int count) {

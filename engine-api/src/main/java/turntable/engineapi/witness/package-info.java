@@ -1,4 +1,7 @@
-/** Running a statement's queries on small tables that come with the request, to compare the dialects. Nothing is stored. */
+/**
+ * Running a statement's queries on small tables that come with the request, to compare the
+ * dialects. Nothing is stored.
+ */
 @NullMarked
 package turntable.engineapi.witness;
 

@@ -28,8 +28,8 @@ public interface Dispatcher extends Runner {
   Routing explain(Statement statement, Invocation invocation, ReadPoint point);
 
   /**
-   * The rows of a write's {@code changes} query, as text, from the forced engine. Nothing is locked
-   * or committed.
+   * For drift checks: the rows of a read, or of a write's {@code changes} query, from the forced
+   * engine. Nothing is locked or committed.
    */
   Result dryRun(Statement write, Invocation invocation, ReadPoint point);
 

@@ -167,7 +167,7 @@ public final class FleetDispatcher implements Dispatcher {
 
   @Override
   public Result dryRun(Statement write, Invocation invocation, ReadPoint point) {
-    return new Reading(links, write, invocation, Scope.of(point)).run();
+    return new Reading(links, write, invocation, Scope.of(point)).uncounted().run();
   }
 
   @Override

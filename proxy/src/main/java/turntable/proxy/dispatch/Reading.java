@@ -27,10 +27,17 @@ final class Reading {
   private final Statement statement;
   private final Invocation invocation;
   private final Scope scope;
+  private boolean counted = true;
   private final Patience patience = new Patience();
   private final List<Attempt> attempts = new ArrayList<>(2);
   private final @Nullable TableHead largest;
   private boolean resend;
+
+  /** Leaves the run out of the engine's count of client statements. */
+  Reading uncounted() {
+    counted = false;
+    return this;
+  }
 
   Reading(Links links, Statement statement, Invocation invocation, Scope scope) {
     this.links = links;
@@ -138,7 +145,8 @@ final class Reading {
     if (shipment == null || node == null) {
       return false;
     }
-    Request.Read read = new Request.Read(scope.call(statement, shipment, invocation, node, resend));
+    Request.Read read =
+        new Request.Read(scope.call(statement, shipment, invocation, node, resend), counted);
     attempts.add(
         new Attempt(Exchange.start(links, node, links.newId(), owner, read), engine, shipment));
     return true;

@@ -33,6 +33,7 @@ public final class Statement {
   private final BoundStatement bound;
   private final long[] tableIds;
   private final Map<ZoneId, ForB> forB = new ConcurrentHashMap<>(1);
+  private final Map<ZoneId, Object> notes = new ConcurrentHashMap<>(1);
   private volatile @Nullable Shipment forA;
 
   /**
@@ -94,6 +95,16 @@ public final class Statement {
     return tableIds;
   }
 
+  /** What a table's history shows for this statement's commits. */
+  public long shape() {
+    return text.hashCode();
+  }
+
+  /** Where the drift guard keeps what it knows of this statement, by time zone. */
+  public Map<ZoneId, Object> notes() {
+    return notes;
+  }
+
   /** The table that it writes or locks; null for a plain read. */
   @Nullable Relation target() {
     return bound.program() instanceof Program.Write<Plan> write
@@ -139,6 +150,6 @@ public final class Statement {
   }
 
   private Shipment ship(StatementText.Dialect dialect) {
-    return new Shipment(new StatementText(dialect, bound.relations(), text.hashCode()));
+    return new Shipment(new StatementText(dialect, bound.relations(), shape()));
   }
 }

@@ -1,29 +1,30 @@
 package turntable.proxy.drift;
 
-import turntable.sql.plan.AggregateCall;
-import turntable.engineapi.witness.Answer;
-import turntable.sql.plan.Column;
-import java.util.Comparator;
-import turntable.sql.plan.Expr;
-import java.util.HashSet;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Optional;
-import turntable.sql.plan.Plan;
-import turntable.sql.plan.Plans;
-import turntable.sql.function.ScalarFunction;
-import java.util.Set;
-import turntable.sql.plan.Source;
-import turntable.sql.SqlState;
-import turntable.sql.type.SqlType;
-import java.util.stream.Stream;
-import turntable.sql.type.TypeKind;
-import turntable.sql.plan.WindowCall;
 import static java.util.Objects.requireNonNull;
 
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import turntable.engineapi.witness.Answer;
+import turntable.sql.SqlState;
+import turntable.sql.function.ScalarFunction;
+import turntable.sql.plan.AggregateCall;
+import turntable.sql.plan.Column;
+import turntable.sql.plan.Expr;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Plans;
+import turntable.sql.plan.Source;
+import turntable.sql.plan.WindowCall;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeKind;
+
 /**
- * How far two right answers to a query must agree. SQL leaves open the order of ties, which rows a LIMIT takes among them,
- * and the last digits of a sum of floats.
+ * How far two right answers to a query must agree. SQL leaves open the order of ties, which rows a
+ * LIMIT takes among them, and the last digits of a sum of floats.
  *
  * @param sameRows whether the rows are fixed, in some order
  * @param sameCount whether at least their number is
@@ -34,8 +35,28 @@ record Comparison(boolean sameRows, boolean sameCount, List<Integer> ordered, Se
   private static final double FLOAT_TOLERANCE = 1e-9;
   private static final double REAL_TOLERANCE = 1e-4;
   private static final int ROWS_SHOWN = 10;
-  private static final Set<String> ORDER_FREE_AGGREGATES = Set.of("count", "sum", "avg", "min", "max", "bool_and", "bool_or", "every", "bit_and", "bit_or", "bit_xor",
-      "stddev", "stddev_pop", "stddev_samp", "variance", "var_pop", "var_samp", "percentile_cont", "percentile_disc", "mode");
+  private static final Set<String> ORDER_FREE_AGGREGATES =
+      Set.of(
+          "count",
+          "sum",
+          "avg",
+          "min",
+          "max",
+          "bool_and",
+          "bool_or",
+          "every",
+          "bit_and",
+          "bit_or",
+          "bit_xor",
+          "stddev",
+          "stddev_pop",
+          "stddev_samp",
+          "variance",
+          "var_pop",
+          "var_samp",
+          "percentile_cont",
+          "percentile_disc",
+          "mode");
 
   /** The first rows on which two answers differ. */
   record Difference(List<String> expected, List<String> actual) {}
@@ -44,33 +65,66 @@ record Comparison(boolean sameRows, boolean sameCount, List<Integer> ordered, Se
     Uniqueness uniqueness = new Uniqueness(sources);
     PlanParts parts = PlanParts.of(List.of(query));
     Plan top = query;
-    while (top instanceof Plan.Project || top instanceof Plan.With) { top = top instanceof Plan.Project project ? project.input() : ((Plan.With) top).input(); }
-    List<Plan> open = parts.nodes().stream().filter(node -> picksAmongTies(node, uniqueness)).toList();
+    while (top instanceof Plan.Project || top instanceof Plan.With) {
+      top = top instanceof Plan.Project project ? project.input() : ((Plan.With) top).input();
+    }
+    List<Plan> open =
+        parts.nodes().stream().filter(node -> picksAmongTies(node, uniqueness)).toList();
     Set<Integer> sums = floatSums(parts);
     Set<Integer> floats = new HashSet<>();
-    boolean steady = open.stream().allMatch(node -> node instanceof Plan.Limit) && open.size() <= 1 && (open.isEmpty() || open.getFirst().equals(top))
-        && parts.expressions().stream().noneMatch(Comparison::unpredictable) && onlyPassedOn(sums, parts);
-    if (!steady) { return new Comparison(false, false, List.of(), floats); }
+    boolean steady =
+        open.stream().allMatch(node -> node instanceof Plan.Limit)
+            && open.size() <= 1
+            && (open.isEmpty() || open.getFirst().equals(top))
+            && parts.expressions().stream().noneMatch(Comparison::unpredictable)
+            && onlyPassedOn(sums, parts);
+    if (!steady) {
+      return new Comparison(false, false, List.of(), floats);
+    }
     List<Integer> all = IntStream.range(0, query.output().size()).boxed().toList();
-    if (!sums.isEmpty()) { all.stream().filter(column -> isFloat(query.output().get(column).type())).forEach(floats::add); }
+    if (!sums.isEmpty()) {
+      all.stream()
+          .filter(column -> isFloat(query.output().get(column).type()))
+          .forEach(floats::add);
+    }
     List<Expr> outputs = query.output().stream().<Expr>map(Expr.Reference::new).toList();
-    return new Comparison(open.isEmpty(), true, uniqueness.fullyOrdered(query) ? all : sortedColumns(query, outputs), floats);
+    return new Comparison(
+        open.isEmpty(),
+        true,
+        uniqueness.fullyOrdered(query) ? all : sortedColumns(query, outputs),
+        floats);
   }
 
   private static boolean unpredictable(Expr expr) {
-    return expr instanceof Expr.Call call && call.function().volatility() == ScalarFunction.Volatility.VOLATILE && !call.function().name().equals("pg_sleep");
+    return expr instanceof Expr.Call call
+        && call.function().volatility() == ScalarFunction.Volatility.VOLATILE
+        && !call.function().name().equals("pg_sleep");
   }
 
-  private static boolean isFloat(SqlType type) { return type.kind() == TypeKind.FLOAT4 || type.kind() == TypeKind.FLOAT8; }
+  private static boolean isFloat(SqlType type) {
+    return type.kind() == TypeKind.FLOAT4 || type.kind() == TypeKind.FLOAT8;
+  }
 
   private static boolean picksAmongTies(Plan node, Uniqueness uniqueness) {
     return switch (node) {
-      case Plan.Limit limit -> (limit.ties().isEmpty() || limit.offset() != null) && !uniqueness.fullyOrdered(limit.input());
+      case Plan.Limit limit ->
+          (limit.ties().isEmpty() || limit.offset() != null)
+              && !uniqueness.fullyOrdered(limit.input());
       case Plan.DistinctOn distinct -> !uniqueness.fullyOrdered(distinct.input());
-      case Plan.Aggregate aggregate -> aggregate.calls().stream().anyMatch(call -> !ORDER_FREE_AGGREGATES.contains(call.function().name())
-          && !(!call.order().isEmpty() && call.order().getFirst().value().equals(call.arguments().getFirst())) && !uniqueness.identify(Uniqueness.values(call.order()), aggregate.input()));
-      case Plan.Window window -> window.calls().stream().anyMatch(Comparison::countsRows)
-          && !uniqueness.identify(Stream.concat(window.partition().stream(), Uniqueness.values(window.order()).stream()).toList(), window.input());
+      case Plan.Aggregate aggregate ->
+          aggregate.calls().stream()
+              .anyMatch(call ->
+                  !ORDER_FREE_AGGREGATES.contains(call.function().name())
+                      && !(!call.order().isEmpty()
+                          && call.order().getFirst().value().equals(call.arguments().getFirst()))
+                      && !uniqueness.identify(Uniqueness.values(call.order()), aggregate.input()));
+      case Plan.Window window ->
+          window.calls().stream().anyMatch(Comparison::countsRows)
+              && !uniqueness.identify(
+                  Stream.concat(
+                          window.partition().stream(), Uniqueness.values(window.order()).stream())
+                      .toList(),
+                  window.input());
       default -> false;
     };
   }
@@ -79,7 +133,9 @@ record Comparison(boolean sameRows, boolean sameCount, List<Integer> ordered, Se
     return switch (call.kind()) {
       case RANK, DENSE_RANK, PERCENT_RANK, CUME_DIST -> false;
       case ROW_NUMBER, NTILE, LAG, LEAD, FIRST_VALUE, LAST_VALUE, NTH_VALUE -> true;
-      case AGGREGATE -> call.frame().unit() == WindowCall.Unit.ROWS || !ORDER_FREE_AGGREGATES.contains(requireNonNull(call.aggregate()).name());
+      case AGGREGATE ->
+          call.frame().unit() == WindowCall.Unit.ROWS
+              || !ORDER_FREE_AGGREGATES.contains(requireNonNull(call.aggregate()).name());
     };
   }
 
@@ -87,75 +143,154 @@ record Comparison(boolean sameRows, boolean sameCount, List<Integer> ordered, Se
   private static Set<Integer> floatSums(PlanParts parts) {
     Set<Integer> ids = new HashSet<>();
     for (Plan node : parts.nodes().reversed()) {
-      Stream<Column> made = switch (node) {
-        case Plan.Aggregate aggregate -> aggregate.calls().stream().filter(call -> !Set.of("min", "max").contains(call.function().name())).map(AggregateCall::output);
-        case Plan.Window window -> window.calls().stream().filter(call -> call.aggregate() != null).map(WindowCall::output);
-        case Plan.Project project -> project.assignments().stream().filter(assignment -> isOneOf(assignment.value(), ids)).map(Plan.Assignment::column);
-        default -> Stream.empty();
-      };
+      Stream<Column> made =
+          switch (node) {
+            case Plan.Aggregate aggregate ->
+                aggregate.calls().stream()
+                    .filter(call -> !Set.of("min", "max").contains(call.function().name()))
+                    .map(AggregateCall::output);
+            case Plan.Window window ->
+                window.calls().stream()
+                    .filter(call -> call.aggregate() != null)
+                    .map(WindowCall::output);
+            case Plan.Project project ->
+                project.assignments().stream()
+                    .filter(assignment -> isOneOf(assignment.value(), ids))
+                    .map(Plan.Assignment::column);
+            default -> Stream.empty();
+          };
       ids.addAll(made.filter(column -> isFloat(column.type())).map(Column::id).toList());
     }
     return ids;
   }
 
-  private static boolean isOneOf(Expr expr, Set<Integer> ids) { return expr instanceof Expr.Reference reference && ids.contains(reference.column().id()); }
+  private static boolean isOneOf(Expr expr, Set<Integer> ids) {
+    return expr instanceof Expr.Reference reference && ids.contains(reference.column().id());
+  }
 
   /** Rounding, filtering or sorting on a float sum can turn its last digit into a different row. */
   private static boolean onlyPassedOn(Set<Integer> sums, PlanParts parts) {
-    long passedOn = parts.nodes().stream().filter(node -> node instanceof Plan.Project).flatMap(node -> Plans.expressions(node).stream()).filter(expr -> isOneOf(expr, sums)).count();
-    return parts.expressions().stream().filter(expr -> isOneOf(expr, sums)).count() == passedOn && (sums.isEmpty() || parts.nodes().stream().noneMatch(node -> node instanceof Plan.SetOperation || node instanceof Plan.With));
+    long passedOn =
+        parts.nodes().stream()
+            .filter(node -> node instanceof Plan.Project)
+            .flatMap(node -> Plans.expressions(node).stream())
+            .filter(expr -> isOneOf(expr, sums))
+            .count();
+    return parts.expressions().stream().filter(expr -> isOneOf(expr, sums)).count() == passedOn
+        && (sums.isEmpty()
+            || parts.nodes().stream()
+                .noneMatch(node -> node instanceof Plan.SetOperation || node instanceof Plan.With));
   }
 
   /** The output columns that show the leading sort keys. */
   private static List<Integer> sortedColumns(Plan plan, List<Expr> outputs) {
     return switch (plan) {
-      case Plan.Sort sort -> sort.keys().stream().map(key -> outputs.indexOf(key.value())).takeWhile(column -> column >= 0).toList();
-      case Plan.Project project -> sortedColumns(project.input(), outputs.stream().map(expr -> Uniqueness.origin(expr, project)).toList());
+      case Plan.Sort sort ->
+          sort.keys().stream()
+              .map(key -> outputs.indexOf(key.value()))
+              .takeWhile(column -> column >= 0)
+              .toList();
+      case Plan.Project project ->
+          sortedColumns(
+              project.input(),
+              outputs.stream().map(expr -> Uniqueness.origin(expr, project)).toList());
       case Plan.SameColumns same -> sortedColumns(same.input(), outputs);
       default -> List.of();
     };
   }
 
   Optional<Difference> difference(Answer expected, Answer actual) {
-    if (!expected.whole() || !actual.whole() || !sameCount) { return Optional.empty(); }
+    if (!expected.whole() || !actual.whole() || !sameCount) {
+      return Optional.empty();
+    }
     if (expected.error() != null || actual.error() != null) {
       // Which of two bad rows fails first is open, and so is whether a LIMIT ever reaches one.
-      boolean agree = (expected.error() != null && actual.error() != null && errorClass(expected.error()).equals(errorClass(actual.error()))) || !sameRows;
-      return agree ? Optional.empty() : Optional.of(new Difference(show(expected, 0), show(actual, 0)));
+      boolean agree =
+          (expected.error() != null
+                  && actual.error() != null
+                  && errorClass(expected.error()).equals(errorClass(actual.error())))
+              || !sameRows;
+      return agree
+          ? Optional.empty()
+          : Optional.of(new Difference(show(expected, 0), show(actual, 0)));
     }
-    List<Integer> all = IntStream.range(0, expected.rows().isEmpty() ? 0 : expected.rows().getFirst().size()).boxed().toList();
-    return firstDifference(expected, actual, ordered, ordered.size() < all.size()).or(() -> sameRows ? firstDifference(sorted(expected, all), sorted(actual, all), all, false) : Optional.empty());
+    List<Integer> all =
+        IntStream.range(0, expected.rows().isEmpty() ? 0 : expected.rows().getFirst().size())
+            .boxed()
+            .toList();
+    return firstDifference(expected, actual, ordered, ordered.size() < all.size())
+        .or(() ->
+            sameRows
+                ? firstDifference(sorted(expected, all), sorted(actual, all), all, false)
+                : Optional.empty());
   }
 
-  private static String errorClass(SqlState state) { return state.code().substring(0, 2); }
+  private static String errorClass(SqlState state) {
+    return state.code().substring(0, 2);
+  }
 
   private Answer sorted(Answer answer, List<Integer> columns) {
     Comparator<List<String>> order = (_, _) -> 0;
-    for (int column : columns) { if (!floats.contains(column)) { order = order.thenComparing(row -> row.get(column)); } }
-    for (int column : floats) { order = order.thenComparingDouble(row -> row.get(column).equals(Answer.NULL) ? Double.NaN : Double.parseDouble(row.get(column))); }
+    for (int column : columns) {
+      if (!floats.contains(column)) {
+        order = order.thenComparing(row -> row.get(column));
+      }
+    }
+    for (int column : floats) {
+      order =
+          order.thenComparingDouble(row ->
+              row.get(column).equals(Answer.NULL)
+                  ? Double.NaN
+                  : Double.parseDouble(row.get(column)));
+    }
     return Answer.of(answer.rows().stream().sorted(order).toList());
   }
 
-  private Optional<Difference> firstDifference(Answer expected, Answer actual, List<Integer> columns, boolean tiesMayMix) {
+  private Optional<Difference> firstDifference(
+      Answer expected, Answer actual, List<Integer> columns, boolean tiesMayMix) {
     int common = Math.min(expected.rows().size(), actual.rows().size());
-    int row = IntStream.range(0, common).filter(at -> columns.stream().anyMatch(column -> !same(expected.rows().get(at).get(column), actual.rows().get(at).get(column), column, tiesMayMix))).findFirst().orElse(common);
-    return row == common && expected.rows().size() == actual.rows().size() ? Optional.empty() : Optional.of(new Difference(show(expected, row), show(actual, row)));
+    int row =
+        IntStream.range(0, common)
+            .filter(at ->
+                columns.stream()
+                    .anyMatch(column ->
+                        !same(
+                            expected.rows().get(at).get(column),
+                            actual.rows().get(at).get(column),
+                            column,
+                            tiesMayMix)))
+            .findFirst()
+            .orElse(common);
+    return row == common && expected.rows().size() == actual.rows().size()
+        ? Optional.empty()
+        : Optional.of(new Difference(show(expected, row), show(actual, row)));
   }
 
   /** Sort keys that tie may be written differently, as 1.0 and 1.00 are. */
   private boolean same(String expected, String actual, int column, boolean tiesMayMix) {
-    if (expected.equals(actual) || !(floats.contains(column) || tiesMayMix)) { return expected.equals(actual); }
+    if (expected.equals(actual) || !(floats.contains(column) || tiesMayMix)) {
+      return expected.equals(actual);
+    }
     try {
       double one = Double.parseDouble(expected);
       double other = Double.parseDouble(actual);
       boolean fitsReal = Float.toString((float) one).length() >= expected.length();
-      return one == other || (floats.contains(column) && Math.abs(one - other) <= (fitsReal ? REAL_TOLERANCE : FLOAT_TOLERANCE) * Math.max(1, Math.abs(one)));
+      return one == other
+          || (floats.contains(column)
+              && Math.abs(one - other)
+                  <= (fitsReal ? REAL_TOLERANCE : FLOAT_TOLERANCE) * Math.max(1, Math.abs(one)));
     } catch (NumberFormatException _) {
       return false;
     }
   }
 
   private static List<String> show(Answer answer, int from) {
-    return answer.error() != null ? List.of("error " + answer.error().code()) : answer.rows().stream().skip(from).limit(ROWS_SHOWN).map(row -> String.join(" | ", row).replace(Answer.NULL, "NULL")).toList();
+    return answer.error() != null
+        ? List.of("error " + answer.error().code())
+        : answer.rows().stream()
+            .skip(from)
+            .limit(ROWS_SHOWN)
+            .map(row -> String.join(" | ", row).replace(Answer.NULL, "NULL"))
+            .toList();
   }
 }

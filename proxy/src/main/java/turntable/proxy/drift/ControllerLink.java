@@ -1,19 +1,21 @@
 package turntable.proxy.drift;
 
-import java.util.ArrayList;
-import turntable.catalog.api.Catalog;
-import turntable.controlapi.ControlProtocol;
-import turntable.net.Deadline;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import turntable.catalog.api.Member;
 import java.util.Set;
+import turntable.catalog.api.Catalog;
+import turntable.catalog.api.Member;
+import turntable.controlapi.ControlProtocol;
+import turntable.controlapi.ControlProtocol.*;
+import turntable.net.Deadline;
 import turntable.net.Transport;
 
-import turntable.controlapi.ControlProtocol.*;
-
-/** Tells the controller what this proxy has seen, and learns which shapes other proxies have passed. Used by one thread. */
+/**
+ * Tells the controller what this proxy has seen, and learns which shapes other proxies have passed.
+ * Used by one thread.
+ */
 final class ControllerLink {
   private static final int MAX_BATCH = 10_000;
   private static final Duration MAX_WAIT = Duration.ofSeconds(2);
@@ -36,15 +38,31 @@ final class ControllerLink {
   void exchange(long builds) {
     List<Member> controllers = catalog.fleet().withRole(Member.Role.CONTROLLER);
     Traffic traffic = meter.take();
-    if (controllers.isEmpty()) { return; }
+    if (controllers.isEmpty()) {
+      return;
+    }
     // Uses first: the shape of each is then already among the changes.
     shapes.uses.drainTo(untoldUses, MAX_BATCH - untoldUses.size());
     shapes.changed.drainTo(untoldShapes);
-    Observations seen = new Observations(builds, untoldShapes.stream().map(watch -> watch.known).toList(), untoldUses, traffic, verdictsSeen);
-    Verdicts verdicts = Transport.await(transport.call(controllers.getFirst().address(), ControlProtocol.OBSERVE, seen, Deadline.after(MAX_WAIT)));
+    Observations seen =
+        new Observations(
+            builds,
+            untoldShapes.stream().map(watch -> watch.known).toList(),
+            untoldUses,
+            traffic,
+            verdictsSeen);
+    Verdicts verdicts =
+        Transport.await(
+            transport.call(
+                controllers.getFirst().address(),
+                ControlProtocol.OBSERVE,
+                seen,
+                Deadline.after(MAX_WAIT)));
     untoldShapes.clear();
     untoldUses.clear();
     verdictsSeen = verdicts.verdictsSeen();
-    for (long key : verdicts.passed()) { shapes.passedElsewhere(key, builds); }
+    for (long key : verdicts.passed()) {
+      shapes.passedElsewhere(key, builds);
+    }
   }
 }

@@ -1,38 +1,41 @@
 package turntable.proxy.drift;
 
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
-import turntable.catalog.api.Catalog;
-import turntable.controlapi.ControlProtocol;
-import turntable.proxy.dispatch.Dispatcher;
-import turntable.controlapi.DriftReport;
-import turntable.catalog.api.Engine;
-import java.util.concurrent.Executors;
-import java.util.function.Function;
-import turntable.proxy.dispatch.Invocation;
-import turntable.controlapi.KnownShape;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import java.util.Optional;
 import java.util.OptionalLong;
-import turntable.controlapi.Quarantine;
-import turntable.catalog.api.ReadPoint;
-import turntable.proxy.dispatch.Result;
-import turntable.net.RpcException;
-import turntable.proxy.dispatch.Runner;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import turntable.catalog.api.Catalog;
+import turntable.catalog.api.Engine;
+import turntable.catalog.api.ReadPoint;
+import turntable.catalog.api.TableHead;
+import turntable.controlapi.ControlProtocol;
+import turntable.controlapi.DriftReport;
+import turntable.controlapi.KnownShape;
+import turntable.controlapi.KnownShape.Verdict;
+import turntable.controlapi.Quarantine;
+import turntable.net.RpcException;
+import turntable.net.Transport;
+import turntable.proxy.dispatch.Dispatcher;
+import turntable.proxy.dispatch.Invocation;
+import turntable.proxy.dispatch.Result;
+import turntable.proxy.dispatch.Runner;
+import turntable.proxy.dispatch.StalePlanException;
+import turntable.proxy.dispatch.Statement;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
-import turntable.proxy.dispatch.StalePlanException;
-import turntable.catalog.api.TableHead;
-import java.util.concurrent.TimeUnit;
-import turntable.net.Transport;
-import java.time.ZoneId;
 
-import turntable.controlapi.KnownShape.Verdict;
-
-/** Stands between sessions and the engines, and keeps off engine B whatever has not been shown to agree there. */
+/**
+ * Stands between sessions and the engines, and keeps off engine B whatever has not been shown to
+ * agree there.
+ */
 public final class DriftGuard implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DriftGuard.class);
 
@@ -44,10 +47,16 @@ public final class DriftGuard implements AutoCloseable {
   private final WitnessCheck witnesses;
   private final Shadow shadow;
   private final Sampler sampler;
-  private final ScheduledExecutorService timers = Executors.newScheduledThreadPool(3, Thread.ofPlatform().daemon().name("drift-", 1).factory());
+  private final ScheduledExecutorService timers =
+      Executors.newScheduledThreadPool(3, Thread.ofPlatform().daemon().name("drift-", 1).factory());
 
   /** {@code rebind} gives a recorded shape's statement under today's definitions. */
-  public DriftGuard(Transport transport, Catalog catalog, Dispatcher dispatcher, Quarantines quarantines, Function<KnownShape, Statement> rebind) {
+  public DriftGuard(
+      Transport transport,
+      Catalog catalog,
+      Dispatcher dispatcher,
+      Quarantines quarantines,
+      Function<KnownShape, Statement> rebind) {
     this.catalog = catalog;
     this.dispatcher = dispatcher;
     this.quarantines = quarantines;
@@ -59,73 +68,115 @@ public final class DriftGuard implements AutoCloseable {
     transport.serveBlocking(ControlProtocol.CHECK, shape -> check(shape, rebind));
     every(250, () -> link.exchange(witnesses.builds()));
     every(10, this::checkAhead);
-    every(50, () -> sampler.takeTurn(watch -> runs(Engine.A) && runs(Engine.B) && ban(watch).isEmpty()));
+    every(
+        50,
+        () -> sampler.takeTurn(watch -> runs(Engine.A) && runs(Engine.B) && ban(watch).isEmpty()));
   }
 
   private void every(long pauseMillis, Runnable chore) {
-    var _ = timers.scheduleWithFixedDelay(() -> {
-      try {
-        chore.run();
-      } catch (RpcException | SqlException | StalePlanException e) {
-        LOG.debug("a drift check was skipped: {}", e.getMessage());
-      } catch (RuntimeException e) {
-        LOG.error("a drift check failed", e);
-      }
-    }, 0, pauseMillis, TimeUnit.MILLISECONDS);
+    var _ =
+        timers.scheduleWithFixedDelay(
+            () -> {
+              try {
+                chore.run();
+              } catch (RpcException | SqlException | StalePlanException e) {
+                LOG.debug("a drift check was skipped: {}", e.getMessage());
+              } catch (RuntimeException e) {
+                LOG.error("a drift check failed", e);
+              }
+            },
+            0,
+            pauseMillis,
+            TimeUnit.MILLISECONDS);
   }
 
-  private boolean runs(Engine engine) { return catalog.fleet().writer(engine, 0) != null; }
+  private boolean runs(Engine engine) {
+    return catalog.fleet().writer(engine, 0) != null;
+  }
 
   private Optional<Quarantine.Ban> ban(Watch watch) {
     Quarantine quarantine = quarantines.current();
-    if (quarantine.bans().isEmpty()) { return Optional.empty(); }
-    if (watch.rules.isEmpty()) { witnesses.rewrite(watch); }
+    if (quarantine.bans().isEmpty()) {
+      return Optional.empty();
+    }
+    if (watch.rules.isEmpty()) {
+      witnesses.rewrite(watch);
+    }
     return quarantine.banOn(watch.key, watch.rules);
   }
 
-  /** Checks shapes while their tables are still on A, so that few statements ever wait for a check. */
+  /**
+   * Checks shapes while their tables are still on A, so that few statements ever wait for a check.
+   */
   private void checkAhead() {
     witnesses.refreshBuilds();
     List<Watch> fresh = new ArrayList<>();
     shapes.fresh.drainTo(fresh, 8);
     fresh.forEach(witnesses::rewrite);
     Watch next = runs(Engine.B) ? shapes.unchecked.poll() : null;
-    if (next != null) { witnesses.ensure(next); }
+    if (next != null) {
+      witnesses.ensure(next);
+    }
   }
 
   private KnownShape check(KnownShape shape, Function<KnownShape, Statement> rebind) {
     Watch watch = shapes.find(shape.key());
     try {
-      if (watch == null) { watch = shapes.seen(rebind.apply(shape), null, ZoneId.of(shape.zone())); }
+      if (watch == null) {
+        watch = shapes.seen(rebind.apply(shape), null, ZoneId.of(shape.zone()));
+      }
     } catch (SqlException gone) {
       return shape.judged(Verdict.UNCHECKED, 0, gone.getMessage());
     }
     Optional<String> obstacle = obstacle(watch);
-    return shape.judged(obstacle.isPresent() ? Verdict.DRIFTED : watch.known.verdict(), watch.known.checkedUnder(), obstacle.orElse(watch.known.reason()));
+    return shape.judged(
+        obstacle.isPresent() ? Verdict.DRIFTED : watch.known.verdict(),
+        watch.known.checkedUnder(),
+        obstacle.orElse(watch.known.reason()));
   }
 
   /** Why the shape is quarantined, after checking it if need be. */
   private Optional<String> obstacle(Watch watch) {
     Optional<Quarantine.Ban> ban = ban(watch);
-    if (ban.isEmpty() && (watch.known.verdict() == Verdict.DRIFTED || !watch.judgedUnder(witnesses.builds()))) {
+    if (ban.isEmpty()
+        && (watch.known.verdict() == Verdict.DRIFTED || !watch.judgedUnder(witnesses.builds()))) {
       witnesses.ensure(watch);
       ban = ban(watch);
     }
     return ban.map(found -> "it is quarantined by drift report " + found.report());
   }
 
-  /** Runs a statement through {@code runner}. Without {@code committedSchema}, its tables may be defined only in its own transaction. */
-  public Result run(Runner runner, Statement statement, Invocation invocation, ReadPoint point, boolean committedSchema) {
-    if (statement.text().length() > Shapes.MAX_TEXT_LENGTH) { return runner.run(statement, invocation, point); }
+  /**
+   * Runs a statement through {@code runner}. Without {@code committedSchema}, its tables may be
+   * defined only in its own transaction.
+   */
+  public Result run(
+      Runner runner,
+      Statement statement,
+      Invocation invocation,
+      ReadPoint point,
+      boolean committedSchema) {
+    if (statement.text().length() > Shapes.MAX_TEXT_LENGTH) {
+      return runner.run(statement, invocation, point);
+    }
     Watch watch = shapes.seen(statement, invocation.parameters(), invocation.zone());
     boolean toB = mayReachB(statement, invocation, point);
-    Invocation allowed = toB ? admit(watch, statement, invocation, point, committedSchema) : invocation;
+    // A read of tables on A may still fail over to B, unless it is forced to stay.
+    Invocation allowed =
+        toB
+                || (invocation.forced() == null
+                    && Targets.of(statement).isEmpty()
+                    && ban(watch).isPresent())
+            ? admit(watch, statement, invocation, point, committedSchema)
+            : invocation;
     long start = System.nanoTime();
     try {
       Result result = runner.run(statement, allowed, point);
       long now = System.nanoTime();
       meter.ran(result.engine(), (now - start) / 1_000);
-      if (committedSchema) { sampler.offer(watch, statement, invocation, point, now, (now - start) / 1_000); }
+      if (committedSchema) {
+        sampler.offer(watch, statement, invocation, point, now, (now - start) / 1_000);
+      }
       return result;
     } catch (SqlException e) {
       meter.failed(toB ? Engine.B : Engine.A, e);
@@ -135,9 +186,17 @@ public final class DriftGuard implements AutoCloseable {
 
   private boolean mayReachB(Statement statement, Invocation invocation, ReadPoint point) {
     OptionalLong target = Targets.of(statement);
-    if (target.isPresent()) { return isOnB(target.getAsLong(), point); }
-    if (invocation.forced() != null) { return invocation.forced() == Engine.B; }
-    for (long table : statement.tableIds()) { if (isOnB(table, point)) { return true; } }
+    if (target.isPresent()) {
+      return isOnB(target.getAsLong(), point);
+    }
+    if (invocation.forced() != null) {
+      return invocation.forced() == Engine.B;
+    }
+    for (long table : statement.tableIds()) {
+      if (isOnB(table, point)) {
+        return true;
+      }
+    }
     return !runs(Engine.A);
   }
 
@@ -146,32 +205,66 @@ public final class DriftGuard implements AutoCloseable {
     return head != null && head.route().engine() == Engine.B;
   }
 
-  private Invocation admit(Watch watch, Statement statement, Invocation invocation, ReadPoint point, boolean committedSchema) {
+  private Invocation admit(
+      Watch watch,
+      Statement statement,
+      Invocation invocation,
+      ReadPoint point,
+      boolean committedSchema) {
     SqlException refusal;
     try {
       Optional<String> obstacle = obstacle(watch);
-      if (obstacle.isEmpty() && committedSchema && mustVerify(watch, statement, invocation, point) && !shadow.agree(watch, statement, invocation, point, DriftReport.Layer.VERIFY)) {
+      if (obstacle.isEmpty()
+          && committedSchema
+          && mustVerify(watch, statement, invocation, point)
+          && !shadow.agree(watch, statement, invocation, point, DriftReport.Layer.VERIFY)) {
         obstacle = obstacle(watch);
       }
-      if (obstacle.isEmpty()) { return invocation; }
-      refusal = new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "engine B may not run this statement: " + obstacle.get());
+      if (obstacle.isEmpty()) {
+        return invocation;
+      }
+      refusal =
+          new SqlException(
+              SqlState.FEATURE_NOT_SUPPORTED,
+              "engine B may not run this statement: " + obstacle.get());
     } catch (RpcException e) {
-      refusal = new SqlException(SqlState.SERIALIZATION_FAILURE, "this statement could not be checked on engine B: " + e.getMessage());
+      refusal =
+          new SqlException(
+              SqlState.SERIALIZATION_FAILURE,
+              "this statement could not be checked on engine B: " + e.getMessage());
     }
     OptionalLong target = Targets.of(statement);
-    if (invocation.forced() == Engine.B || !runs(Engine.A) || (target.isPresent() && refusal.state() != SqlState.FEATURE_NOT_SUPPORTED)) { throw refusal; }
+    if (invocation.forced() == Engine.B
+        || !runs(Engine.A)
+        || (target.isPresent() && refusal.state() != SqlState.FEATURE_NOT_SUPPORTED)) {
+      throw refusal;
+    }
     if (target.isPresent()) {
       dispatcher.flip(target.stream().toArray(), Engine.A, false);
       throw new StalePlanException();
     }
-    return new Invocation(invocation.parameters(), invocation.binary(), invocation.zone(), invocation.transactionTime(), invocation.statementTime(), Engine.A, invocation.cancellation(), invocation.supplied());
+    return new Invocation(
+        invocation.parameters(),
+        invocation.binary(),
+        invocation.zone(),
+        invocation.transactionTime(),
+        invocation.statementTime(),
+        Engine.A,
+        invocation.cancellation(),
+        invocation.supplied());
   }
 
-  private boolean mustVerify(Watch watch, Statement statement, Invocation invocation, ReadPoint point) {
+  private boolean mustVerify(
+      Watch watch, Statement statement, Invocation invocation, ReadPoint point) {
     List<Long> verified = quarantines.current().verified();
-    return !verified.isEmpty() && watch.known.verdict() == Verdict.PASSED && Arrays.stream(statement.tableIds()).anyMatch(verified::contains) && Shadow.repeatable(statement, invocation, point);
+    return !verified.isEmpty()
+        && watch.known.verdict() == Verdict.PASSED
+        && Arrays.stream(statement.tableIds()).anyMatch(verified::contains)
+        && Shadow.repeatable(statement, invocation, point);
   }
 
   @Override
-  public void close() { timers.shutdownNow(); }
+  public void close() {
+    timers.shutdownNow();
+  }
 }

@@ -1,17 +1,56 @@
 package turntable.proxy.drift;
 
 import java.util.List;
-import turntable.sql.type.TypeKind;
 import java.util.UUID;
+import turntable.sql.type.TypeKind;
 
 /** For each type, the values on which dialects tend to differ. */
 final class EdgeValues {
-  private static final List<String> INTEGERS = List.of("7", "-7", "1", "2", "3", "-1", "5", "13", "100", "-3");
-  private static final List<String> DECIMALS = List.of("0.5", "-0.5", "2.5", "-2.5", "1", "0.125", "3.335", "-7", "99.99", "150", "0.0001", "1234.5");
-  private static final List<String> TEXTS = List.of("a", "A", "b ", " b", "é", "ß", "😀", "ｱ", "a_c", "50%", "x\\y", "it's", "12", "Zebra crossing", "line\n");
-  /** Month, year and week ends, and the hours around the clock changes of New York, London and Sydney. */
-  private static final List<String> TIMES = List.of("2024-03-10 06:59:59", "2024-03-10 07:00:00", "2024-03-10 02:30:00", "2024-11-03 05:30:00", "2024-11-03 06:30:00", "2024-11-03 01:30:00",
-      "2024-03-31 01:30:00", "2024-10-27 00:30:00", "2024-10-27 01:30:00", "2024-04-06 16:30:00", "2024-01-31 23:59:59.999999", "2024-02-29 12:00:00", "2021-01-03 00:00:00", "2024-12-30 20:15:30.5", "1969-12-31 23:59:59.5");
+  private static final List<String> INTEGERS =
+      List.of("7", "-7", "1", "2", "3", "-1", "5", "13", "100", "-3");
+  private static final List<String> DECIMALS =
+      List.of(
+          "0.5", "-0.5", "2.5", "-2.5", "1", "0.125", "3.335", "-7", "99.99", "150", "0.0001",
+          "1234.5");
+  private static final List<String> TEXTS =
+      List.of(
+          "a",
+          "A",
+          "b ",
+          " b",
+          "é",
+          "ß",
+          "😀",
+          "ｱ",
+          "a_c",
+          "50%",
+          "x\\y",
+          "it's",
+          "12",
+          "Zebra crossing",
+          "line\n");
+
+  /**
+   * Month, year and week ends, and the hours around the clock changes of New York, London and
+   * Sydney.
+   */
+  private static final List<String> TIMES =
+      List.of(
+          "2024-03-10 06:59:59",
+          "2024-03-10 07:00:00",
+          "2024-03-10 02:30:00",
+          "2024-11-03 05:30:00",
+          "2024-11-03 06:30:00",
+          "2024-11-03 01:30:00",
+          "2024-03-31 01:30:00",
+          "2024-10-27 00:30:00",
+          "2024-10-27 01:30:00",
+          "2024-04-06 16:30:00",
+          "2024-01-31 23:59:59.999999",
+          "2024-02-29 12:00:00",
+          "2021-01-03 00:00:00",
+          "2024-12-30 20:15:30.5",
+          "1969-12-31 23:59:59.5");
 
   private EdgeValues() {}
 
@@ -25,9 +64,11 @@ final class EdgeValues {
       case DATE, TIMESTAMP -> TIMES;
       case TIMESTAMPTZ -> TIMES.stream().map(time -> time + "+00").toList();
       case TIME -> List.of("00:00:00", "12:30:15.5", "23:59:59.999999");
-      case INTERVAL -> List.of("1 day", "24 hours", "1 mon", "-90 minutes", "1 year 2 days 0.5 seconds");
+      case INTERVAL ->
+          List.of("1 day", "24 hours", "1 mon", "-90 minutes", "1 year 2 days 0.5 seconds");
       case BYTEA -> List.of("\\x", "\\x00ff", "\\x61");
-      case UUID -> List.of("00000000-0000-0000-0000-000000000001", "ffffffff-0000-4000-8000-00000000000a");
+      case UUID ->
+          List.of("00000000-0000-0000-0000-000000000001", "ffffffff-0000-4000-8000-00000000000a");
       case JSON, JSONB -> List.of("{\"a\": 1.50, \"b\": [null, \"x\"]}", "[]", "null");
       case OID, REGCLASS, REGTYPE, REGPROC, REGNAMESPACE, VOID, RECORD -> List.of();
     };
@@ -43,7 +84,24 @@ final class EdgeValues {
       case NUMERIC -> List.of("0", "999999.9999", "-9999999999.99", "99999999999999999999");
       case TEXT, VARCHAR, BPCHAR -> List.of("");
       case DATE, TIMESTAMP, TIMESTAMPTZ -> List.of("0001-01-01", "1582-10-10", "9999-12-31");
-      case BOOL, NAME, CHAR, UNKNOWN, TIME, INTERVAL, BYTEA, UUID, JSON, JSONB, OID, REGCLASS, REGTYPE, REGPROC, REGNAMESPACE, VOID, RECORD -> ordinary(kind);
+      case BOOL,
+          NAME,
+          CHAR,
+          UNKNOWN,
+          TIME,
+          INTERVAL,
+          BYTEA,
+          UUID,
+          JSON,
+          JSONB,
+          OID,
+          REGCLASS,
+          REGTYPE,
+          REGPROC,
+          REGNAMESPACE,
+          VOID,
+          RECORD ->
+          ordinary(kind);
     };
   }
 }

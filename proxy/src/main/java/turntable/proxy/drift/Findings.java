@@ -1,16 +1,18 @@
 package turntable.proxy.drift;
 
-import turntable.catalog.api.Catalog;
 import java.util.Comparator;
-import turntable.controlapi.DriftReport;
-import turntable.catalog.api.Engine;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Catalog;
+import turntable.catalog.api.Engine;
 import turntable.catalog.api.ReadPoint;
-import turntable.sql.plan.Rewritten;
+import turntable.controlapi.DriftReport;
 import turntable.engineapi.witness.Trial;
+import turntable.proxy.dispatch.Statement;
+import turntable.rewrite.Rewriter;
+import turntable.sql.plan.Rewritten;
 
 /** Turns a mismatch into a report and a quarantine. */
 final class Findings {
@@ -27,20 +29,55 @@ final class Findings {
   }
 
   /** {@code point} is null for a witness check, which comes before engine B has run the shape. */
-  void report(Watch watch, Watch.Example run, DriftReport.Layer layer, @Nullable ReadPoint point, String witness, Comparison.Difference difference) {
+  void report(
+      Watch watch,
+      Watch.Example run,
+      DriftReport.Layer layer,
+      @Nullable ReadPoint point,
+      String witness,
+      Comparison.Difference difference) {
     Statement statement = run.statement();
     Rewritten rewritten = Rewriter.rewrite(statement.bound(), run.zone());
-    String parameters = run.parameters() == null ? "" : Witnesses.literals(run.parameters(), statement.bound().parameters(), run.zone());
+    String parameters =
+        run.parameters() == null
+            ? ""
+            : Witnesses.literals(run.parameters(), statement.bound().parameters(), run.zone());
     String suspect = layer == DriftReport.Layer.WITNESS ? null : leastTested(rewritten.rules());
     boolean canMoveBack = point != null && catalog.fleet().writer(Engine.A, 0) != null;
-    quarantines.open(id -> new DriftReport(id, watch.key, statement.shape(), layer, System.currentTimeMillis(), point == null ? 0 : point.position(), statement.tableIds(), watch.known.writes(),
-        statement.text(), String.join(";\n", Trial.queries(rewritten.program())), parameters, run.zone().getId(), rewritten.rules(), suspect, witness, difference.expected(), difference.actual()),
+    quarantines.open(
+        id ->
+            new DriftReport(
+                id,
+                watch.key,
+                statement.shape(),
+                layer,
+                System.currentTimeMillis(),
+                point == null ? 0 : point.position(),
+                statement.tableIds(),
+                watch.known.writes(),
+                statement.text(),
+                String.join(";\n", Trial.queries(rewritten.program())),
+                parameters,
+                run.zone().getId(),
+                rewritten.rules(),
+                suspect,
+                witness,
+                difference.expected(),
+                difference.actual()),
         canMoveBack ? Targets.of(statement).stream().toArray() : new long[0]);
-    LOG.error("drift in shape {}, found by {}: see turntable.drift", Long.toHexString(watch.key), layer);
+    LOG.error(
+        "drift in shape {}, found by {}: see turntable.drift", Long.toHexString(watch.key), layer);
   }
 
-  /** A fault that the witness tables missed may be in other shapes too, most likely those that share its least used rule. */
+  /**
+   * A fault that the witness tables missed may be in other shapes too, most likely those that share
+   * its least used rule.
+   */
   private @Nullable String leastTested(List<String> rules) {
-    return rules.stream().min(Comparator.comparingLong(rule -> shapes.all().stream().filter(watch -> watch.rules.contains(rule)).count())).orElse(null);
+    return rules.stream()
+        .min(
+            Comparator.comparingLong(
+                rule -> shapes.all().stream().filter(watch -> watch.rules.contains(rule)).count()))
+        .orElse(null);
   }
 }

@@ -1,9 +1,9 @@
 package turntable.proxy.drift;
 
 import java.util.ArrayList;
+import java.util.List;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
-import java.util.List;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
 
@@ -23,9 +23,15 @@ record PlanParts(List<Plan> nodes, List<Expr> expressions) {
 
   private void add(Expr expr) {
     expressions.add(expr);
-    if (expr instanceof Expr.ScalarSubquery subquery) { add(subquery.query()); }
-    if (expr instanceof Expr.Exists exists) { add(exists.query()); }
-    if (expr instanceof Expr.CompareSubquery compare) { add(compare.query()); }
+    if (expr instanceof Expr.ScalarSubquery subquery) {
+      add(subquery.query());
+    }
+    if (expr instanceof Expr.Exists exists) {
+      add(exists.query());
+    }
+    if (expr instanceof Expr.CompareSubquery compare) {
+      add(compare.query());
+    }
     Exprs.children(expr).forEach(this::add);
   }
 }

@@ -1,24 +1,27 @@
 package turntable.proxy.drift;
 
-import turntable.net.Deadline;
-import turntable.controlapi.DriftReport;
 import java.time.Duration;
-import turntable.catalog.api.Engine;
-import turntable.proxy.mirror.Entries;
-import turntable.catalog.api.Entry;
-import turntable.catalog.api.EntryChange;
-import turntable.proxy.mirror.Item;
 import java.util.List;
 import java.util.function.LongFunction;
-import turntable.proxy.mirror.Mirror;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import turntable.catalog.api.Engine;
+import turntable.catalog.api.Entry;
+import turntable.catalog.api.EntryChange;
+import turntable.controlapi.DriftReport;
 import turntable.controlapi.Quarantine;
 import turntable.controlapi.RecordWriter;
+import turntable.net.Deadline;
+import turntable.proxy.mirror.Entries;
+import turntable.proxy.mirror.Item;
+import turntable.proxy.mirror.Mirror;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
-import java.util.stream.Stream;
-import java.util.function.UnaryOperator;
 
-/** The fleet's quarantine as this proxy's mirror has it. The mirror is at least as new as any statement's read point. */
+/**
+ * The fleet's quarantine as this proxy's mirror has it. The mirror is at least as new as any
+ * statement's read point.
+ */
 public final class Quarantines {
   private static final Entry.Name NAME = Quarantine.TYPE.name(Quarantine.KEY);
   private static final Duration MAX_WAIT = Duration.ofSeconds(8);
@@ -49,15 +52,24 @@ public final class Quarantines {
     return decoded.quarantine();
   }
 
-  /** Applies the change to the newest quarantine, with other changes in the same commit. Nothing is committed if it changes nothing. */
+  /**
+   * Applies the change to the newest quarantine, with other changes in the same commit. Nothing is
+   * committed if it changes nothing.
+   */
   public void update(UnaryOperator<Quarantine> change, EntryChange... also) {
     for (Deadline deadline = Deadline.after(MAX_WAIT); !deadline.passed(); ) {
       Entries entries = mirror.confirmed(deadline);
       Item item = entries.byName(NAME);
       Quarantine next = change.apply(in(entries));
-      if (next.equals(in(entries))) { return; }
-      EntryChange own = item == null ? Quarantine.TYPE.create(Quarantine.KEY, writer.newId(), next) : Quarantine.TYPE.replace(item.entry(), next);
-      if (writer.commit(Stream.concat(Stream.of(own), Stream.of(also)).toArray(EntryChange[]::new))) {
+      if (next.equals(in(entries))) {
+        return;
+      }
+      EntryChange own =
+          item == null
+              ? Quarantine.TYPE.create(Quarantine.KEY, writer.newId(), next)
+              : Quarantine.TYPE.replace(item.entry(), next);
+      if (writer.commit(
+          Stream.concat(Stream.of(own), Stream.of(also)).toArray(EntryChange[]::new))) {
         mirror.confirmed(deadline);
         return;
       }
@@ -65,12 +77,22 @@ public final class Quarantines {
     throw new SqlException(SqlState.SERIALIZATION_FAILURE, "the quarantine keeps changing");
   }
 
-  /** Stores the report and its ban. A write's table goes back to engine A, and what B has under way on it can never commit. */
+  /**
+   * Stores the report and its ban. A write's table goes back to engine A, and what B has under way
+   * on it can never commit.
+   */
   void open(LongFunction<DriftReport> withId, long[] writtenOnB) {
     long entryId = writer.newId();
     DriftReport report = withId.apply(entryId);
-    update(quarantine -> quarantine.banOn(report.shape(), List.of()).isPresent() ? quarantine : quarantine.with(new Quarantine.Ban(report.id(), report.shape(), report.suspectRule())),
+    update(
+        quarantine ->
+            quarantine.banOn(report.shape(), List.of()).isPresent()
+                ? quarantine
+                : quarantine.with(
+                    new Quarantine.Ban(report.id(), report.shape(), report.suspectRule())),
         DriftReport.TYPE.create(String.valueOf(report.id()), entryId, report));
-    if (writtenOnB.length > 0) { writer.flip(writtenOnB, Engine.A, true); }
+    if (writtenOnB.length > 0) {
+      writer.flip(writtenOnB, Engine.A, true);
+    }
   }
 }

@@ -2,28 +2,42 @@ package turntable.proxy.drift;
 
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.concurrent.ConcurrentHashMap;
-import turntable.controlapi.DriftReport;
-import turntable.proxy.dispatch.Invocation;
-import turntable.controlapi.KnownShape;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import turntable.catalog.api.ReadPoint;
-import java.util.concurrent.TimeUnit;
+import turntable.controlapi.DriftReport;
+import turntable.controlapi.KnownShape;
+import turntable.proxy.dispatch.Invocation;
+import turntable.proxy.dispatch.Statement;
 
-/** The second layer. It spends a hundredth of the engines' time on shadow runs, always on the shape that has had the least. */
+/**
+ * The second layer. It spends a hundredth of the engines' time on shadow runs, always on the shape
+ * that has had the least.
+ */
 final class Sampler {
   private static final double BUDGET = 0.01;
+
   /** Enough savings for a query of half a minute. */
   private static final double MAX_CREDIT_MICROS = 60e6;
+
   /** A busy shape offers a newer run this often. */
   private static final long OFFER_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /** Far inside the retention of old versions. */
   private static final long MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   private static final int MAX_OFFERS = 5_000;
   private static final int SAMPLES_PER_TURN = 4;
 
-  private record Offer(Watch watch, Statement statement, Invocation invocation, ReadPoint point, long at, long micros) {}
+  private record Offer(
+      Watch watch,
+      Statement statement,
+      Invocation invocation,
+      ReadPoint point,
+      long at,
+      long micros) {}
 
   private final Map<Watch, Offer> offers = new ConcurrentHashMap<>();
   private final Shadow shadow;
@@ -36,10 +50,20 @@ final class Sampler {
     this.meter = meter;
   }
 
-  void offer(Watch watch, Statement statement, Invocation invocation, ReadPoint point, long now, long micros) {
-    if (now - watch.offeredAt > OFFER_GAP_NANOS && watch.known.verdict() == KnownShape.Verdict.PASSED && offers.size() < MAX_OFFERS) {
+  void offer(
+      Watch watch,
+      Statement statement,
+      Invocation invocation,
+      ReadPoint point,
+      long now,
+      long micros) {
+    if (now - watch.offeredAt > OFFER_GAP_NANOS
+        && watch.known.verdict() == KnownShape.Verdict.PASSED
+        && offers.size() < MAX_OFFERS) {
       watch.offeredAt = now;
-      if (Shadow.repeatable(statement, invocation, point)) { offers.put(watch, new Offer(watch, statement, invocation, point, now, micros)); }
+      if (Shadow.repeatable(statement, invocation, point)) {
+        offers.put(watch, new Offer(watch, statement, invocation, point, now, micros));
+      }
     }
   }
 
@@ -51,18 +75,31 @@ final class Sampler {
     long now = System.nanoTime();
     offers.values().removeIf(offer -> now - offer.at() > MAX_AGE_NANOS);
     for (int i = 0; i < SAMPLES_PER_TURN && !offers.isEmpty(); i++) {
-      // Counting what it would cost lets cheap shapes go first, and makes the budget save up for a dear one in its turn.
-      Offer next = Collections.min(offers.values(), Comparator.comparingLong(offer -> offer.watch().sampledMicros + offer.micros()));
-      if (creditMicros < 2.0 * next.micros()) { return; }
+      // Counting what it would cost lets cheap shapes go first, and makes the budget save up for a
+      // dear one in its turn.
+      Offer next =
+          Collections.min(
+              offers.values(),
+              Comparator.comparingLong(offer -> offer.watch().sampledMicros + offer.micros()));
+      if (creditMicros < 2.0 * next.micros()) {
+        return;
+      }
       offers.remove(next.watch());
-      if (allowed.test(next.watch())) { sample(next); }
+      if (allowed.test(next.watch())) {
+        sample(next);
+      }
     }
   }
 
   private void sample(Offer offer) {
     long start = System.nanoTime();
     try {
-      shadow.agree(offer.watch(), offer.statement(), offer.invocation(), offer.point(), DriftReport.Layer.SAMPLE);
+      shadow.agree(
+          offer.watch(),
+          offer.statement(),
+          offer.invocation(),
+          offer.point(),
+          DriftReport.Layer.SAMPLE);
     } finally {
       long micros = (System.nanoTime() - start) / 1_000;
       // A wait for a failed node is not engine time, and must not put sampling off for hours.

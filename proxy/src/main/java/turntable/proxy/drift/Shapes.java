@@ -1,48 +1,70 @@
 package turntable.proxy.drift;
 
-import java.util.Objects;
-
-import java.util.ArrayList;
-import java.util.concurrent.BlockingQueue;
-import java.util.Collection;
-import turntable.controlapi.ControlProtocol;
-import turntable.controlapi.KnownShape;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import turntable.sql.function.ScalarFunction;
-import java.util.function.UnaryOperator;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
-
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import turntable.controlapi.ControlProtocol;
+import turntable.controlapi.KnownShape;
+import turntable.proxy.dispatch.Statement;
+import turntable.sql.function.ScalarFunction;
 
 /** The shapes that this proxy has seen, and what it has yet to tell the controller about them. */
 final class Shapes {
   private static final int MAX_SHAPES = 20_000;
-  /** Without a controller, news past this is dropped; it is told again when a statement is next planned. */
+
+  /**
+   * Without a controller, news past this is dropped; it is told again when a statement is next
+   * planned.
+   */
   private static final int MAX_NEWS = 200_000;
+
   /** Longer statements are bulk inserts, which do not come again. */
   static final int MAX_TEXT_LENGTH = 1 << 16;
 
-  private final Cache<Long, Watch> watches = Caffeine.newBuilder().maximumSize(MAX_SHAPES).executor(Runnable::run).build();
-  private final Cache<Long, Long> passedUnder = Caffeine.newBuilder().maximumSize(MAX_NEWS).executor(Runnable::run).build();
+  private final Cache<Long, Watch> watches =
+      Caffeine.newBuilder().maximumSize(MAX_SHAPES).executor(Runnable::run).build();
+  private final Cache<Long, Long> passedUnder =
+      Caffeine.newBuilder().maximumSize(MAX_NEWS).executor(Runnable::run).build();
   final BlockingQueue<Watch> changed = new LinkedBlockingQueue<>(MAX_NEWS);
   final BlockingQueue<ControlProtocol.Use> uses = new LinkedBlockingQueue<>(MAX_NEWS);
+
   /** Shapes to check ahead of need: those that came twice. */
   final BlockingQueue<Watch> unchecked = new LinkedBlockingQueue<>(MAX_SHAPES);
+
   /** Shapes that came once, which are only tried against the rewriter. */
   final BlockingQueue<Watch> fresh = new LinkedBlockingQueue<>(MAX_SHAPES);
 
   /** Notes a run. After a statement's first in a zone, this is one look-up. */
   Watch seen(Statement statement, @Nullable List<@Nullable Object> parameters, ZoneId sessionZone) {
-    ZoneId zone = statement.bound().volatility() == ScalarFunction.Volatility.IMMUTABLE ? ZoneOffset.UTC : sessionZone;
-    if (statement.notes().get(zone) instanceof Watch watch) { return again(watch); }
+    ZoneId zone =
+        statement.bound().volatility() == ScalarFunction.Volatility.IMMUTABLE
+            ? ZoneOffset.UTC
+            : sessionZone;
+    if (statement.notes().get(zone) instanceof Watch watch) {
+      return again(watch);
+    }
     long key = Fingerprint.of(statement.bound(), zone.getId());
     Watch watch = watches.getIfPresent(key);
     if (watch == null) {
-      watch = watches.get(key, _ -> new Watch(key, new Watch.Example(statement, parameters == null ? null : new ArrayList<>(parameters), zone)));
+      watch =
+          watches.get(
+              key,
+              _ ->
+                  new Watch(
+                      key,
+                      new Watch.Example(
+                          statement,
+                          parameters == null ? null : new ArrayList<>(parameters),
+                          zone)));
       fresh.offer(watch);
       changed.offer(watch);
     } else {
@@ -62,16 +84,26 @@ final class Shapes {
   }
 
   void update(Watch watch, UnaryOperator<KnownShape> change) {
-    synchronized (watch) { watch.known = change.apply(watch.known); }
+    synchronized (watch) {
+      watch.known = change.apply(watch.known);
+    }
     changed.offer(watch);
   }
 
   /** Takes another proxy's verdict, for this shape now or when it first comes here. */
-  void passedElsewhere(long key, long builds) { passedUnder.put(key, builds); }
+  void passedElsewhere(long key, long builds) {
+    passedUnder.put(key, builds);
+  }
 
-  boolean hasPassedElsewhere(long key, long builds) { return Objects.equals(passedUnder.getIfPresent(key), builds); }
+  boolean hasPassedElsewhere(long key, long builds) {
+    return Objects.equals(passedUnder.getIfPresent(key), builds);
+  }
 
-  @Nullable Watch find(long key) { return watches.getIfPresent(key); }
+  @Nullable Watch find(long key) {
+    return watches.getIfPresent(key);
+  }
 
-  Collection<Watch> all() { return watches.asMap().values(); }
+  Collection<Watch> all() {
+    return watches.asMap().values();
+  }
 }

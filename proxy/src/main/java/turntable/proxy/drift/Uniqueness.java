@@ -1,27 +1,42 @@
 package turntable.proxy.drift;
 
+import java.util.List;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
-import java.util.List;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.SortKey;
 import turntable.sql.plan.Source;
 
-/** Works out which orderings leave no ties, from the sources' keys. It errs toward saying that there may be ties. */
+/**
+ * Works out which orderings leave no ties, from the sources' keys. It errs toward saying that there
+ * may be ties.
+ */
 record Uniqueness(List<Source> sources) {
   /** Whether no two rows of the plan agree on all of these expressions. */
   boolean identify(List<Expr> expressions, Plan plan) {
     return switch (plan) {
       case Plan.Scan scan -> {
         List<Integer> key = sources.get(scan.slot()).key();
-        yield !key.isEmpty() && key.stream().allMatch(field -> scan.fields().contains(field) && has(expressions, scan.output().get(scan.fields().indexOf(field))));
+        yield !key.isEmpty()
+            && key.stream()
+                .allMatch(field ->
+                    scan.fields().contains(field)
+                        && has(expressions, scan.output().get(scan.fields().indexOf(field))));
       }
-      case Plan.Project project -> identify(expressions.stream().map(expr -> origin(expr, project)).toList(), project.input());
-      case Plan.Aggregate aggregate -> aggregate.sets().isEmpty() && aggregate.keys().stream().allMatch(key -> has(expressions, key.column()));
-      case Plan.Join join -> !join.lateral() && identify(expressions, join.left()) && identify(expressions, join.right());
+      case Plan.Project project ->
+          identify(
+              expressions.stream().map(expr -> origin(expr, project)).toList(), project.input());
+      case Plan.Aggregate aggregate ->
+          aggregate.sets().isEmpty()
+              && aggregate.keys().stream().allMatch(key -> has(expressions, key.column()));
+      case Plan.Join join ->
+          !join.lateral()
+              && identify(expressions, join.left())
+              && identify(expressions, join.right());
       case Plan.Window window -> identify(expressions, window.input());
       case Plan.SameColumns same -> identify(expressions, same.input());
-      case Plan.SetOperation set -> !set.all() && set.output().stream().allMatch(column -> has(expressions, column));
+      case Plan.SetOperation set ->
+          !set.all() && set.output().stream().allMatch(column -> has(expressions, column));
       case Plan.Values values -> values.rows().size() <= 1;
       case Plan.FunctionScan _, Plan.Recursive _, Plan.SharedScan _ -> false;
     };
@@ -37,12 +52,22 @@ record Uniqueness(List<Source> sources) {
     };
   }
 
-  static List<Expr> values(List<SortKey> keys) { return keys.stream().map(SortKey::value).toList(); }
+  static List<Expr> values(List<SortKey> keys) {
+    return keys.stream().map(SortKey::value).toList();
+  }
 
   /** The expression that a projection's column repeats, or else the expression itself. */
   static Expr origin(Expr expr, Plan.Project project) {
-    return project.assignments().stream().filter(assignment -> has(List.of(expr), assignment.column())).map(Plan.Assignment::value).findFirst().orElse(expr);
+    return project.assignments().stream()
+        .filter(assignment -> has(List.of(expr), assignment.column()))
+        .map(Plan.Assignment::value)
+        .findFirst()
+        .orElse(expr);
   }
 
-  static boolean has(List<Expr> expressions, Column column) { return expressions.stream().anyMatch(expr -> expr instanceof Expr.Reference reference && reference.column().id() == column.id()); }
+  static boolean has(List<Expr> expressions, Column column) {
+    return expressions.stream()
+        .anyMatch(expr ->
+            expr instanceof Expr.Reference reference && reference.column().id() == column.id());
+  }
 }

@@ -1,14 +1,18 @@
 package turntable.proxy.drift;
 
-import turntable.controlapi.KnownShape;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import turntable.sql.plan.Program;
-import java.util.concurrent.locks.ReentrantLock;
-import java.util.concurrent.TimeUnit;
 import java.time.ZoneId;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+import turntable.controlapi.KnownShape;
+import turntable.proxy.dispatch.Statement;
+import turntable.sql.plan.Program;
 
-/** What this proxy knows of one shape. Its lock is held through a witness check, so that callers share one. */
+/**
+ * What this proxy knows of one shape. Its lock is held through a witness check, so that callers
+ * share one.
+ */
 final class Watch {
   /** One run of a statement of this shape. */
   record Example(Statement statement, @Nullable List<@Nullable Object> parameters, ZoneId zone) {}
@@ -18,8 +22,10 @@ final class Watch {
   final Example example;
   volatile KnownShape known;
   volatile List<String> rules = List.of();
+
   /** When a run was last offered as a sample. */
   volatile long offeredAt = System.nanoTime() - TimeUnit.HOURS.toNanos(1);
+
   /** Guarded by the sampler's thread. */
   long sampledMicros;
 
@@ -27,8 +33,18 @@ final class Watch {
     this.key = key;
     this.example = example;
     Statement statement = example.statement();
-    known = new KnownShape(key, statement.text(), statement.searchPath(), statement.bound().parameters(), example.zone().getId(),
-        statement.bound().program() instanceof Program.Write, false, KnownShape.Verdict.UNCHECKED, 0, "");
+    known =
+        new KnownShape(
+            key,
+            statement.text(),
+            statement.searchPath(),
+            statement.bound().parameters(),
+            example.zone().getId(),
+            statement.bound().program() instanceof Program.Write,
+            false,
+            KnownShape.Verdict.UNCHECKED,
+            0,
+            "");
   }
 
   boolean judgedUnder(long builds) {

@@ -1,29 +1,30 @@
 package turntable.proxy.drift;
 
-import turntable.engineapi.witness.Answer;
-import turntable.sql.plan.BoundStatement;
-import turntable.engineapi.witness.Builds;
-import turntable.catalog.api.Catalog;
-import turntable.net.Deadline;
-import turntable.controlapi.DriftReport;
 import java.time.Duration;
 import java.util.List;
-import turntable.catalog.api.Member;
-import turntable.net.Method;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Catalog;
+import turntable.catalog.api.Member;
+import turntable.controlapi.DriftReport;
+import turntable.controlapi.KnownShape.Verdict;
+import turntable.engineapi.witness.Answer;
+import turntable.engineapi.witness.Builds;
+import turntable.engineapi.witness.Trial;
+import turntable.net.Deadline;
+import turntable.net.Method;
+import turntable.net.RpcException;
+import turntable.net.Transport;
+import turntable.rewrite.Rewriter;
+import turntable.sql.SqlException;
+import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Rewritten;
-import turntable.net.RpcException;
-import turntable.sql.SqlException;
-import turntable.net.Transport;
-import turntable.engineapi.witness.Trial;
-
-import turntable.controlapi.KnownShape.Verdict;
 
 /**
- * The first layer. Engine B runs a shape's rewritten text on witness tables, and this proxy's kernel runs the client's own
- * text, as engine A would. So the check goes on working once A is turned off.
+ * The first layer. Engine B runs a shape's rewritten text on witness tables, and this proxy's
+ * kernel runs the client's own text, as engine A would. So the check goes on working once A is
+ * turned off.
  */
 final class WitnessCheck {
   private static final Duration WAIT_FOR_ONE_NODE = Duration.ofSeconds(2);
@@ -43,27 +44,53 @@ final class WitnessCheck {
     this.findings = findings;
   }
 
-  /** Names the rules and the engine B builds that are running. A verdict counts only under the builds that gave it. */
-  long builds() { return builds; }
+  /**
+   * Names the rules and the engine B builds that are running. A verdict counts only under the
+   * builds that gave it.
+   */
+  long builds() {
+    return builds;
+  }
 
   /** Called by one thread, often; it asks the nodes only when they have changed. */
   void refreshBuilds() {
     List<Member> nodes = catalog.fleet().withRole(Member.Role.ENGINE_B);
     if (!nodes.isEmpty() && !nodes.equals(buildsFrom)) {
-      builds = nodes.stream().map(node -> transport.call(node.address(), Trial.BUILD, Method.NOTHING, Deadline.after(WAIT_FOR_ONE_NODE))).toList().stream()
-          .map(Transport::await).distinct().sorted().reduce(rulesBuild, (all, build) -> all * 1_000_003 + build);
+      builds =
+          nodes.stream()
+              .map(node ->
+                  transport.call(
+                      node.address(),
+                      Trial.BUILD,
+                      Method.NOTHING,
+                      Deadline.after(WAIT_FOR_ONE_NODE)))
+              .toList()
+              .stream()
+              .map(Transport::await)
+              .distinct()
+              .sorted()
+              .reduce(rulesBuild, (all, build) -> all * 1_000_003 + build);
       buildsFrom = nodes;
     }
   }
 
-  /** Gives the shape a verdict under today's builds, unless it has one that stands. Throws RpcException if no node of engine B answers. */
+  /**
+   * Gives the shape a verdict under today's builds, unless it has one that stands. Throws
+   * RpcException if no node of engine B answers.
+   */
   void ensure(Watch watch) {
     watch.checking.lock();
     try {
       long under = builds;
-      Rewritten rewritten = watch.judgedUnder(under) && watch.known.verdict() != Verdict.DRIFTED ? null : rewrite(watch);
+      Rewritten rewritten =
+          watch.judgedUnder(under) && watch.known.verdict() != Verdict.DRIFTED
+              ? null
+              : rewrite(watch);
       if (rewritten != null) {
-        Verdict verdict = shapes.hasPassedElsewhere(watch.key, under) || agree(watch, rewritten) ? Verdict.PASSED : Verdict.DRIFTED;
+        Verdict verdict =
+            shapes.hasPassedElsewhere(watch.key, under) || agree(watch, rewritten)
+                ? Verdict.PASSED
+                : Verdict.DRIFTED;
         shapes.update(watch, shape -> shape.judged(verdict, under, ""));
       }
     } finally {
@@ -74,7 +101,8 @@ final class WitnessCheck {
   /** The shape in B's dialect, or null once it is recorded as blocked. */
   @Nullable Rewritten rewrite(Watch watch) {
     try {
-      Rewritten rewritten = Rewriter.rewrite(watch.example.statement().bound(), watch.example.zone());
+      Rewritten rewritten =
+          Rewriter.rewrite(watch.example.statement().bound(), watch.example.zone());
       watch.rules = rewritten.rules();
       return rewritten;
     } catch (SqlException refusal) {
@@ -89,12 +117,22 @@ final class WitnessCheck {
     Trial trial = Witnesses.of(bound, example.parameters(), example.zone(), watch.key);
     List<Answer> expected = trial.run(bound.program(), bound.sources(), example.zone()).answers();
     List<Answer> actual = onEngineB(watch.key, new Trial.Request(rewritten, trial));
-    List<Comparison> comparisons = Trial.queries(bound.program()).stream().map(query -> Comparison.of(query, bound.sources())).toList();
+    List<Comparison> comparisons =
+        Trial.queries(bound.program()).stream()
+            .map(query -> Comparison.of(query, bound.sources()))
+            .toList();
     int rounds = trial.rounds().size();
     for (int i = 0; i < expected.size(); i++) {
-      Optional<Comparison.Difference> difference = comparisons.get(i / rounds).difference(expected.get(i), actual.get(i));
+      Optional<Comparison.Difference> difference =
+          comparisons.get(i / rounds).difference(expected.get(i), actual.get(i));
       if (difference.isPresent()) {
-        findings.report(watch, example, DriftReport.Layer.WITNESS, null, Witnesses.describe(trial, trial.rounds().get(i % rounds), bound.sources()), difference.get());
+        findings.report(
+            watch,
+            example,
+            DriftReport.Layer.WITNESS,
+            null,
+            Witnesses.describe(trial, trial.rounds().get(i % rounds), bound.sources()),
+            difference.get());
         return false;
       }
     }
@@ -103,10 +141,17 @@ final class WitnessCheck {
 
   private List<Answer> onEngineB(long key, Trial.Request request) {
     List<Member> nodes = catalog.fleet().withRole(Member.Role.ENGINE_B);
-    RpcException failure = new RpcException(RpcException.Reason.NOT_SENT, "no engine B node is running");
+    RpcException failure =
+        new RpcException(RpcException.Reason.NOT_SENT, "no engine B node is running");
     for (int attempt = 0; attempt < Math.min(3, nodes.size()); attempt++) {
       try {
-        return Transport.await(transport.call(nodes.get(Math.floorMod(key + attempt, nodes.size())).address(), Trial.RUN, request, Deadline.after(WAIT_FOR_ONE_NODE))).answers();
+        return Transport.await(
+                transport.call(
+                    nodes.get(Math.floorMod(key + attempt, nodes.size())).address(),
+                    Trial.RUN,
+                    request,
+                    Deadline.after(WAIT_FOR_ONE_NODE)))
+            .answers();
       } catch (RpcException e) {
         failure = e;
       }

@@ -1,44 +1,52 @@
 package turntable.proxy.drift;
 
+import static java.util.Objects.requireNonNull;
+
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
-import turntable.sql.plan.BoundStatement;
 import java.util.Collection;
-import java.util.stream.Collectors;
 import java.util.Comparator;
-import turntable.sql.type.Environment;
-import turntable.sql.plan.Expr;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import turntable.sql.plan.Plan;
-import turntable.sql.plan.Source;
 import java.util.SplittableRandom;
-import turntable.sql.SqlException;
-import turntable.sql.type.SqlType;
-import java.util.stream.Stream;
 import java.util.StringJoiner;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import turntable.engineapi.Values;
 import turntable.engineapi.witness.Trial;
+import turntable.sql.SqlException;
+import turntable.sql.plan.BoundStatement;
+import turntable.sql.plan.Expr;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Source;
+import turntable.sql.type.Environment;
+import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeCodec;
 import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
-import java.time.ZoneId;
-import static java.util.Objects.requireNonNull;
 
-/** Makes small tables for a statement from its sources' types and from its own constants, so that rows get through its filters. */
+/**
+ * Makes small tables for a statement from its sources' types and from its own constants, so that
+ * rows get through its filters.
+ */
 final class Witnesses {
   private static final int ORDINARY_ROUNDS = 2;
   private static final int EXTREME_ROUNDS = 6;
+
   /** By the number of scans, so that even a cross join stays small. */
   private static final List<Integer> ROWS_BY_SCANS = List.of(0, 48, 40, 14, 7, 5, 4);
+
   private static final int MAX_HINTS = 32;
   private static final long TIME = 1_730_611_800_000_000L;
 
   private record Hint(Object value, SqlType type) {}
 
-  private record Session(ZoneId timeZone, long transactionTime, long statementTime) implements Environment {}
+  private record Session(ZoneId timeZone, long transactionTime, long statementTime)
+      implements Environment {}
 
   private final SplittableRandom random;
   private final Session session;
@@ -52,71 +60,130 @@ final class Witnesses {
   }
 
   /** {@code parameters} are a client's; with none, they are made up too. */
-  static Trial of(BoundStatement statement, @Nullable List<@Nullable Object> parameters, ZoneId zone, long seed) { return new Witnesses(seed, zone).trial(statement, parameters); }
+  static Trial of(
+      BoundStatement statement,
+      @Nullable List<@Nullable Object> parameters,
+      ZoneId zone,
+      long seed) {
+    return new Witnesses(seed, zone).trial(statement, parameters);
+  }
 
   private Trial trial(BoundStatement statement, @Nullable List<@Nullable Object> given) {
     List<SqlType> types = statement.parameters();
     List<@Nullable Object> parameters = new ArrayList<>();
     for (int i = 0; i < types.size(); i++) {
       // Rising numbers make a range that holds rows, whichever parameters are its ends.
-      parameters.add(given != null ? given.get(i) : isInteger(types.get(i)) ? Long.valueOf(1 + 50L * (i % 50)) : pick(parse(types.get(i), EdgeValues.ordinary(types.get(i).kind()))));
+      parameters.add(
+          given != null
+              ? given.get(i)
+              : isInteger(types.get(i))
+                  ? Long.valueOf(1 + 50L * (i % 50))
+                  : pick(parse(types.get(i), EdgeValues.ordinary(types.get(i).kind()))));
       hint(parameters.getLast(), types.get(i));
     }
     PlanParts parts = PlanParts.of(Trial.queries(statement.program()));
-    parts.expressions().forEach(expr -> { if (expr instanceof Expr.Constant constant) { hint(constant.value(), constant.type()); } });
+    parts
+        .expressions()
+        .forEach(expr -> {
+          if (expr instanceof Expr.Constant constant) {
+            hint(constant.value(), constant.type());
+          }
+        });
     int scans = (int) parts.nodes().stream().filter(node -> node instanceof Plan.Scan).count();
     int rows = scans < ROWS_BY_SCANS.size() ? ROWS_BY_SCANS.get(scans) : 2;
     List<Trial.Round> rounds = new ArrayList<>();
     for (int round = 0; round < (scans == 0 ? 1 : ORDINARY_ROUNDS + EXTREME_ROUNDS); round++) {
       boolean limits = round >= ORDINARY_ROUNDS;
-      rounds.add(new Trial.Round(Values.encode(parameters),
-          statement.sources().stream().map(source -> Values.encodeRows(rows(source, limits ? Math.min(rows, 2) : rows, limits).iterator(), Integer.MAX_VALUE)).toList()));
+      rounds.add(
+          new Trial.Round(
+              Values.encode(parameters),
+              statement.sources().stream()
+                  .map(source ->
+                      Values.encodeRows(
+                          rows(source, limits ? Math.min(rows, 2) : rows, limits).iterator(),
+                          Integer.MAX_VALUE))
+                  .toList()));
     }
     return new Trial(rounds, session.timeZone().getId(), TIME);
   }
 
-  private void hint(@Nullable Object value, SqlType type) { if (value != null && hints.size() < MAX_HINTS) { hints.add(new Hint(value, type)); } }
+  private void hint(@Nullable Object value, SqlType type) {
+    if (value != null && hints.size() < MAX_HINTS) {
+      hints.add(new Hint(value, type));
+    }
+  }
 
-  private static boolean isInteger(SqlType type) { return !type.array() && List.of(TypeKind.INT2, TypeKind.INT4, TypeKind.INT8).contains(type.kind()); }
+  private static boolean isInteger(SqlType type) {
+    return !type.array()
+        && List.of(TypeKind.INT2, TypeKind.INT4, TypeKind.INT8).contains(type.kind());
+  }
 
   private List<@Nullable Object[]> rows(Source source, int count, boolean limits) {
     Comparator<@Nullable Object[]> order = (_, _) -> 0;
     for (int field : source.key()) {
       TypeCodec codec = Types.codec(source.types().get(field));
-      order = order.thenComparing((left, right) -> codec.compare(requireNonNull(left[field]), requireNonNull(right[field])));
+      order =
+          order.thenComparing((left, right) ->
+              codec.compare(requireNonNull(left[field]), requireNonNull(right[field])));
     }
-    Collection<@Nullable Object[]> rows = source.key().isEmpty() ? new ArrayList<>() : new TreeSet<>(order);
+    Collection<@Nullable Object[]> rows =
+        source.key().isEmpty() ? new ArrayList<>() : new TreeSet<>(order);
     for (int number = 0; number < count; number++) {
       @Nullable Object[] row = new Object[source.types().size()];
       for (int field = 0; field < row.length; field++) {
         SqlType type = source.types().get(field);
-        row[field] = source.key().contains(field) ? key(type, number) : random.nextInt(6) == 0 ? null : value(type, limits && random.nextBoolean());
+        row[field] =
+            source.key().contains(field)
+                ? key(type, number)
+                : random.nextInt(6) == 0 ? null : value(type, limits && random.nextBoolean());
       }
-      if (source.key().stream().allMatch(field -> row[field] != null)) { rows.add(row); }
+      if (source.key().stream().allMatch(field -> row[field] != null)) {
+        rows.add(row);
+      }
     }
     return new ArrayList<>(rows);
   }
 
-  /** Keys take the statement's own numbers first, then runs just above them, and values that other columns have, for joins. */
+  /**
+   * Keys take the statement's own numbers first, then runs just above them, and values that other
+   * columns have, for joins.
+   */
   private @Nullable Object key(SqlType type, int number) {
-    List<Long> numbers = hints.stream().filter(hint -> isInteger(hint.type())).map(hint -> (Long) hint.value()).toList();
-    if (!isInteger(type) || numbers.isEmpty() || (number > 1 && number % 3 == 0)) { return value(type, false); }
+    List<Long> numbers =
+        hints.stream()
+            .filter(hint -> isInteger(hint.type()))
+            .map(hint -> (Long) hint.value())
+            .toList();
+    if (!isInteger(type) || numbers.isEmpty() || (number > 1 && number % 3 == 0)) {
+      return value(type, false);
+    }
     long start = numbers.get(number % 2 == 0 ? 0 : random.nextInt(numbers.size()));
     return pick(parse(type, List.of(String.valueOf(start + number / 2))));
   }
 
   private @Nullable Object value(SqlType type, boolean limit) {
-    return pick(limit ? extreme.computeIfAbsent(type, _ -> parse(type, EdgeValues.extreme(type.kind()))) : ordinary.computeIfAbsent(type, this::ordinaryValues));
+    return pick(
+        limit
+            ? extreme.computeIfAbsent(type, _ -> parse(type, EdgeValues.extreme(type.kind())))
+            : ordinary.computeIfAbsent(type, this::ordinaryValues));
   }
 
   /** Zero is left to the extreme rounds, where dividing by it does not hide the other rows. */
   private List<Object> ordinaryValues(SqlType type) {
-    Stream<String> own = hints.stream().filter(hint -> hint.type().kind() == type.kind() || (isInteger(hint.type()) && isInteger(type)) || (hint.value() instanceof String && ordinaryIsText(type)))
-        .map(hint -> Types.codec(hint.type()).toText(hint.value(), session)).filter(text -> !text.equals("0") && (text.length() < 5 || !isInteger(type)));
+    Stream<String> own =
+        hints.stream()
+            .filter(hint ->
+                hint.type().kind() == type.kind()
+                    || (isInteger(hint.type()) && isInteger(type))
+                    || (hint.value() instanceof String && ordinaryIsText(type)))
+            .map(hint -> Types.codec(hint.type()).toText(hint.value(), session))
+            .filter(text -> !text.equals("0") && (text.length() < 5 || !isInteger(type)));
     return parse(type, Stream.concat(own, EdgeValues.ordinary(type.kind()).stream()).toList());
   }
 
-  private static boolean ordinaryIsText(SqlType type) { return EdgeValues.ordinary(type.kind()).equals(EdgeValues.ordinary(TypeKind.TEXT)); }
+  private static boolean ordinaryIsText(SqlType type) {
+    return EdgeValues.ordinary(type.kind()).equals(EdgeValues.ordinary(TypeKind.TEXT));
+  }
 
   /** Leaves out what the type's modifier does not allow. */
   private List<Object> parse(SqlType type, List<String> texts) {
@@ -132,7 +199,9 @@ final class Witnesses {
     return values;
   }
 
-  private @Nullable Object pick(List<Object> values) { return values.isEmpty() ? null : values.get(random.nextInt(values.size())); }
+  private @Nullable Object pick(List<Object> values) {
+    return values.isEmpty() ? null : values.get(random.nextInt(values.size()));
+  }
 
   /** A round's inputs, for a person to replay. */
   static String describe(Trial trial, Trial.Round round, List<Source> sources) {
@@ -141,18 +210,27 @@ final class Witnesses {
     for (int slot = 0; slot < sources.size(); slot++) {
       Source source = sources.get(slot);
       text.add("t" + slot + " (" + String.join(", ", source.names()) + ") VALUES");
-      text.add(Values.decodeRows(round.slots().get(slot)).stream().map(row -> "  (" + literals(Arrays.asList(row), source.types(), session) + ")").collect(Collectors.joining(",\n")));
+      text.add(
+          Values.decodeRows(round.slots().get(slot)).stream()
+              .map(row -> "  (" + literals(Arrays.asList(row), source.types(), session) + ")")
+              .collect(Collectors.joining(",\n")));
     }
     return text.toString();
   }
 
-  static String literals(List<@Nullable Object> values, List<SqlType> types, ZoneId zone) { return literals(values, types, new Session(zone, TIME, TIME)); }
+  static String literals(List<@Nullable Object> values, List<SqlType> types, ZoneId zone) {
+    return literals(values, types, new Session(zone, TIME, TIME));
+  }
 
-  private static String literals(List<@Nullable Object> values, List<SqlType> types, Session session) {
+  private static String literals(
+      List<@Nullable Object> values, List<SqlType> types, Session session) {
     StringJoiner text = new StringJoiner(", ");
     for (int i = 0; i < values.size(); i++) {
       Object value = values.get(i);
-      text.add(value == null ? "NULL" : "'" + Types.codec(types.get(i)).toText(value, session).replace("'", "''") + "'");
+      text.add(
+          value == null
+              ? "NULL"
+              : "'" + Types.codec(types.get(i)).toText(value, session).replace("'", "''") + "'");
     }
     return text.toString();
   }
