@@ -1,31 +1,130 @@
 package turntable.proxy;
 
-import java.util.Map;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.time.Duration;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.locks.LockSupport;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Catalog;
+import turntable.catalog.api.IdSource;
+import turntable.kernel.DataSource;
+import turntable.kernel.Resources;
+import turntable.net.Deadline;
 import turntable.net.Transport;
+import turntable.proxy.dispatch.Dispatcher;
+import turntable.proxy.dispatch.FleetDispatcher;
+import turntable.proxy.mirror.Mirror;
+import turntable.proxy.mirror.Numbers;
+import turntable.proxy.plan.PlanCache;
+import turntable.proxy.session.Login;
+import turntable.proxy.session.Services;
+import turntable.proxy.session.Sessions;
+import turntable.proxy.session.TemporarySchema;
 import turntable.proxy.spi.Procedure;
+import turntable.proxy.spi.SessionInfo;
+import turntable.proxy.spi.SystemCatalog;
+import turntable.proxy.wire.Listener;
+import turntable.sql.schema.Relation;
 
 /** One proxy. It answers clients from when its constructor returns until it is closed. */
 public final class ProxyNode implements AutoCloseable {
-  private final ProxySettings settings;
-  private final Map<String, Procedure> procedures = new ConcurrentHashMap<>();
+  /** A proxy may start before the catalog has elected a leader. */
+  private static final Duration MAX_START_WAIT = Duration.ofMinutes(2);
+
+  /** How long open transactions get to finish when the proxy stops. */
+  private static final Duration MAX_DRAIN_WAIT = Duration.ofSeconds(5);
+
+  private static final Duration DRAIN_CHECK_INTERVAL = Duration.ofMillis(10);
+
+  private final Services services;
+  private final Listener listener;
+  private final int sqlPort;
 
   public ProxyNode(Transport transport, Catalog catalog, ProxySettings settings) {
-    this.settings = settings;
+    SslContext tls = settings.tls() == null ? null : sslContext(settings.tls());
+    Dispatcher dispatcher =
+        new FleetDispatcher(
+            transport, catalog, new IdSource(catalog), settings.self().address(), _ -> {});
+    ScheduledThreadPoolExecutor timer =
+        new ScheduledThreadPoolExecutor(
+            1, Thread.ofPlatform().name("statement-timeouts").daemon().factory());
+    timer.setRemoveOnCancelPolicy(true);
+    SystemCatalog system =
+        new SystemCatalog() {
+          @Override
+          public @Nullable Relation find(String schema, String name) {
+            return null;
+          }
+
+          @Override
+          public DataSource open(Relation relation, SessionInfo session) {
+            throw new IllegalArgumentException(relation.name());
+          }
+
+          @Override
+          public <T> @Nullable T service(Class<T> type, SessionInfo session) {
+            return null;
+          }
+        };
+    services =
+        new Services(
+            settings,
+            catalog,
+            new Mirror(catalog),
+            dispatcher,
+            new PlanCache(Runtime.getRuntime().maxMemory() / 3),
+            system,
+            Resources.serial(),
+            new Sessions(transport, catalog, settings),
+            Numbers.entryIds(catalog),
+            new ConcurrentHashMap<>(),
+            timer);
+    catalog.join(settings.self(), dispatcher::oldestOpenPosition);
+    FirstEntries.ensure(services, Deadline.after(MAX_START_WAIT));
+    TemporarySchema.discardOrphans(services);
+    listener = new Listener(tls, new Login(services)::serve);
+    try {
+      sqlPort = listener.listen(settings.host(), settings.sqlPort(), false);
+      if (settings.endpointPort() != 0) {
+        listener.listen(settings.host(), settings.endpointPort(), true);
+      }
+    } catch (RuntimeException portTaken) {
+      listener.close();
+      throw portTaken;
+    }
   }
 
   /** Offers {@code CALL turntable.name(...)} to administrators. */
   public void register(Procedure procedure) {
-    procedures.put(procedure.name(), procedure);
+    services.procedures().put(procedure.name(), procedure);
   }
 
   public int sqlPort() {
-    return settings.sqlPort();
+    return sqlPort;
   }
 
+  /** Takes no more clients, and ends each session as soon as it is between transactions. */
   @Override
   public void close() {
-    procedures.clear();
+    listener.stopAccepting();
+    Deadline deadline = Deadline.after(MAX_DRAIN_WAIT);
+    while (services.sessions().endIdle() > 0 && !deadline.passed()) {
+      LockSupport.parkNanos(DRAIN_CHECK_INTERVAL.toNanos());
+    }
+    services.sessions().endAll();
+    listener.close();
+    services.timer().shutdownNow();
+  }
+
+  private static SslContext sslContext(ProxySettings.Tls tls) {
+    try {
+      return SslContextBuilder.forServer(tls.certificateChain().toFile(), tls.privateKey().toFile())
+          .build();
+    } catch (SSLException e) {
+      throw new IllegalArgumentException("cannot use the certificate " + tls.certificateChain(), e);
+    }
   }
 }

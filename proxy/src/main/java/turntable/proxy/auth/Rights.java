@@ -11,8 +11,10 @@ import turntable.proxy.mirror.Entries;
 import turntable.proxy.mirror.Item;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.plan.BoundStatement;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Access.Privilege;
+import turntable.sql.schema.Definition;
 import turntable.sql.schema.StoredObject;
 
 /**
@@ -63,6 +65,40 @@ public record Rights(Entries entries, long roleId) {
     if (!allows(object, privilege)) {
       throw denied("permission denied for " + object.noun() + " " + object.name());
     }
+  }
+
+  /** Checks all that a statement needs. What a view reads is checked against the view's owner. */
+  public void requireAll(List<BoundStatement.Use> uses) {
+    boolean administrator = administrator();
+    for (BoundStatement.Use use : uses) {
+      Item object = administrator && use.viaViewId() == 0 ? null : entries.byId(use.relationId());
+      if (object == null) {
+        continue;
+      }
+      Item view = entries.byId(use.viaViewId());
+      if (view != null) {
+        new Rights(entries, view.access().owner()).require(object, use.privilege());
+      } else if (!servesIdentity(object)) {
+        require(requireNonNull(entries.byId(object.parent())), Privilege.USAGE);
+        require(object, use.privilege());
+      }
+    }
+  }
+
+  /**
+   * An identity column's sequence needs no right of its own from those who may insert into the
+   * table.
+   */
+  private boolean servesIdentity(Item object) {
+    Item table =
+        object.rel().definition() instanceof Definition.Sequence sequence
+            ? entries.byId(sequence.ownerTableId())
+            : null;
+    return table != null
+        && allows(table, Privilege.INSERT)
+        && table.table().columns().stream()
+            .anyMatch(column ->
+                column.identity() != Definition.Identity.NONE && entries.drawsFrom(column, object));
   }
 
   public void requireOwner(Item object) {

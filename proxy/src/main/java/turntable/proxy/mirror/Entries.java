@@ -2,6 +2,7 @@ package turntable.proxy.mirror;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -9,11 +10,15 @@ import org.jspecify.annotations.Nullable;
 import org.pcollections.HashTreePMap;
 import org.pcollections.PMap;
 import org.pcollections.PSet;
+import org.pcollections.TreePMap;
 import org.pcollections.TreePSet;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.EntryUpdates;
+import turntable.sql.parse.Identifiers;
+import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
+import turntable.sql.type.Texts;
 
 /** The entries at one moment. Immutable; a change costs time logarithmic in their number. */
 public final class Entries {
@@ -21,20 +26,24 @@ public final class Entries {
       new Entries(
           0,
           HashTreePMap.empty(),
-          HashTreePMap.empty(),
+          TreePMap.empty(
+              Comparator.comparing(Entry.Name::space)
+                  .thenComparingLong(Entry.Name::parent)
+                  .thenComparing(Entry.Name::name, Texts::compare)),
           HashTreePMap.empty(),
           HashTreePMap.empty());
 
   private final long definitionsAt;
   private final PMap<Long, Item> byId;
-  private final PMap<Entry.Name, Item> byName;
+  private final TreePMap<Entry.Name, Item> byName;
   private final PMap<Long, PSet<Long>> dependents;
   private final PMap<Entry.Kind, PSet<Long>> byKind;
+  private final Object stamp = new Object();
 
   private Entries(
       long definitionsAt,
       PMap<Long, Item> byId,
-      PMap<Entry.Name, Item> byName,
+      TreePMap<Entry.Name, Item> byName,
       PMap<Long, PSet<Long>> dependents,
       PMap<Entry.Kind, PSet<Long>> byKind) {
     this.definitionsAt = definitionsAt;
@@ -47,6 +56,11 @@ public final class Entries {
   /** The position of the newest committed change held. Staged changes do not move it. */
   public long definitionsAt() {
     return definitionsAt;
+  }
+
+  /** Stands for these entries without keeping them alive. */
+  public Object stamp() {
+    return stamp;
   }
 
   public @Nullable Item byId(long id) {
@@ -75,6 +89,16 @@ public final class Entries {
     return parent == null ? null : byName(new Entry.Name(Entry.Space.RELATION, parent.id(), name));
   }
 
+  /** A schema's relations in order of name, from {@code lowestName} on. */
+  public Stream<Item> relationsFrom(long schemaId, String lowestName) {
+    return byName
+        .subMap(
+            new Entry.Name(Entry.Space.RELATION, schemaId, lowestName),
+            new Entry.Name(Entry.Space.RELATION, schemaId + 1, ""))
+        .values()
+        .stream();
+  }
+
   public String schemaName(Item relation) {
     return requireNonNull(byId(relation.parent())).name();
   }
@@ -82,6 +106,20 @@ public final class Entries {
   /** A table, view or sequence as a binder sees it. */
   public Relation asRelation(Item item) {
     return new Relation(item.id(), schemaName(item), item.name(), item.rel().definition());
+  }
+
+  /** The default of a column that takes its values from this sequence. */
+  public String nextValueOf(Item sequence) {
+    return "nextval(" + Identifiers.literal(sqlName(sequence)) + "::regclass)";
+  }
+
+  public boolean drawsFrom(Definition.TableColumn column, Item sequence) {
+    return nextValueOf(sequence).equals(column.defaultExpression());
+  }
+
+  /** A relation's name with its schema, as a statement would write it. */
+  public String sqlName(Item relation) {
+    return Identifiers.quote(schemaName(relation), relation.name());
   }
 
   /** In order of id. */

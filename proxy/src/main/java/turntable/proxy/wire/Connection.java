@@ -35,10 +35,20 @@ public final class Connection {
 
   private final Channel channel;
   private final @Nullable SslContext tls;
-  private final Thread server;
+
   private final Queue<Message> inbox = new ConcurrentLinkedQueue<>();
   private final AtomicLong queuedBytes = new AtomicLong();
   private final Replies replies = new Replies(this::send);
+
+  /**
+   * The thread that last waited here: the session's own, or during COPY one that pulls its rows.
+   */
+  private volatile Thread server;
+
+  private long taken;
+
+  /** Written by the network thread alone. */
+  private volatile long received;
 
   private volatile boolean authenticated;
   private volatile boolean encrypted;
@@ -61,6 +71,16 @@ public final class Connection {
 
   public Replies replies() {
     return replies;
+  }
+
+  /** How many messages have arrived. */
+  public long received() {
+    return received;
+  }
+
+  /** How many messages have been taken. */
+  public long taken() {
+    return taken;
   }
 
   public boolean encrypted() {
@@ -103,6 +123,7 @@ public final class Connection {
   public Message take() {
     Message next = peek();
     inbox.remove();
+    taken++;
     if (queuedBytes.addAndGet(-cost(next)) < MAX_QUEUED_BYTES / 2 && paused) {
       channel.eventLoop().execute(this::throttle);
     }
@@ -114,6 +135,13 @@ public final class Connection {
     finish(new ConnectionEnded(reason));
   }
 
+  public void throwIfAborted() {
+    ConnectionEnded ended = end;
+    if (ended != null && ended.reason() != null) {
+      throw ended;
+    }
+  }
+
   /** Sends what is buffered, as far as the socket takes it, and closes. */
   public void close() {
     var _ = channel.writeAndFlush(replies.drain()).addListener(ChannelFutureListener.CLOSE);
@@ -123,6 +151,7 @@ public final class Connection {
   }
 
   private @Nullable Message poll() {
+    server = Thread.currentThread();
     ConnectionEnded ended = end;
     Message next = inbox.peek();
     // Like PostgreSQL, finish what a client sent before it hung up.
@@ -133,6 +162,7 @@ public final class Connection {
   }
 
   private void send(ByteBuf bytes) {
+    server = Thread.currentThread();
     while (!channel.isWritable()) {
       ConnectionEnded ended = end;
       if (ended != null) {
@@ -167,6 +197,7 @@ public final class Connection {
   private final class Receiver extends ChannelInboundHandlerAdapter {
     private final Framer framer = new Framer();
     private final Set<Integer> negotiated = new HashSet<>();
+    private long count;
     private boolean started;
     private boolean saidGoodbye;
 
@@ -196,6 +227,7 @@ public final class Connection {
 
     private void enqueue(Message message) {
       saidGoodbye = message.type() == 'X';
+      received = ++count;
       inbox.add(message);
       if (queuedBytes.addAndGet(cost(message)) >= MAX_QUEUED_BYTES && !paused) {
         throttle();

@@ -5,16 +5,14 @@ import io.netty.channel.*;
 import io.netty.channel.epoll.*;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioChannelOption;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.ssl.SslContext;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import turntable.net.EventLoops;
 
 /** Accepts clients, and gives each a virtual thread. */
 public final class Listener implements AutoCloseable {
@@ -28,11 +26,7 @@ public final class Listener implements AutoCloseable {
   private static final WriteBufferWaterMark WRITE_BUFFER_BYTES =
       new WriteBufferWaterMark(1 << 17, 1 << 19);
 
-  private final EventLoopGroup loops =
-      new MultiThreadIoEventLoopGroup(
-          THREADS,
-          new DefaultThreadFactory("clients", true),
-          Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+  private final EventLoopGroup loops = EventLoops.group("clients", THREADS);
   private final ChannelGroup ports = new DefaultChannelGroup(loops.next());
   private final ServerBootstrap bootstrap;
 
@@ -40,8 +34,7 @@ public final class Listener implements AutoCloseable {
     bootstrap =
         new ServerBootstrap()
             .group(loops)
-            .channel(
-                Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .channel(EventLoops.serverChannel())
             .option(ChannelOption.SO_BACKLOG, BACKLOG)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.TCP_NODELAY, true)

@@ -8,18 +8,25 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.Types;
 
 /** Writes the server's messages. They are held until a flush, or until enough have gathered. */
 public final class Replies {
   /** One column of a RowDescription. */
-  public record Field(
-      String name,
-      int tableOid,
-      int columnNumber,
-      int typeOid,
-      int typeLength,
-      int typmod,
-      boolean binary) {}
+  public record Field(String name, SqlType type, int tableOid, int columnNumber, boolean binary) {
+    public static Field of(String name, SqlType type, int tableOid, int columnNumber) {
+      return new Field(name, type, tableOid, columnNumber, false);
+    }
+
+    public static Field of(String name, SqlType type) {
+      return of(name, type, 0, 0);
+    }
+
+    public Field inFormat(boolean isBinary) {
+      return new Field(name, type, tableOid, columnNumber, isBinary);
+    }
+  }
 
   private static final int FLUSH_BYTES = 1 << 16;
   private static final int FIRST_BUFFER_BYTES = 256;
@@ -94,11 +101,9 @@ public final class Replies {
     end();
   }
 
-  public void parameterDescription(int[] typeOids) {
-    ByteBuf out = begin('t').writeShort(typeOids.length);
-    for (int oid : typeOids) {
-      out.writeInt(oid);
-    }
+  public void parameterDescription(List<SqlType> types) {
+    ByteBuf out = begin('t').writeShort(types.size());
+    types.forEach(type -> out.writeInt(Types.oid(type)));
     end();
   }
 
@@ -108,21 +113,21 @@ public final class Replies {
       string(field.name());
       out.writeInt(field.tableOid())
           .writeShort(field.columnNumber())
-          .writeInt(field.typeOid())
-          .writeShort(field.typeLength())
-          .writeInt(field.typmod())
+          .writeInt(Types.oid(field.type()))
+          .writeShort(Types.length(field.type()))
+          .writeInt(Math.max(-1, field.type().typmod()))
           .writeShort(field.binary() ? 1 : 0);
     }
     end();
   }
 
   /** Passes on whole messages that were encoded elsewhere. */
-  public void encoded(byte[] messages, int start, int length) {
-    if (length >= FLUSH_BYTES) {
+  public void encoded(byte[] messages) {
+    if (messages.length >= FLUSH_BYTES) {
       flush();
-      socket.accept(Unpooled.wrappedBuffer(messages, start, length));
+      socket.accept(Unpooled.wrappedBuffer(messages));
     } else {
-      out().writeBytes(messages, start, length);
+      out().writeBytes(messages);
       flushIfFull();
     }
   }

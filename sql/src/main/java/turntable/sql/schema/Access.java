@@ -7,6 +7,9 @@ public record Access(long owner, List<Grant> grants) {
   /** The grantee that stands for every role. */
   public static final long PUBLIC = 0;
 
+  /** The owner of what belongs to administrators alone. */
+  public static final long NO_ROLE = -1;
+
   public enum Privilege {
     SELECT,
     INSERT,

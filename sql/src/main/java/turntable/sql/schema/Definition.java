@@ -51,7 +51,23 @@ public sealed interface Definition {
       boolean notNull,
       @Nullable String defaultExpression,
       Identity identity,
-      byte @Nullable [] missingValue) {}
+      byte @Nullable [] missingValue) {
+    public TableColumn withName(String changed) {
+      return new TableColumn(id, changed, type, notNull, defaultExpression, identity, missingValue);
+    }
+
+    public TableColumn withNotNull(boolean changed) {
+      return new TableColumn(id, name, type, changed, defaultExpression, identity, missingValue);
+    }
+
+    public TableColumn withDefault(@Nullable String expression, Identity kind) {
+      return new TableColumn(id, name, type, notNull, expression, kind, missingValue);
+    }
+
+    public TableColumn withType(SqlType changed, byte @Nullable [] missing) {
+      return new TableColumn(id, name, changed, notNull, defaultExpression, identity, missing);
+    }
+  }
 
   record Key(String name, List<Integer> columnIds) {}
 

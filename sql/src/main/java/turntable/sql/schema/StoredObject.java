@@ -78,6 +78,6 @@ public sealed interface StoredObject {
 
   /** The bytes of a table that only administrators may use. */
   static byte[] tableBytes(Definition.Table table) {
-    return new Rel(table, Access.ownedBy(0), Map.of(), List.of()).toBytes();
+    return new Rel(table, Access.ownedBy(Access.NO_ROLE), Map.of(), List.of()).toBytes();
   }
 }

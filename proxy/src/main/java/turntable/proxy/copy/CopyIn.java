@@ -1,0 +1,100 @@
+package turntable.proxy.copy;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NoSuchElementException;
+import org.jspecify.annotations.Nullable;
+import turntable.net.Deadline;
+import turntable.proxy.wire.Connection;
+import turntable.proxy.wire.ConnectionEnded;
+import turntable.proxy.wire.Message;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.schema.Definition;
+import turntable.sql.type.Environment;
+
+/**
+ * The rows that a client sends. It is told to start only when the first is wanted, so any refusal
+ * comes before.
+ */
+public final class CopyIn implements Iterator<@Nullable Object[]> {
+  /** How long a cancel can go unnoticed while the client sends nothing. */
+  private static final Duration CANCEL_CHECK_INTERVAL = Duration.ofMillis(100);
+
+  private final Connection connection;
+  private final Environment environment;
+  private final RowParser parser;
+  private final boolean binary;
+  private final int columns;
+  private boolean invited;
+  private boolean finished;
+  private @Nullable Object @Nullable [] row;
+
+  public CopyIn(
+      Connection connection,
+      String table,
+      List<Definition.TableColumn> columns,
+      CopyOptions options,
+      Environment environment) {
+    this.connection = connection;
+    this.environment = environment;
+    this.binary = options.binary();
+    this.columns = columns.size();
+    this.parser = new RowParser(new Input(this::nextMessage), table, columns, options, environment);
+  }
+
+  @Override
+  public boolean hasNext() {
+    if (row == null && !finished) {
+      row = parser.next();
+      finished = row == null;
+    }
+    return !finished;
+  }
+
+  @Override
+  public @Nullable Object[] next() {
+    if (!hasNext()) {
+      throw new NoSuchElementException();
+    }
+    @Nullable Object[] next = requireNonNull(row);
+    row = null;
+    return next;
+  }
+
+  private byte @Nullable [] nextMessage() {
+    if (!invited) {
+      invited = true;
+      connection.replies().copyIn(binary, columns);
+    }
+    while (true) {
+      do {
+        environment.checkCancelled();
+      } while (!connection.await(Deadline.after(CANCEL_CHECK_INTERVAL)));
+      Message message = connection.take();
+      switch (message.type()) {
+        case 'd' -> {
+          return message.body();
+        }
+        case 'c' -> {
+          return null;
+        }
+        case 'f' ->
+            throw new SqlException(
+                SqlState.QUERY_CANCELED, "COPY from stdin failed: " + message.readString());
+        // Drivers send these after any Execute, not knowing that it began a COPY.
+        case 'H', 'S' -> {}
+        default ->
+            throw new ConnectionEnded(
+                Message.violation(
+                    "unexpected message type 0x"
+                        + HexFormat.of().toHexDigits((byte) message.type())
+                        + " during COPY from stdin"));
+      }
+    }
+  }
+}

@@ -1,0 +1,231 @@
+package turntable.proxy.copy;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import turntable.proxy.wire.Utf8;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.schema.Definition.TableColumn;
+import turntable.sql.type.Environment;
+import turntable.sql.type.TypeCodec;
+import turntable.sql.type.Types;
+
+/** Turns the bytes of a COPY into rows of values. Each error says where it was. */
+final class RowParser {
+  /** PostgreSQL shows this much of a bad line or value. */
+  private static final int MAX_SHOWN_LENGTH = 100;
+
+  private final Input input;
+  private final String table;
+  private final List<TableColumn> columns;
+  private final List<TypeCodec> codecs;
+  private final CopyOptions options;
+  private final Environment environment;
+  private final Lines lines;
+  private final Fields fields;
+  private boolean started;
+  private long binaryRows;
+
+  RowParser(
+      Input input,
+      String table,
+      List<TableColumn> columns,
+      CopyOptions options,
+      Environment environment) {
+    this.input = input;
+    this.table = table;
+    this.columns = columns;
+    this.options = options;
+    this.environment = environment;
+    this.codecs = columns.stream().map(column -> Types.codec(column.type())).toList();
+    this.lines = new Lines(input, options);
+    this.fields = new Fields(options);
+  }
+
+  /** Null at the end, when all the input has been taken. */
+  @Nullable Object @Nullable [] next() {
+    try {
+      if (!started) {
+        started = true;
+        if (options.binary()) {
+          readSignature();
+        } else {
+          readHeader();
+        }
+      }
+      @Nullable Object[] row = options.binary() ? binaryRow() : textRow();
+      if (row == null) {
+        input.drain();
+      } else {
+        requireValues(row);
+      }
+      return row;
+    } catch (SqlException error) {
+      throw located(error, "");
+    }
+  }
+
+  private void readHeader() {
+    if (options.header() == CopyOptions.Header.NONE) {
+      return;
+    }
+    boolean present = lines.advance();
+    if (options.header() == CopyOptions.Header.PRESENT) {
+      if (present && options.charset().equals(UTF_8)) {
+        Utf8.decode(input.bytes, input.start, lines.length());
+      }
+      return;
+    }
+    List<@Nullable String> names =
+        fields.split(input.bytes, input.start, lines.length(), Integer.MAX_VALUE);
+    if (names.size() != columns.size()) {
+      throw Input.badFormat(
+          "wrong number of fields in header line: got "
+              + names.size()
+              + ", expected "
+              + columns.size());
+    }
+    for (int i = 0; i < names.size(); i++) {
+      if (!columns.get(i).name().equals(names.get(i))) {
+        throw Input.badFormat(
+            "column name mismatch in header line field "
+                + (i + 1)
+                + ": got \""
+                + names.get(i)
+                + "\", expected \""
+                + columns.get(i).name()
+                + "\"");
+      }
+    }
+  }
+
+  private @Nullable Object @Nullable [] textRow() {
+    if (!lines.advance()) {
+      return null;
+    }
+    List<@Nullable String> texts =
+        columns.isEmpty() && lines.length() == 0
+            ? List.of()
+            : fields.split(input.bytes, input.start, lines.length(), columns.size() + 1);
+    if (texts.size() > columns.size()) {
+      throw onLine(Input.badFormat("extra data after last expected column"));
+    }
+    @Nullable Object[] row = new Object[columns.size()];
+    for (int i = 0; i < row.length; i++) {
+      if (i == texts.size()) {
+        throw onLine(Input.badFormat("missing data for column \"" + columns.get(i).name() + "\""));
+      }
+      String text = texts.get(i);
+      if (text != null) {
+        try {
+          row[i] = codecs.get(i).fromText(text, environment);
+        } catch (SqlException error) {
+          throw located(error, ", column " + columns.get(i).name() + shown(text));
+        }
+      }
+    }
+    return row;
+  }
+
+  private void readSignature() {
+    byte[] signature = CopyOptions.signature();
+    if (!input.has(signature.length) || !Arrays.equals(take(signature.length), signature)) {
+      throw Input.badFormat("COPY file signature not recognized");
+    }
+    if (readInt() >>> 16 != 0) {
+      throw Input.badFormat("unrecognized critical flags in COPY file header");
+    }
+    take(readInt());
+  }
+
+  private @Nullable Object @Nullable [] binaryRow() {
+    binaryRows++;
+    if (!input.has(Short.BYTES)) {
+      return null;
+    }
+    short count = ByteBuffer.wrap(take(Short.BYTES)).getShort();
+    if (count == -1) {
+      if (input.has(1)) {
+        throw Input.badFormat("received copy data after EOF marker");
+      }
+      return null;
+    }
+    if (count != columns.size()) {
+      throw Input.badFormat("row field count is " + count + ", expected " + columns.size());
+    }
+    @Nullable Object[] row = new Object[count];
+    for (int i = 0; i < count; i++) {
+      try {
+        int length = readInt();
+        row[i] = length == -1 ? null : codecs.get(i).fromBinary(take(length));
+      } catch (SqlException error) {
+        throw located(error, ", column " + columns.get(i).name());
+      }
+    }
+    return row;
+  }
+
+  private int readInt() {
+    return ByteBuffer.wrap(take(Integer.BYTES)).getInt();
+  }
+
+  private byte[] take(int length) {
+    if (length < 0) {
+      throw Input.badFormat("invalid field size");
+    }
+    if (!input.has(length)) {
+      throw Input.badFormat("unexpected EOF in COPY data");
+    }
+    input.start += length;
+    return Arrays.copyOfRange(input.bytes, input.start - length, input.start);
+  }
+
+  /** The writer checks this too, but it does not know the line. */
+  private void requireValues(@Nullable Object[] row) {
+    for (int i = 0; i < row.length; i++) {
+      if (row[i] == null && columns.get(i).notNull()) {
+        String name = columns.get(i).name();
+        throw onLine(
+            new SqlException(
+                SqlState.NOT_NULL_VIOLATION,
+                "null value in column \""
+                    + name
+                    + "\" of relation \""
+                    + table
+                    + "\" violates not-null constraint",
+                Map.of('t', table, 'c', name)));
+      }
+    }
+  }
+
+  private SqlException onLine(SqlException error) {
+    return located(
+        error,
+        options.binary()
+            ? ""
+            : shown(new String(input.bytes, input.start, lines.length(), options.charset())));
+  }
+
+  private SqlException located(SqlException error, String detail) {
+    return error.fields().containsKey('W')
+        ? error
+        : error.with(
+            'W',
+            "COPY "
+                + table
+                + ", line "
+                + (options.binary() ? binaryRows : lines.number())
+                + detail);
+  }
+
+  private static String shown(String text) {
+    return ": \""
+        + (text.length() > MAX_SHOWN_LENGTH ? text.substring(0, MAX_SHOWN_LENGTH) + "..." : text)
+        + "\"";
+  }
+}

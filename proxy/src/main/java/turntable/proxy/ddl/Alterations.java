@@ -1,0 +1,151 @@
+package turntable.proxy.ddl;
+
+import java.util.stream.Stream;
+import turntable.catalog.api.Entry;
+import turntable.proxy.mirror.Item;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.schema.Access;
+import turntable.sql.schema.StoredObject;
+import turntable.sql.syntax.SchemaChange.*;
+
+/** ALTER TABLE, VIEW, INDEX, SEQUENCE and SCHEMA. */
+final class Alterations {
+  private final Editor editor;
+
+  Alterations(Editor editor) {
+    this.editor = editor;
+  }
+
+  void alter(Alter alter) {
+    if (alter.ifExists() && editor.findRelation(alter.name()) == null) {
+      editor.skip(
+          true,
+          new SqlException(
+              SqlState.UNDEFINED_TABLE, "relation \"" + alter.name().name() + "\" does not exist"));
+      return;
+    }
+    for (Alteration alteration : alter.alterations()) {
+      Item item = SchemaChanges.named(alter.kind(), alter.name(), false, editor);
+      if (alteration instanceof SetEngine && alter.alterations().size() > 1) {
+        throw SqlException.unsupported("SET ENGINE together with other changes");
+      }
+      editor.rights().requireOwner(item);
+      apply(item, alteration);
+    }
+  }
+
+  private void apply(Item item, Alteration alteration) {
+    switch (alteration) {
+      case SetEngine set -> {
+        editor.rights().requireAdministrator("move a table to another engine");
+        editor
+            .workspace()
+            .flip(
+                Editor.ofKind(item, Entry.Kind.TABLE),
+                ClusterSettings.engine(set.engine()),
+                set.force());
+      }
+      case AddColumn add -> new Columns(editor, item).add(add);
+      case DropColumn drop -> new Columns(editor, item).drop(drop);
+      case RenameColumn rename -> new Columns(editor, item).rename(rename);
+      case SetDefault set -> new Columns(editor, item).setDefault(set);
+      case SetNotNull set -> new Columns(editor, item).setNotNull(set);
+      case SetType set -> new Columns(editor, item).setType(set);
+      case AddIdentity add -> new Columns(editor, item).addIdentity(add);
+      case DropIdentity drop -> new Columns(editor, item).dropIdentity(drop);
+      case AddConstraint add ->
+          new Constraints(editor).add(Editor.ofKind(item, Entry.Kind.TABLE), add.constraint());
+      case DropConstraint drop -> {
+        if (hasConstraint(item, drop.name(), drop.ifExists())) {
+          new Constraints(editor).drop(item, drop.name());
+        }
+      }
+      case RenameConstraint rename -> {
+        if (hasConstraint(item, rename.name(), false)) {
+          new Constraints(editor).rename(item, rename.name(), rename.newName());
+        }
+      }
+      case RenameTo rename -> rename(item, rename.newName());
+      case SetSchema set -> move(item, editor.schema(set.schema()));
+      case SetOwner set -> setOwner(item, editor.role(set.role()));
+      case Restart restart ->
+          new StoredSequences(editor)
+              .restart(Editor.ofKind(item, Entry.Kind.SEQUENCE), restart.value());
+      case OwnedBy owned ->
+          new StoredSequences(editor)
+              .setOwningTable(Editor.ofKind(item, Entry.Kind.SEQUENCE), owned.column());
+    }
+  }
+
+  private boolean hasConstraint(Item table, String name, boolean ifExists) {
+    return TableDraft.of(editor, Editor.ofKind(table, Entry.Kind.TABLE)).hasConstraint(name)
+        || editor.skip(
+            ifExists,
+            new SqlException(
+                SqlState.UNDEFINED_OBJECT,
+                "constraint \"" + name + "\" of relation \"" + table.name() + "\" does not exist"));
+  }
+
+  private void rename(Item item, String name) {
+    if (item.kind() == Entry.Kind.SCHEMA) {
+      Grants.requireCreateOnDatabase(editor);
+      SchemaChanges.claimSchema(name, false, editor);
+      editor.entries().dependents(item.id()).forEach(this::requireUnnamedElsewhere);
+      editor.replace(item, new Entry.Name(Entry.Space.SCHEMA, 0, name), item.object());
+    } else if (item.object() instanceof StoredObject.Index index
+        && index.kind() != StoredObject.IndexKind.PLAIN) {
+      new Constraints(editor).rename(editor.get(index.tableId()), item.name(), name);
+    } else {
+      place(item, editor.get(item.parent()), name);
+    }
+  }
+
+  private void move(Item item, Item schema) {
+    if (item.kind() == Entry.Kind.INDEX
+        || item.kind() == Entry.Kind.SCHEMA
+        || editor.isTemporary(item)) {
+      throw SqlException.unsupported("moving this " + item.noun() + " to another schema");
+    }
+    if (schema.id() == item.parent()) {
+      return;
+    }
+    editor
+        .entries()
+        .dependents(item.id())
+        .filter(part -> part.kind() != Entry.Kind.VIEW)
+        .forEach(part -> place(part, schema, part.name()));
+    place(item, schema, item.name());
+  }
+
+  private void place(Item item, Item schema, String name) {
+    editor.rights().require(schema, Access.Privilege.CREATE);
+    editor.claim(schema.id(), name, false);
+    requireUnnamedElsewhere(item);
+    editor.replace(item, Editor.relationName(schema.id(), name), item.object());
+  }
+
+  /** Views and defaults are stored as text, which would go on using the old name. */
+  private void requireUnnamedElsewhere(Item item) {
+    if (item.kind() == Entry.Kind.SEQUENCE
+        && !StoredSequences.tablesDrawingFrom(item, editor).isEmpty()) {
+      throw SqlException.unsupported("renaming or moving a sequence that a default uses");
+    }
+    if (!Views.over(item, editor).isEmpty()) {
+      throw SqlException.unsupported("renaming or moving a relation that a view reads");
+    }
+  }
+
+  private void setOwner(Item item, Item owner) {
+    Roles.requireMember(owner, editor);
+    editor.relyOn(owner);
+    Stream.concat(
+            Stream.of(item),
+            item.kind() == Entry.Kind.TABLE
+                ? StoredSequences.ownedBy(item, editor).stream()
+                : Stream.empty())
+        .filter(each -> each.kind() != Entry.Kind.INDEX && each.access().owner() != owner.id())
+        .forEach(
+            each -> Grants.setAccess(each, new Access(owner.id(), each.access().grants()), editor));
+  }
+}

@@ -1,0 +1,171 @@
+package turntable.proxy.ddl;
+
+import java.math.BigInteger;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Entry;
+import turntable.proxy.mirror.Item;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.bind.Binder;
+import turntable.sql.schema.Definition.Identity;
+import turntable.sql.schema.Definition.Sequence;
+import turntable.sql.schema.Definition.TableColumn;
+import turntable.sql.syntax.SchemaChange.*;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.Types;
+
+/**
+ * Defines sequences. A sequence's value is its start plus as many steps as the catalog's counter of
+ * its id has counted.
+ */
+final class StoredSequences {
+  static final SequenceOptions NO_OPTIONS = new SequenceOptions(null, null, null, null, null);
+
+  private final Editor editor;
+
+  StoredSequences(Editor editor) {
+    this.editor = editor;
+  }
+
+  static Sequence define(SequenceOptions options, SqlType type, long ownerTableId) {
+    if (!List.of(SqlType.INT2, SqlType.INT4, SqlType.INT8).contains(type)) {
+      throw invalid("a sequence's type must be smallint, integer, or bigint");
+    }
+    long typeMax = -1L >>> (Long.SIZE + 1 - Byte.SIZE * Types.length(type));
+    long increment = Objects.requireNonNullElse(options.increment(), 1L);
+    long min = Objects.requireNonNullElse(options.min(), increment > 0 ? 1 : ~typeMax);
+    long max = Objects.requireNonNullElse(options.max(), increment > 0 ? typeMax : -1);
+    long start = Objects.requireNonNullElse(options.start(), increment > 0 ? min : max);
+    if (increment == 0) {
+      throw invalid("INCREMENT must not be zero");
+    }
+    if (max > typeMax || min < ~typeMax) {
+      throw invalid(
+          "MINVALUE or MAXVALUE is out of range for sequence data type " + Types.displayName(type));
+    }
+    if (min >= max) {
+      throw invalid("MINVALUE (" + min + ") must be less than MAXVALUE (" + max + ")");
+    }
+    if (start < min || start > max) {
+      throw invalid(
+          "START value ("
+              + start
+              + ") must be between MINVALUE ("
+              + min
+              + ") and MAXVALUE ("
+              + max
+              + ")");
+    }
+    return new Sequence(start, increment, min, max, ownerTableId);
+  }
+
+  static List<Item> ownedBy(Item table, Editor editor) {
+    return editor
+        .entries()
+        .dependents(table.id())
+        .filter(item -> item.kind() == Entry.Kind.SEQUENCE)
+        .toList();
+  }
+
+  /** The table's own sequence behind this column, if there is one. */
+  static List<Item> of(Item table, TableColumn column, Editor editor) {
+    return ownedBy(table, editor).stream()
+        .filter(sequence -> editor.entries().drawsFrom(column, sequence))
+        .toList();
+  }
+
+  static List<Item> tablesDrawingFrom(Item sequence, Editor editor) {
+    String drawing = editor.entries().nextValueOf(sequence);
+    return editor
+        .entries()
+        .ofKind(Entry.Kind.TABLE)
+        .filter(table ->
+            table.table().columns().stream()
+                .anyMatch(column -> drawing.equals(column.defaultExpression())))
+        .toList();
+  }
+
+  static void removeDefaults(Item sequence, Editor editor) {
+    for (Item table : tablesDrawingFrom(sequence, editor)) {
+      TableDraft draft = TableDraft.of(editor, table);
+      table.table().columns().stream()
+          .filter(column -> editor.entries().drawsFrom(column, sequence))
+          .forEach(column -> draft.put(column.withDefault(null, Identity.NONE)));
+      draft.save();
+    }
+  }
+
+  void create(CreateSequence create) {
+    Item schema = editor.schemaFor(create.name(), create.temporary());
+    if (editor.claim(schema.id(), create.name().name(), create.ifNotExists())) {
+      SqlType type =
+          create.options().type() == null
+              ? SqlType.INT8
+              : Binder.resolveType(create.options().type());
+      editor.createRelation(
+          schema.id(),
+          create.name().name(),
+          define(create.options(), type, 0),
+          editor.rights().roleId(),
+          List.of());
+    }
+  }
+
+  /** A counter cannot be rolled back, so the sequence gets a new id, and with it a new counter. */
+  void restart(Item item, @Nullable Long value) {
+    Sequence old = (Sequence) item.rel().definition();
+    long next = value == null ? old.start() : value;
+    if (next < old.min() || next > old.max()) {
+      throw invalid(
+          "RESTART value ("
+              + next
+              + ") must be between MINVALUE ("
+              + old.min()
+              + ") and MAXVALUE ("
+              + old.max()
+              + ")");
+    }
+    BigInteger[] steps =
+        BigInteger.valueOf(next)
+            .subtract(BigInteger.valueOf(old.start()))
+            .divideAndRemainder(BigInteger.valueOf(old.increment()));
+    if (steps[1].signum() != 0 || steps[0].signum() < 0 || steps[0].bitLength() >= Long.SIZE) {
+      throw SqlException.unsupported(
+          "restarting a sequence at a value that it would not reach from its start");
+    }
+    if (!Views.over(item, editor).isEmpty()) {
+      throw SqlException.unsupported("restarting a sequence that a view uses");
+    }
+    editor.drop(item);
+    editor
+        .workspace()
+        .skipValues(
+            editor.create(item.entry().name(), Entry.Kind.SEQUENCE, item.object()),
+            steps[0].longValue());
+  }
+
+  void setOwningTable(Item item, @Nullable ColumnOf column) {
+    long tableId = 0;
+    if (column != null) {
+      Item table = editor.table(column.table());
+      Editor.column(table, column.column());
+      if (table.parent() != item.parent() || table.access().owner() != item.access().owner()) {
+        throw new SqlException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "sequence must have the same schema and owner as the table it is linked to");
+      }
+      editor.relyOn(table);
+      tableId = table.id();
+    }
+    Sequence old = (Sequence) item.rel().definition();
+    editor.replace(
+        item,
+        item.rel().with(new Sequence(old.start(), old.increment(), old.min(), old.max(), tableId)));
+  }
+
+  private static SqlException invalid(String message) {
+    return new SqlException(SqlState.INVALID_PARAMETER_VALUE, message);
+  }
+}

@@ -1,0 +1,70 @@
+package turntable.proxy.session;
+
+import java.util.List;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+import turntable.proxy.dispatch.Result.Chunk;
+import turntable.proxy.rows.RowFormat;
+import turntable.proxy.rows.RowReader;
+import turntable.proxy.rows.RowSource;
+import turntable.proxy.wire.Replies;
+import turntable.proxy.wire.Replies.Field;
+import turntable.sql.type.Environment;
+
+/** What a statement gives its client: maybe rows, then a command tag. */
+final class Answer implements AutoCloseable {
+  private final @Nullable List<Field> fields;
+  private final RowReader rows;
+  private final LongFunction<String> tag;
+
+  /** {@code fields} is null if it returns no rows. {@code tag} is given the number of rows sent. */
+  Answer(@Nullable List<Field> fields, RowSource rows, LongFunction<String> tag) {
+    this.fields = fields;
+    this.rows = new RowReader(rows);
+    this.tag = tag;
+  }
+
+  static Answer done(String tag) {
+    return new Answer(null, () -> null, _ -> tag);
+  }
+
+  static Answer of(
+      List<Field> fields,
+      List<@Nullable Object[]> rows,
+      Call call,
+      Environment environment,
+      String tag) {
+    List<Field> formatted = Call.inFormats(fields, call.binary());
+    return new Answer(
+        formatted,
+        RowSource.of(List.of(new RowFormat(formatted, environment).encode(rows))),
+        _ -> tag);
+  }
+
+  @Nullable List<Field> fields() {
+    return fields;
+  }
+
+  RowReader rows() {
+    return rows;
+  }
+
+  String tag(long rowsSent) {
+    return tag.apply(rowsSent);
+  }
+
+  /** Sends the rows, and returns how many. */
+  static long send(RowSource source, Replies replies) {
+    long sent = 0;
+    for (Chunk chunk = source.next(); chunk != null; chunk = source.next()) {
+      replies.encoded(chunk.dataRows());
+      sent += chunk.rows();
+    }
+    return sent;
+  }
+
+  @Override
+  public void close() {
+    rows.close();
+  }
+}

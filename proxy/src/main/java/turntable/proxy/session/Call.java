@@ -1,0 +1,34 @@
+package turntable.proxy.session;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import turntable.proxy.wire.Replies.Field;
+
+/**
+ * How one statement is to be run.
+ *
+ * @param formats as in a Bind message, true for binary; null in a simple query, which states none
+ * @param last whether an implicit transaction ends with this statement
+ */
+record Call(List<@Nullable Object> parameters, @Nullable List<Boolean> formats, boolean last) {
+  List<Boolean> binary() {
+    return formats == null ? List.of() : formats;
+  }
+
+  /**
+   * Whether the value at {@code index} is binary, under a list that has no entry, one for all, or
+   * one for each.
+   */
+  static boolean isBinary(List<Boolean> formats, int index) {
+    return !formats.isEmpty() && formats.get(formats.size() == 1 ? 0 : index);
+  }
+
+  static List<Field> inFormats(List<Field> fields, List<Boolean> formats) {
+    return formats.contains(true)
+        ? IntStream.range(0, fields.size())
+            .mapToObj(i -> fields.get(i).inFormat(isBinary(formats, i)))
+            .toList()
+        : fields;
+  }
+}

@@ -1,0 +1,132 @@
+package turntable.proxy.session;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+import turntable.net.Deadline;
+import turntable.proxy.dispatch.Cancellation;
+import turntable.proxy.wire.Connection;
+import turntable.proxy.wire.ConnectionEnded;
+import turntable.proxy.wire.Message;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+
+/** Answers a client's messages in order, from its login to its goodbye. */
+final class Conversation {
+  private final Session session;
+  private final Connection connection;
+  private final Statements statements;
+  private final ExtendedQuery extended;
+
+  /** After an error in the extended protocol, everything up to the next Sync is ignored. */
+  private boolean skipping;
+
+  private boolean idle = true;
+
+  Conversation(Session session) {
+    this.session = session;
+    this.connection = session.connection();
+    this.statements = new Statements(session);
+    this.extended = new ExtendedQuery(session, statements);
+  }
+
+  void run() {
+    session.settings().report(session.replies()::parameterStatus);
+    session.replies().backendKey(session.processId(), session.secret());
+    session.ready();
+    for (Message message = next(); message.type() != 'X'; message = next()) {
+      char type = message.type();
+      skipping &= type != 'S';
+      if (skipping) {
+        continue;
+      }
+      boolean answeredWithReady = type == 'Q' || type == 'S' || type == 'F';
+      try {
+        handle(message);
+      } catch (RuntimeException | StackOverflowError | OutOfMemoryError failure) {
+        connection.throwIfAborted();
+        SqlException error = Errors.forClient(failure);
+        session.transaction().fail();
+        session.replies().error(error);
+        skipping = !answeredWithReady;
+        if (skipping) {
+          session.replies().flush();
+        }
+      }
+      if (answeredWithReady) {
+        session.ready();
+      }
+      idle = answeredWithReady;
+    }
+  }
+
+  private Message next() {
+    boolean inBlock = session.transaction().inBlock();
+    long millis = idle ? session.settings().values().idleMillis(inBlock) : 0;
+    if (millis > 0 && !connection.await(Deadline.after(Duration.ofMillis(millis)))) {
+      throw new ConnectionEnded(
+          inBlock
+              ? new SqlException(
+                  SqlState.IDLE_IN_TRANSACTION_SESSION_TIMEOUT,
+                  "terminating connection due to idle-in-transaction timeout")
+              : new SqlException(
+                  SqlState.IDLE_SESSION_TIMEOUT,
+                  "terminating connection due to idle-session timeout"));
+    }
+    return connection.take();
+  }
+
+  private void handle(Message message) {
+    switch (message.type()) {
+      case 'Q' -> simpleQuery(message);
+      case 'P' -> extended.parse(message);
+      case 'B' -> extended.bind(message);
+      case 'D' -> extended.describe(message);
+      case 'E' -> extended.execute(message);
+      case 'C' -> extended.close(message);
+      case 'H' -> session.replies().flush();
+      case 'S' -> statements.endImplicitTransaction();
+      case 'F' -> throw SqlException.unsupported("the function call message");
+      // The rest of a COPY that has already failed.
+      case 'd', 'c', 'f' -> {}
+      default ->
+          throw new ConnectionEnded(
+              Message.violation("invalid frontend message type " + (int) message.type()));
+    }
+  }
+
+  private void simpleQuery(Message message) {
+    String text = message.readString();
+    message.requireEnd();
+    session.arrive(text);
+    session.statements().close("");
+    session.portals().close("");
+    List<Supplier<Prepared>> script = statements.parseScript(text);
+    if (script.isEmpty()) {
+      statements.endImplicitTransaction();
+      session.replies().emptyQuery();
+    }
+    for (int i = 0; i < script.size(); i++) {
+      boolean last = i == script.size() - 1;
+      session.transaction().touch(session.statementTime());
+      String tag = runWhole(script.get(i).get(), new Call(List.of(), null, last));
+      // A failed commit must not follow a tag that says the statement succeeded.
+      if (last) {
+        statements.endImplicitTransaction();
+      }
+      session.replies().commandComplete(tag);
+    }
+  }
+
+  private String runWhole(Prepared statement, Call call) {
+    session.startRunning(new Cancellation());
+    try (Answer answer = statements.execute(statement, call)) {
+      if (answer.fields() != null) {
+        session.replies().rowDescription(answer.fields());
+      }
+      return answer.tag(Answer.send(answer.rows(), session.replies()));
+    } finally {
+      session.stopRunning();
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package turntable.proxy.session;
+
+import java.util.List;
+import turntable.catalog.api.Entry;
+import turntable.engineapi.StatementText;
+import turntable.proxy.copy.CopyIn;
+import turntable.proxy.copy.CopyOptions;
+import turntable.proxy.copy.CopyOut;
+import turntable.proxy.ddl.Editor;
+import turntable.proxy.dispatch.Result.Chunk;
+import turntable.proxy.mirror.Item;
+import turntable.proxy.wire.Replies.Field;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.schema.Definition;
+import turntable.sql.schema.Relation;
+import turntable.sql.syntax.Statement;
+
+/** COPY FROM STDIN and COPY TO STDOUT. Each returns the number of rows. */
+final class CopyCommands {
+  private final Session session;
+  private final Planning planning;
+  private final Queries queries;
+
+  CopyCommands(Session session, Planning planning, Queries queries) {
+    this.session = session;
+    this.planning = planning;
+    this.queries = queries;
+  }
+
+  long load(Statement.CopyFrom copy, Call call) {
+    session.transaction().confirmedEntries();
+    Editor editor =
+        new Editor(new SessionWorkspace(session, planning, queries, List.of(), List.of()));
+    Item item = editor.relation(copy.table());
+    if (item.kind() != Entry.Kind.TABLE) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE, "cannot copy to " + item.noun() + " \"" + item.name() + "\"");
+    }
+    Relation table = editor.entries().asRelation(item);
+    Planned insert =
+        planning.plan(
+            new Planned.Recipe(
+                new StatementText.CopyInto(table, copy.columns()), List.of(), List.of()));
+    List<Definition.TableColumn> columns =
+        copy.columns().isEmpty()
+            ? item.table().columns()
+            : copy.columns().stream().map(name -> Editor.column(item, name)).toList();
+    CopyOptions options =
+        CopyOptions.of(
+            copy.options(), true, columns.stream().map(Definition.TableColumn::name).toList());
+    CopyIn rows =
+        new CopyIn(
+            session.connection(), table.name(), columns, options, new StatementContext(session));
+    return queries.write(insert, call, rows, false);
+  }
+
+  long unload(Statement.CopyTo copy, Call call) {
+    Planned query = planning.plan(copy.query().text(), copy.query().tree(), List.of());
+    if (!query.parameters().isEmpty()) {
+      throw new SqlException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $1");
+    }
+    planning.confirmAndFix(query);
+    if (copy.table() != null) {
+      Item item =
+          new Editor(new SessionWorkspace(session, planning, queries, List.of(), List.of()))
+              .findRelation(copy.table());
+      if (item == null || item.kind() != Entry.Kind.TABLE) {
+        throw new SqlException(
+                SqlState.WRONG_OBJECT_TYPE, "cannot copy from view \"" + copy.table().name() + "\"")
+            .with('H', "Try the COPY (SELECT ...) TO variant.");
+      }
+    }
+    List<String> names = query.plan().fields().stream().map(Field::name).toList();
+    CopyOptions options = CopyOptions.of(copy.options(), false, names);
+    try (Answer answer =
+        queries.run(query, new Call(List.of(), List.of(options.binary()), call.last()))) {
+      CopyOut out = new CopyOut(session.replies(), names, options);
+      long count = 0;
+      for (Chunk chunk = answer.rows().next(); chunk != null; chunk = answer.rows().next()) {
+        out.write(chunk.dataRows());
+        count += chunk.rows();
+      }
+      out.finish();
+      return count;
+    }
+  }
+}

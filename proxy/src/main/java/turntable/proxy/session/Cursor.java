@@ -1,0 +1,100 @@
+package turntable.proxy.session;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import turntable.proxy.dispatch.Result.Chunk;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+
+/**
+ * A position in an answer. One that scrolls or is held keeps its rows; any other only streams them.
+ */
+final class Cursor {
+  /** Kept rows are in the proxy's memory. */
+  private static final long MAX_KEPT_BYTES = 256 << 20;
+
+  private static final int ROW_OVERHEAD_BYTES = 48;
+
+  private final Answer answer;
+  private final boolean held;
+  private final boolean keeps;
+  private final List<Chunk> kept = new ArrayList<>();
+  private long keptBytes;
+
+  /**
+   * The row last returned, counted from one; 0 is before the first, and one past the last is after
+   * it.
+   */
+  private long position;
+
+  private boolean afterLast;
+
+  Cursor(Answer answer, boolean scroll, boolean held) {
+    this.answer = answer;
+    this.held = held;
+    this.keeps = scroll || held;
+  }
+
+  Answer answer() {
+    return answer;
+  }
+
+  boolean held() {
+    return held;
+  }
+
+  long position() {
+    return position;
+  }
+
+  /**
+   * Moves forward over at least one and at most {@code max} rows and returns them; null at the end.
+   */
+  @Nullable Chunk forward(long max) {
+    if (afterLast) {
+      return null;
+    }
+    Chunk rows =
+        !keeps
+            ? answer.rows().read(max)
+            : position < kept.size() || keepNext() ? kept.get((int) position) : null;
+    afterLast = rows == null;
+    position += rows == null ? 1 : rows.rows();
+    return rows;
+  }
+
+  /** Moves back one row and returns it; null at the start. */
+  @Nullable Chunk backward() {
+    if (!keeps) {
+      throw SqlException.unsupported("moving backward in a cursor that was not declared SCROLL");
+    }
+    afterLast = false;
+    position = Math.max(0, position - 1);
+    return position == 0 ? null : kept.get((int) position - 1);
+  }
+
+  void readAll() {
+    while (keepNext()) {}
+  }
+
+  void close() {
+    answer.close();
+  }
+
+  private boolean keepNext() {
+    Chunk row = answer.rows().read(1);
+    if (row == null) {
+      return false;
+    }
+    keptBytes += row.dataRows().length + ROW_OVERHEAD_BYTES;
+    if (keptBytes > MAX_KEPT_BYTES) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a SCROLL or WITH HOLD cursor can keep at most "
+              + (MAX_KEPT_BYTES >> 20)
+              + " MB of rows");
+    }
+    return kept.add(row);
+  }
+}

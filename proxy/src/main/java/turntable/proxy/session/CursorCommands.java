@@ -1,0 +1,145 @@
+package turntable.proxy.session;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import turntable.proxy.dispatch.Result.Chunk;
+import turntable.proxy.rows.RowFormat;
+import turntable.proxy.rows.RowSource;
+import turntable.proxy.wire.Replies.Field;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.syntax.Statement;
+import turntable.sql.type.Environment;
+import turntable.sql.type.SqlType;
+
+/** DECLARE, FETCH, MOVE and CLOSE. */
+final class CursorCommands {
+  private final Session session;
+  private final Planning planning;
+  private final Queries queries;
+
+  CursorCommands(Session session, Planning planning, Queries queries) {
+    this.session = session;
+    this.planning = planning;
+    this.queries = queries;
+  }
+
+  Answer execute(Statement.CursorCommand command, List<SqlType> types, Call call) {
+    return switch (command) {
+      case Statement.Declare declare -> declare(declare, types, call);
+      case Statement.Fetch fetch -> fetch(fetch, call);
+      case Statement.Close(String name) -> {
+        if (name == null) {
+          session.portals().closeAll();
+          yield Answer.done("CLOSE CURSOR ALL");
+        }
+        session.portals().get(name, "cursor");
+        session.portals().close(name);
+        yield Answer.done("CLOSE CURSOR");
+      }
+    };
+  }
+
+  @Nullable List<Field> fields(Statement.Fetch fetch) {
+    Portal portal = session.portals().find(fetch.name());
+    return fetch.move() || portal == null || !(portal.statement() instanceof Planned query)
+        ? null
+        : query.fields();
+  }
+
+  private Answer declare(Statement.Declare declare, List<SqlType> types, Call call) {
+    if (!declare.hold() && call.last() && !session.transaction().inBlock()) {
+      throw new SqlException(
+          SqlState.NO_ACTIVE_SQL_TRANSACTION,
+          "DECLARE CURSOR can only be used in transaction blocks");
+    }
+    session.portals().requireFree(declare.name());
+    Planned query = planning.plan(declare.query().text(), declare.query().tree(), types);
+    Portal portal =
+        new Portal(query, call.parameters(), List.of(declare.binary()), session.cancellation());
+    portal.started(
+        new Cursor(queries.run(query, portal.call(false)), declare.scroll(), declare.hold()));
+    session.portals().put(declare.name(), portal);
+    return Answer.done("DECLARE CURSOR");
+  }
+
+  private Answer fetch(Statement.Fetch fetch, Call call) {
+    Portal portal = session.portals().get(fetch.name(), "cursor");
+    if (portal.cursor() == null && portal.statement() instanceof Planned query) {
+      portal.started(new Cursor(queries.run(query, portal.call(false)), false, false));
+    }
+    Cursor cursor = portal.cursor();
+    List<Field> stored = cursor == null ? null : cursor.answer().fields();
+    if (cursor == null || stored == null) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "portal \"" + fetch.name() + "\" cannot be run");
+    }
+    session.alsoRunning(portal.cancellation());
+    RowSource rows = rows(cursor, fetch.direction(), fetch.count());
+    if (fetch.move()) {
+      return Answer.done("MOVE " + rows.count());
+    }
+    // A Bind message's formats outrank the cursor's own.
+    List<Field> wanted =
+        call.formats() == null
+            ? stored
+            : Call.inFormats(
+                stored.stream().map(field -> field.inFormat(false)).toList(), call.formats());
+    return new Answer(
+        wanted,
+        wanted.equals(stored) ? rows : converted(rows, stored, wanted),
+        sent -> "FETCH " + sent);
+  }
+
+  private RowSource converted(RowSource rows, List<Field> from, List<Field> to) {
+    Environment environment = new StatementContext(session);
+    return () -> {
+      Chunk chunk = rows.next();
+      return chunk == null
+          ? null
+          : new RowFormat(to, environment).encode(new RowFormat(from, environment).decode(chunk));
+    };
+  }
+
+  private static RowSource rows(Cursor cursor, Statement.Direction direction, long count) {
+    return switch (direction) {
+      case FORWARD -> count == 0 ? relative(cursor, 0) : steps(cursor, count);
+      case BACKWARD -> count == 0 ? relative(cursor, 0) : steps(cursor, -count);
+      case RELATIVE -> relative(cursor, count);
+      case ABSOLUTE -> {
+        if (count < 0) {
+          steps(cursor, Long.MAX_VALUE).count();
+        }
+        yield relative(cursor, count < 0 ? count : count - cursor.position());
+      }
+    };
+  }
+
+  /** The one row that is this far away. */
+  private static RowSource relative(Cursor cursor, long distance) {
+    if (distance == 0) {
+      if (cursor.position() == 0) {
+        return () -> null;
+      }
+      cursor.backward();
+      return steps(cursor, 1);
+    }
+    steps(cursor, distance - Long.signum(distance)).count();
+    return steps(cursor, Long.signum(distance));
+  }
+
+  /** Every row on the way; a negative distance goes backward. */
+  static RowSource steps(Cursor cursor, long distance) {
+    return new RowSource() {
+      private long left = Math.abs(distance);
+
+      @Override
+      public @Nullable Chunk next() {
+        Chunk chunk = left == 0 ? null : distance > 0 ? cursor.forward(left) : cursor.backward();
+        left = chunk == null ? 0 : left - chunk.rows();
+        return chunk;
+      }
+    };
+  }
+}

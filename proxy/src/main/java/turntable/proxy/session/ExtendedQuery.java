@@ -1,0 +1,196 @@
+package turntable.proxy.session;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import turntable.proxy.dispatch.Cancellation;
+import turntable.proxy.wire.Message;
+import turntable.proxy.wire.Replies;
+import turntable.proxy.wire.Replies.Field;
+import turntable.proxy.wire.Utf8;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.type.Environment;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeCodec;
+import turntable.sql.type.Types;
+
+/** The messages of the extended protocol. */
+final class ExtendedQuery {
+  private final Session session;
+  private final Statements statements;
+  private final Replies replies;
+
+  ExtendedQuery(Session session, Statements statements) {
+    this.session = session;
+    this.statements = statements;
+    this.replies = session.replies();
+  }
+
+  void parse(Message message) {
+    String name = message.readString();
+    String text = message.readString();
+    List<SqlType> declared = new ArrayList<>();
+    for (int count = message.readUnsignedShort(); count > 0; count--) {
+      declared.add(typeOf(message.readInt()));
+    }
+    message.requireEnd();
+    session.arrive(text);
+    if (name.isEmpty()) {
+      session.statements().close(name);
+    }
+    session.statements().put(name, statements.prepare(text, List.copyOf(declared)));
+    replies.parseComplete();
+  }
+
+  void bind(Message message) {
+    String portalName = message.readString();
+    String statementName = message.readString();
+    Prepared statement = session.statements().get(statementName);
+    session.arrive(statement.text());
+    statements.requireRunnable(statement);
+    List<@Nullable Object> parameters =
+        readParameters(message, statementName, statement.parameters());
+    List<Boolean> formats = readFormats(message);
+    message.requireEnd();
+    List<Field> fields = formats.size() > 1 ? statements.fields(statement) : null;
+    if (fields != null && fields.size() != formats.size()) {
+      throw Message.violation(
+          "bind message has "
+              + formats.size()
+              + " result formats but query has "
+              + fields.size()
+              + " columns");
+    }
+    session
+        .portals()
+        .put(portalName, new Portal(statement, parameters, formats, new Cancellation()));
+    replies.bindComplete();
+  }
+
+  void describe(Message message) {
+    char kind = message.readChar();
+    String name = message.readString();
+    message.requireEnd();
+    List<Field> fields;
+    switch (kind) {
+      case 'S' -> {
+        Prepared statement = session.statements().get(name);
+        fields = statements.fields(statement);
+        replies.parameterDescription(statement.parameters());
+      }
+      case 'P' -> {
+        Portal portal = session.portals().get(name, "portal");
+        fields = statements.fields(portal.statement());
+        fields = fields == null ? null : Call.inFormats(fields, portal.formats());
+      }
+      default -> throw Message.violation("invalid DESCRIBE message subtype " + (int) kind);
+    }
+    if (fields == null) {
+      replies.noData();
+    } else {
+      replies.rowDescription(fields);
+    }
+  }
+
+  void execute(Message message) {
+    Portal portal = session.portals().get(message.readString(), "portal");
+    int limit = message.readInt();
+    message.requireEnd();
+    if (portal.statement() instanceof Prepared.Empty) {
+      replies.emptyQuery();
+      return;
+    }
+    session.arrive(portal.statement().text());
+    statements.requireRunnable(portal.statement());
+    // No answer is owed before a Sync or a Flush, so there is always another message to wait for.
+    boolean last = session.connection().peek().type() == 'S';
+    session.startRunning(portal.cancellation());
+    try {
+      Cursor cursor = portal.cursor();
+      if (cursor == null) {
+        cursor =
+            new Cursor(statements.execute(portal.statement(), portal.call(last)), false, false);
+        portal.started(cursor);
+      } else if (cursor.answer().fields() == null) {
+        throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "portal cannot be run");
+      }
+      long max = limit > 0 ? limit : Long.MAX_VALUE;
+      long sent = Answer.send(CursorCommands.steps(cursor, max), replies);
+      if (sent == max) {
+        replies.portalSuspended();
+      } else {
+        replies.commandComplete(cursor.answer().tag(sent));
+      }
+    } finally {
+      session.stopRunning();
+    }
+  }
+
+  void close(Message message) {
+    char kind = message.readChar();
+    String name = message.readString();
+    message.requireEnd();
+    switch (kind) {
+      case 'S' -> session.statements().close(name);
+      case 'P' -> session.portals().close(name);
+      default -> throw Message.violation("invalid CLOSE message subtype " + (int) kind);
+    }
+    replies.closeComplete();
+  }
+
+  private List<@Nullable Object> readParameters(
+      Message message, String statementName, List<SqlType> types) {
+    List<Boolean> formats = readFormats(message);
+    int count = message.readUnsignedShort();
+    if (formats.size() > 1 && formats.size() != count) {
+      throw Message.violation(
+          "bind message has " + formats.size() + " parameter formats but " + count + " parameters");
+    }
+    if (count != types.size()) {
+      throw Message.violation(
+          "bind message supplies "
+              + count
+              + " parameters, but prepared statement \""
+              + statementName
+              + "\" requires "
+              + types.size());
+    }
+    Environment environment = new StatementContext(session);
+    List<@Nullable Object> values = new ArrayList<>(count);
+    for (int i = 0; i < count; i++) {
+      byte[] bytes = message.readValue();
+      TypeCodec codec = Types.codec(types.get(i));
+      values.add(
+          bytes == null
+              ? null
+              : Call.isBinary(formats, i)
+                  ? codec.fromBinary(bytes)
+                  : codec.fromText(Utf8.decode(bytes, 0, bytes.length), environment));
+    }
+    return values;
+  }
+
+  private static List<Boolean> readFormats(Message message) {
+    int count = message.readUnsignedShort();
+    List<Boolean> formats = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      int code = message.readUnsignedShort();
+      if (code > 1) {
+        throw new SqlException(
+            SqlState.INVALID_PARAMETER_VALUE, "unsupported format code: " + code);
+      }
+      formats.add(code == 1);
+    }
+    return formats;
+  }
+
+  private static SqlType typeOf(int oid) {
+    SqlType type = oid == 0 ? SqlType.UNKNOWN : Types.ofOid(oid);
+    if (type == null) {
+      throw SqlException.unsupported(
+          "a parameter of the type with OID " + Integer.toUnsignedString(oid));
+    }
+    return type;
+  }
+}

@@ -1,0 +1,154 @@
+package turntable.proxy.session;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.TableHead;
+import turntable.engineapi.StatementText;
+import turntable.kernel.DataSource;
+import turntable.kernel.Restriction;
+import turntable.kernel.vector.Batch;
+import turntable.kernel.vector.BatchStream;
+import turntable.kernel.vector.Batches;
+import turntable.proxy.dispatch.Result;
+import turntable.proxy.dispatch.Result.Chunk;
+import turntable.proxy.plan.CachedPlan;
+import turntable.proxy.plan.Names;
+import turntable.proxy.rows.RowFormat;
+import turntable.proxy.rows.RowReader;
+import turntable.proxy.rows.RowSource;
+import turntable.proxy.session.Planning.Confirmed;
+import turntable.proxy.wire.Replies.Field;
+import turntable.sql.bind.Binder;
+import turntable.sql.parse.Identifiers;
+import turntable.sql.parse.Parser;
+import turntable.sql.plan.Source;
+import turntable.sql.schema.Definition;
+import turntable.sql.schema.Relation;
+import turntable.sql.syntax.Query;
+import turntable.sql.type.SqlType;
+
+/**
+ * One read in the proxy's own kernel. The rows of any stored table in it come from an engine, at
+ * the same read point.
+ */
+final class LocalQuery {
+  private final Session session;
+  private final Queries queries;
+  private final Confirmed confirmed;
+  private final StatementContext context;
+  private final Map<Integer, DataSource> sources = new HashMap<>();
+
+  LocalQuery(Session session, Queries queries, Confirmed confirmed) {
+    this.session = session;
+    this.queries = queries;
+    this.confirmed = confirmed;
+    this.context =
+        new StatementContext(session, confirmed.point() == null ? null : confirmed.entries());
+  }
+
+  RowSource open(List<@Nullable Object> arguments, List<Field> fields) {
+    BatchStream batches =
+        confirmed
+            .plan()
+            .local(session.services().kernel())
+            .open(slot -> sources.computeIfAbsent(slot, this::source), arguments, context);
+    RowFormat format = new RowFormat(fields, context);
+    return RowSource.of(
+        () -> {
+          Batch batch = batches.next();
+          return batch == null
+              ? null
+              : format.encode(
+                  IntStream.range(0, batch.size())
+                      .mapToObj(row -> Batches.row(batch, row))
+                      .toList());
+        },
+        batches::close);
+  }
+
+  private DataSource source(int slot) {
+    Relation relation = confirmed.plan().bound().relations().get(slot);
+    return relation.definition() instanceof Definition.Table
+        ? new StoredRows(relation, confirmed.plan().bound().sources().get(slot))
+        : session.services().system().open(relation, context.session());
+  }
+
+  private final class StoredRows implements DataSource {
+    private final Relation table;
+    private final Source source;
+    private final int ownColumns;
+
+    StoredRows(Relation table, Source source) {
+      this.table = table;
+      this.source = source;
+      this.ownColumns = ((Definition.Table) table.definition()).columns().size();
+    }
+
+    @Override
+    public long estimatedRows() {
+      TableHead head = requireNonNull(confirmed.point()).tables().get(table.id());
+      return head == null ? Batches.ROWS : head.rows();
+    }
+
+    @Override
+    public List<BatchStream> scan(int[] fields, List<Restriction> restrictions, int maxStreams) {
+      String text = select(fields);
+      Names names = session.names(confirmed.entries(), List.of(table));
+      CachedPlan plan =
+          new CachedPlan(
+              new StatementText.Plain(text),
+              Binder.bind((Query) Parser.parseStatement(text), names, List.of()),
+              names);
+      List<Boolean> binary = List.of(true);
+      Result result =
+          confirmed
+              .runner()
+              .run(
+                  plan.statement(),
+                  queries.invocation(List.of(), binary, null),
+                  requireNonNull(confirmed.point()));
+      RowFormat format = new RowFormat(Call.inFormats(plan.fields(), binary), context);
+      List<SqlType> types = IntStream.of(fields).mapToObj(source.types()::get).toList();
+      RowReader rows = new RowReader(RowSource.of(result::next, result::close));
+      return List.of(
+          new BatchStream() {
+            @Override
+            public @Nullable Batch next() {
+              Chunk chunk = rows.read(Batches.ROWS);
+              return chunk == null ? null : Batches.of(types, format.decode(chunk));
+            }
+
+            @Override
+            public void close() {
+              rows.close();
+            }
+          });
+    }
+
+    /** A read never shows row ids or stamps, so any value serves for them. */
+    private String select(int[] fields) {
+      String columns =
+          IntStream.of(fields)
+              .mapToObj(field ->
+                  field < ownColumns ? Identifiers.quote(source.names().get(field)) : "0::int8")
+              .collect(Collectors.joining(", "));
+      String order =
+          source.key().stream()
+              .filter(field -> field < ownColumns)
+              .map(field -> "t." + Identifiers.quote(source.names().get(field)))
+              .collect(Collectors.joining(", "));
+      return "SELECT "
+          + columns
+          + " FROM "
+          + Identifiers.quote(table.schema(), table.name())
+          + " t"
+          + (order.isEmpty() ? "" : " ORDER BY " + order);
+    }
+  }
+}

@@ -1,0 +1,104 @@
+package turntable.proxy.session;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import turntable.engineapi.StatementText;
+import turntable.proxy.plan.CachedPlan;
+import turntable.proxy.wire.Replies.Field;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.schema.Relation;
+import turntable.sql.type.SqlType;
+
+/** A query or write as one session holds it. Its plan is replaced when it goes stale. */
+final class Planned implements Prepared {
+  /**
+   * What is bound.
+   *
+   * @param declared the parameter types that were given
+   * @param aliases relations that go by another name in this statement
+   */
+  record Recipe(StatementText.Form form, List<SqlType> declared, List<Relation> aliases) {
+    static Recipe of(String text, List<SqlType> declared) {
+      return new Recipe(new StatementText.Plain(text), declared, List.of());
+    }
+  }
+
+  private final String text;
+  private final Recipe recipe;
+  private final List<@Nullable Object> literals;
+  private CachedPlan plan;
+  private boolean described;
+
+  /** {@code literals} are constants of the text that the recipe has as its last parameters. */
+  Planned(String text, Recipe recipe, List<@Nullable Object> literals, CachedPlan plan) {
+    this.text = text;
+    this.recipe = recipe;
+    this.literals = literals;
+    this.plan = plan;
+  }
+
+  @Override
+  public String text() {
+    return text;
+  }
+
+  @Override
+  public List<SqlType> parameters() {
+    List<SqlType> all = plan.bound().parameters();
+    return all.subList(0, all.size() - literals.size());
+  }
+
+  Recipe recipe() {
+    return recipe;
+  }
+
+  CachedPlan plan() {
+    return plan;
+  }
+
+  boolean hasLiterals() {
+    return !literals.isEmpty();
+  }
+
+  /** Null for a write that returns no rows. */
+  @Nullable List<Field> fields() {
+    return plan.writes() && plan.bound().results().isEmpty() ? null : plan.fields();
+  }
+
+  List<@Nullable Object> arguments(List<@Nullable Object> parameters) {
+    if (parameters.isEmpty()) {
+      return literals;
+    }
+    if (literals.isEmpty()) {
+      return parameters;
+    }
+    List<@Nullable Object> all = new ArrayList<>(parameters);
+    all.addAll(literals);
+    return all;
+  }
+
+  /** From now on the client relies on the types of its parameters and results. */
+  void fixTypes() {
+    described = true;
+  }
+
+  boolean typesFixed() {
+    return described;
+  }
+
+  void replace(CachedPlan fresh) {
+    if (described && !shape(fresh).equals(shape(plan))) {
+      // pgJDBC and asyncpg prepare the statement again when they see this routine's name.
+      throw new SqlException(
+              SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type")
+          .with('R', "RevalidateCachedQuery");
+    }
+    plan = fresh;
+  }
+
+  private static List<Field> shape(CachedPlan plan) {
+    return plan.fields().stream().map(field -> Field.of(field.name(), field.type())).toList();
+  }
+}

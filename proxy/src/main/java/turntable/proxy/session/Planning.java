@@ -1,0 +1,169 @@
+package turntable.proxy.session;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.ReadPoint;
+import turntable.engineapi.StatementText;
+import turntable.proxy.dispatch.Runner;
+import turntable.proxy.mirror.Entries;
+import turntable.proxy.plan.CachedPlan;
+import turntable.proxy.plan.Names;
+import turntable.proxy.plan.PlanCache;
+import turntable.proxy.session.Planned.Recipe;
+import turntable.sql.SqlException;
+import turntable.sql.bind.Binder;
+import turntable.sql.parse.Parser;
+import turntable.sql.plan.BoundStatement;
+import turntable.sql.syntax.Query;
+import turntable.sql.syntax.Statement;
+import turntable.sql.type.SqlType;
+
+/** Binds a session's statements, through the cache, and confirms them against read points. */
+final class Planning {
+  /** A table would have to be redefined this often during one statement. */
+  private static final int MAX_ATTEMPTS = 20;
+
+  /** A plan that is right for a read point. {@code point} is null if the statement needs none. */
+  record Confirmed(CachedPlan plan, Runner runner, @Nullable ReadPoint point, Entries entries) {}
+
+  /** A confirmation that also serves the messages that had arrived before it was asked for. */
+  private record Reusable(Confirmed confirmed, long messages) {}
+
+  private final Session session;
+  private final PlanCache cache;
+  private final TransactionState transaction;
+  private @Nullable Reusable reusable;
+
+  Planning(Session session) {
+    this.session = session;
+    this.cache = session.services().plans();
+    this.transaction = session.transaction();
+  }
+
+  /** The statement if its plan is cached, which spares parsing it. */
+  @Nullable Planned find(String text, List<SqlType> declared) {
+    CachedPlan plan = cache.find(new PlanCache.Key(text, declared, session.scope()));
+    return plan == null ? null : new Planned(text, Recipe.of(text, declared), List.of(), plan);
+  }
+
+  Planned plan(String text, Statement.Plannable tree, List<SqlType> declared) {
+    return planAsWritten(text, tree, declared);
+  }
+
+  Planned planAsWritten(String text, Statement.Plannable tree, List<SqlType> declared) {
+    Recipe recipe = Recipe.of(text, declared);
+    return new Planned(text, recipe, List.of(), bind(recipe, tree));
+  }
+
+  Planned plan(Recipe recipe) {
+    return new Planned("", recipe, List.of(), bind(recipe, null));
+  }
+
+  /** Confirms a statement whose types the client is about to learn. */
+  void confirmAndFix(Planned statement) {
+    long messages = session.connection().received();
+    reusable = new Reusable(confirm(statement, true), messages);
+    statement.fixTypes();
+  }
+
+  /**
+   * Whether even a read of no table goes to an engine: it is forced there, or it starts a snapshot.
+   */
+  boolean insistsOnEngine() {
+    return transaction.repeatable() || session.settings().values().forcedEngine() != null;
+  }
+
+  /** Must be called before anything that could change what a later statement sees. */
+  void forgetReadPoint() {
+    reusable = null;
+  }
+
+  /** Binds the statement again if need be, until a newly confirmed read point agrees with it. */
+  Confirmed confirm(Planned statement, boolean last) {
+    Reusable earlier = reusable;
+    reusable = null;
+    for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
+      if (!statement.plan().scope().equals(session.scope())
+          || !statement.plan().agreesWith(transaction.entries())) {
+        rebind(statement);
+      }
+      CachedPlan plan = statement.plan();
+      Runner runner = transaction.runner(plan.writes(), last);
+      if (earlier != null
+          && earlier.confirmed().plan().equals(plan)
+          && earlier.confirmed().runner().equals(runner)
+          && session.connection().taken() <= earlier.messages()) {
+        return earlier.confirmed();
+      }
+      if (plan.selfContained() && !insistsOnEngine()) {
+        return new Confirmed(plan, runner, null, transaction.entries());
+      }
+      ReadPoint point = runner.readPoint(plan.statement().tableIds());
+      Entries entries = transaction.entriesAt(point);
+      if (plan.agreesWith(entries) && plan.agreesWith(point)) {
+        return new Confirmed(plan, runner, point, entries);
+      }
+    }
+    throw Errors.definitionChanged();
+  }
+
+  private void rebind(Planned statement) {
+    Recipe recipe = statement.recipe();
+    List<SqlType> before = statement.plan().bound().parameters();
+    CachedPlan fresh = bind(recipe, null);
+    if ((statement.typesFixed() || statement.hasLiterals())
+        && !fresh.bound().parameters().equals(before)) {
+      fresh = bind(new Recipe(recipe.form(), before, recipe.aliases()), null);
+    }
+    statement.replace(fresh);
+  }
+
+  /** An error is believed only if it also comes from entries that a read point has confirmed. */
+  private CachedPlan bind(Recipe recipe, Statement.@Nullable Plannable tree) {
+    Entries known = transaction.entries();
+    try {
+      return bind(recipe, tree, known);
+    } catch (SqlException error) {
+      Entries confirmed = transaction.confirmedEntries();
+      if (confirmed.equals(known)) {
+        throw error;
+      }
+      return bind(recipe, tree, confirmed);
+    }
+  }
+
+  private CachedPlan bind(Recipe recipe, Statement.@Nullable Plannable tree, Entries entries) {
+    PlanCache.Key key =
+        recipe.form() instanceof StatementText.Plain(String text) && recipe.aliases().isEmpty()
+            ? new PlanCache.Key(text, recipe.declared(), session.scope())
+            : null;
+    CachedPlan cached = key == null ? null : cache.find(key);
+    if (cached != null && cached.agreesWith(entries)) {
+      return cached;
+    }
+    Names names = session.names(entries, recipe.aliases());
+    BoundStatement bound =
+        switch (recipe.form()) {
+          case StatementText.Plain(String text) ->
+              Binder.bind(
+                  tree != null ? tree : (Statement.Plannable) Parser.parseStatement(text),
+                  names,
+                  recipe.declared());
+          case StatementText.CopyInto copy -> {
+            names.dependOn(copy.table());
+            yield Binder.bindCopy(copy.table(), copy.columns(), names);
+          }
+          case StatementText.InsertInto insert ->
+              Binder.bindInsertInto(
+                  insert.table(),
+                  (Query) Parser.parseStatement(insert.query()),
+                  names,
+                  recipe.declared());
+        };
+    CachedPlan plan = new CachedPlan(recipe.form(), bound, names);
+    if (key != null) {
+      cache.put(key, plan);
+    }
+    return plan;
+  }
+}

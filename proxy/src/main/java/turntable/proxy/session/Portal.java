@@ -1,0 +1,60 @@
+package turntable.proxy.session;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import turntable.proxy.dispatch.Cancellation;
+
+/** A statement with its parameters, made by Bind or by DECLARE. */
+final class Portal {
+  private final Prepared statement;
+  private final List<@Nullable Object> parameters;
+  private final List<Boolean> formats;
+  private final Cancellation cancellation;
+  private @Nullable Cursor cursor;
+
+  Portal(
+      Prepared statement,
+      List<@Nullable Object> parameters,
+      List<Boolean> formats,
+      Cancellation cancellation) {
+    this.statement = statement;
+    this.parameters = parameters;
+    this.formats = formats;
+    this.cancellation = cancellation;
+  }
+
+  Prepared statement() {
+    return statement;
+  }
+
+  List<Boolean> formats() {
+    return formats;
+  }
+
+  Cancellation cancellation() {
+    return cancellation;
+  }
+
+  Call call(boolean last) {
+    return new Call(parameters, formats, last);
+  }
+
+  /** Null until it has been run. */
+  @Nullable Cursor cursor() {
+    return cursor;
+  }
+
+  void started(Cursor over) {
+    cursor = over;
+  }
+
+  boolean held() {
+    return cursor != null && cursor.held();
+  }
+
+  void close() {
+    if (cursor != null) {
+      cursor.close();
+    }
+  }
+}

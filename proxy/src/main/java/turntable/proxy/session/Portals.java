@@ -1,0 +1,105 @@
+package turntable.proxy.session;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+
+/**
+ * A session's portals and cursors, which share their names. They end with their transaction unless
+ * held.
+ */
+final class Portals {
+  /** Each may keep a query open on an engine. */
+  private static final int MAX_PORTALS = 1000;
+
+  private record Numbered(long number, Portal portal) {}
+
+  private final Map<String, Numbered> byName = new HashMap<>();
+  private long opened;
+  private long openedBeforeTransaction;
+
+  void requireFree(String name) {
+    if (byName.containsKey(name)) {
+      throw new SqlException(SqlState.DUPLICATE_CURSOR, "cursor \"" + name + "\" already exists");
+    }
+    if (byName.size() >= MAX_PORTALS) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a session can hold at most " + MAX_PORTALS + " cursors");
+    }
+  }
+
+  void put(String name, Portal portal) {
+    if (name.isEmpty()) {
+      close(name);
+    }
+    requireFree(name);
+    byName.put(name, new Numbered(opened++, portal));
+  }
+
+  @Nullable Portal find(String name) {
+    Numbered found = byName.get(name);
+    return found == null ? null : found.portal();
+  }
+
+  /** {@code noun} is what the client calls it. */
+  Portal get(String name, String noun) {
+    Portal portal = find(name);
+    if (portal == null) {
+      throw new SqlException(
+          SqlState.INVALID_CURSOR_NAME, noun + " \"" + name + "\" does not exist");
+    }
+    return portal;
+  }
+
+  void close(String name) {
+    Numbered closed = byName.remove(name);
+    if (closed != null) {
+      closed.portal().close();
+    }
+  }
+
+  long mark() {
+    return opened;
+  }
+
+  void closeSince(long mark) {
+    closeIf(each -> each.number() >= mark);
+  }
+
+  void closeAll() {
+    closeSince(0);
+  }
+
+  /** Reads held cursors to their ends, as their snapshots end with the transaction. */
+  void beforeCommit() {
+    for (Numbered each : byName.values()) {
+      if (each.portal().held()) {
+        requireNonNull(each.portal().cursor()).readAll();
+      }
+    }
+  }
+
+  void endTransaction(boolean committed) {
+    closeIf(
+        each -> !each.portal().held() || (!committed && each.number() >= openedBeforeTransaction));
+    openedBeforeTransaction = opened;
+  }
+
+  private void closeIf(Predicate<Numbered> test) {
+    byName
+        .values()
+        .removeIf(each -> {
+          boolean closing = test.test(each);
+          if (closing) {
+            each.portal().close();
+          }
+          return closing;
+        });
+  }
+}

@@ -1,0 +1,154 @@
+package turntable.proxy.session;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.ReadPoint;
+import turntable.proxy.dispatch.Invocation;
+import turntable.proxy.dispatch.Result;
+import turntable.proxy.dispatch.StalePlanException;
+import turntable.proxy.plan.CachedPlan;
+import turntable.proxy.plan.Scope;
+import turntable.proxy.rows.RowSource;
+import turntable.proxy.session.Planning.Confirmed;
+import turntable.proxy.settings.Values;
+import turntable.proxy.wire.Replies.Field;
+import turntable.sql.SqlException;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Program;
+
+/**
+ * Runs queries and writes: on an engine, or here if they read no stored table or need the session.
+ */
+final class Queries {
+  /** Each attempt follows a schema change that overtook the one before. */
+  private static final int MAX_ATTEMPTS = 20;
+
+  private final Session session;
+  private final Planning planning;
+
+  Queries(Session session, Planning planning) {
+    this.session = session;
+    this.planning = planning;
+  }
+
+  Answer run(Planned statement, Call call) {
+    for (int attempt = 1; ; attempt++) {
+      Confirmed confirmed = authorize(statement, call.last());
+      try {
+        return run(statement, confirmed, call);
+      } catch (StalePlanException stale) {
+        if (attempt == MAX_ATTEMPTS) {
+          throw stale;
+        }
+      }
+    }
+  }
+
+  /**
+   * Runs a write once, and returns how many rows it affected. With {@code replacing}, they replace
+   * all that the table held.
+   */
+  long write(
+      Planned statement,
+      Call call,
+      @Nullable Iterator<@Nullable Object[]> supplied,
+      boolean replacing) {
+    Confirmed confirmed = authorize(statement, call.last());
+    requireWritable(confirmed.plan());
+    Invocation invocation = invocation(statement.arguments(call.parameters()), List.of(), supplied);
+    ReadPoint point = requireNonNull(confirmed.point());
+    if (replacing) {
+      return session.transaction().work().rewrite(confirmed.plan().statement(), invocation, point);
+    }
+    try (Result result = confirmed.runner().run(confirmed.plan().statement(), invocation, point)) {
+      return result.count();
+    }
+  }
+
+  /** Confirms the plan, and checks that the current role may run it. */
+  Confirmed authorize(Planned statement, boolean last) {
+    Confirmed confirmed = planning.confirm(statement, last);
+    session.roles().rights(confirmed.entries()).requireAll(confirmed.plan().bound().uses());
+    return confirmed;
+  }
+
+  boolean runsHere(CachedPlan plan) {
+    return !plan.writes()
+        && (plan.needsProxy()
+            || (plan.statement().tableIds().length == 0 && !planning.insistsOnEngine()));
+  }
+
+  Invocation invocation(
+      List<@Nullable Object> arguments,
+      List<Boolean> binary,
+      @Nullable Iterator<@Nullable Object[]> supplied) {
+    Values values = session.settings().values();
+    return new Invocation(
+        arguments,
+        binary,
+        values.zone(),
+        session.transaction().startTime(),
+        session.statementTime(),
+        values.forcedEngine(),
+        session.cancellation(),
+        supplied);
+  }
+
+  private Answer run(Planned statement, Confirmed confirmed, Call call) {
+    CachedPlan plan = confirmed.plan();
+    List<Field> described = statement.fields();
+    List<Field> fields = described == null ? null : Call.inFormats(described, call.binary());
+    List<@Nullable Object> arguments = statement.arguments(call.parameters());
+    if (runsHere(plan)) {
+      return new Answer(
+          fields,
+          new LocalQuery(session, this, confirmed).open(arguments, requireNonNull(fields)),
+          sent -> "SELECT " + sent);
+    }
+    requireWritable(plan);
+    Result result =
+        confirmed
+            .runner()
+            .run(
+                plan.statement(),
+                invocation(arguments, call.binary(), null),
+                requireNonNull(confirmed.point()));
+    String tag = tag(plan.bound().program());
+    return new Answer(
+        fields,
+        RowSource.of(result::next, result::close),
+        sent -> tag + (tag.equals("SELECT ") ? sent : result.count()));
+  }
+
+  private void requireWritable(CachedPlan plan) {
+    if (plan.bound().program() instanceof Program.Write<Plan> write) {
+      if (plan.readsSystemView()) {
+        throw SqlException.unsupported("reading a system view in a write");
+      }
+      if (!plan.bound().relations().get(write.target()).schema().startsWith(Scope.TEMP)) {
+        session
+            .transaction()
+            .requireWritable(
+                tag(write).equals("SELECT ") ? "SELECT FOR UPDATE" : write.command().name());
+      }
+    }
+  }
+
+  /** The command tag without its count. */
+  private static String tag(Program<Plan> program) {
+    return switch (program) {
+      case Program.Read<Plan> _ -> "SELECT ";
+      case Program.Write<Plan> write ->
+          switch (write.command()) {
+            case INSERT -> "INSERT 0 ";
+            case UPDATE -> "UPDATE ";
+            case DELETE -> "DELETE ";
+            case MERGE -> "MERGE ";
+            case LOCK, LOCK_NOWAIT, LOCK_SKIP_LOCKED -> "SELECT ";
+          };
+    };
+  }
+}

@@ -1,0 +1,186 @@
+package turntable.proxy.session;
+
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import turntable.proxy.wire.Replies.Field;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.parse.Parser;
+import turntable.sql.syntax.AccessChange;
+import turntable.sql.syntax.SchemaChange;
+import turntable.sql.syntax.Sourced;
+import turntable.sql.syntax.Statement;
+import turntable.sql.type.SqlType;
+
+/**
+ * Prepares, describes and runs every kind of statement, by handing it to the class for its family.
+ */
+final class Statements {
+  private final Session session;
+  private final TransactionState transaction;
+  private final Planning planning;
+  private final Queries queries;
+  private final SchemaCommands schema;
+
+  Statements(Session session) {
+    this.session = session;
+    this.transaction = session.transaction();
+    this.planning = new Planning(session);
+    this.queries = new Queries(session, planning);
+    this.schema = new SchemaCommands(session, planning, queries);
+  }
+
+  /**
+   * Parses a simple query. Each statement is bound only when its turn comes, after those before it
+   * have run.
+   */
+  List<Supplier<Prepared>> parseScript(String text) {
+    planning.forgetReadPoint();
+    Planned cached = transaction.failed() ? null : planning.find(text, List.of());
+    if (cached != null) {
+      return List.of(() -> withoutParameters(cached));
+    }
+    List<Sourced<Statement>> script = Parser.parse(text);
+    return script.stream()
+        .<Supplier<Prepared>>map(each ->
+            () ->
+                withoutParameters(
+                    prepare(script.size() == 1 ? text : each.text(), each.tree(), List.of())))
+        .toList();
+  }
+
+  /** For a Parse message. */
+  Prepared prepare(String text, List<SqlType> declared) {
+    Prepared prepared = transaction.failed() ? null : planning.find(text, declared);
+    if (prepared == null) {
+      List<Sourced<Statement>> script = Parser.parse(text);
+      if (script.size() > 1) {
+        throw new SqlException(
+            SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
+      }
+      prepared =
+          script.isEmpty()
+              ? new Prepared.Empty(text, declared)
+              : prepare(text, script.getFirst().tree(), declared);
+    }
+    if (prepared instanceof Planned planned) {
+      planning.confirmAndFix(planned);
+    }
+    return prepared;
+  }
+
+  /** The result's columns, or null if the statement returns no rows. */
+  @Nullable List<Field> fields(Prepared statement) {
+    return switch (statement) {
+      case Planned planned -> planned.fields();
+      case Prepared.Empty _ -> null;
+      case Prepared.Utility utility ->
+          switch (utility.tree()) {
+            case Statement.Show show -> SettingCommands.fields(show);
+            case Statement.Explain _ -> Explanation.FIELDS;
+            case Statement.Fetch fetch ->
+                new CursorCommands(session, planning, queries).fields(fetch);
+            case Statement.CallProcedure call -> new ProcedureCall(session, call).fields();
+            case Statement.Execute execute ->
+                session.statements().find(execute.name()) instanceof Planned planned
+                    ? planned.fields()
+                    : null;
+            default -> null;
+          };
+    };
+  }
+
+  void requireRunnable(Prepared statement) {
+    if (!(statement instanceof Prepared.Empty)) {
+      requireRunnable(statement instanceof Prepared.Utility utility ? utility.tree() : null);
+    }
+  }
+
+  Answer execute(Prepared statement, Call call) {
+    return switch (statement) {
+      case Planned planned -> queries.run(planned, call);
+      case Prepared.Empty _ -> Answer.done("");
+      case Prepared.Utility utility -> {
+        planning.forgetReadPoint();
+        yield execute(utility, call);
+      }
+    };
+  }
+
+  void endImplicitTransaction() {
+    planning.forgetReadPoint();
+    if (!transaction.inBlock()) {
+      schema.commit();
+    }
+  }
+
+  private Answer execute(Prepared.Utility utility, Call call) {
+    List<SqlType> types = utility.parameters();
+    return switch (utility.tree()) {
+      case Statement.Plannable _ -> throw new IllegalArgumentException("not a utility statement");
+      case Statement.TransactionControl control ->
+          Answer.done(new TransactionCommands(session, schema::commit).execute(control, call));
+      case Statement.SessionCommand command ->
+          new SessionCommands(session, planning, queries).execute(command, call);
+      case Statement.CursorCommand command ->
+          new CursorCommands(session, planning, queries).execute(command, types, call);
+      case Statement.CopyFrom copy ->
+          Answer.done("COPY " + new CopyCommands(session, planning, queries).load(copy, call));
+      case Statement.CopyTo copy ->
+          Answer.done("COPY " + new CopyCommands(session, planning, queries).unload(copy, call));
+      case Statement.Explain explain ->
+          new Explanation(session, planning, queries).explain(explain, types, call);
+      case Statement.CallProcedure procedure ->
+          new ProcedureCall(session, procedure).run(types, call);
+      case Statement.Vacuum vacuum -> schema.vacuum(vacuum, call);
+      case Statement.LockTable lock -> schema.lock(lock, call);
+      case Statement.AlterSystem alter -> schema.alterSystem(alter, call);
+      case SchemaChange change -> schema.change(change, types, call);
+      case AccessChange change -> schema.change(change, call);
+    };
+  }
+
+  private Prepared prepare(String text, Statement tree, List<SqlType> declared) {
+    requireRunnable(tree);
+    if (tree instanceof Statement.Plannable plannable) {
+      return planning.plan(text, plannable, declared);
+    }
+    return new Prepared.Utility(text, tree, parameters(tree, declared));
+  }
+
+  /** A utility statement's parameters are those of the query inside it. */
+  private List<SqlType> parameters(Statement tree, List<SqlType> declared) {
+    Sourced<? extends Statement> inner =
+        switch (tree) {
+          case Statement.Declare declare -> declare.query();
+          case Statement.Explain explain -> explain.statement();
+          case SchemaChange.CreateTableAs create -> create.query();
+          default -> null;
+        };
+    if (inner != null && inner.tree() instanceof Statement.Plannable plannable) {
+      return planning.plan(inner.text(), plannable, declared).parameters();
+    }
+    return tree instanceof Statement.CallProcedure call
+        ? new ProcedureCall(session, call).parameters(declared)
+        : declared;
+  }
+
+  private void requireRunnable(@Nullable Statement tree) {
+    if (transaction.failed()
+        && !(tree instanceof Statement.Commit
+            || tree instanceof Statement.Rollback
+            || tree instanceof Statement.RollbackToSavepoint)) {
+      throw new SqlException(
+          SqlState.IN_FAILED_SQL_TRANSACTION,
+          "current transaction is aborted, commands ignored until end of transaction block");
+    }
+  }
+
+  private static Prepared withoutParameters(Prepared statement) {
+    if (!statement.parameters().isEmpty()) {
+      throw new SqlException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $1");
+    }
+    return statement;
+  }
+}

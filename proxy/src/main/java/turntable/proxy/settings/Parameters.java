@@ -1,0 +1,247 @@
+package turntable.proxy.settings;
+
+import static turntable.proxy.settings.Checks.*;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import turntable.proxy.settings.Parameter.Check;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+
+/** Every setting that a session has. */
+final class Parameters {
+  private static final Check BOOLEAN = Checks::bool;
+  private static final Check ISOLATION =
+      only(
+          oneOf("serializable", "repeatable read", "read committed", "read uncommitted"),
+          "repeatable read",
+          "read committed",
+          "read uncommitted");
+  private static final String NO_EFFECT =
+      "Accepted for PostgreSQL's clients; it changes no answer here.";
+  private static final String ONE_VALUE = "Only this value is supported.";
+
+  static final List<Parameter> ALL =
+      Stream.of(reported(), effective(), informative(), oneValued(), inert())
+          .flatMap(List::stream)
+          .sorted(Comparator.comparing(Parameter::key))
+          .toList();
+  static final List<Parameter> REPORTED = ALL.stream().filter(Parameter::reported).toList();
+  private static final Map<String, Parameter> BY_KEY =
+      ALL.stream().collect(Collectors.toUnmodifiableMap(Parameter::key, parameter -> parameter));
+
+  /** PostgreSQL has these too, and each could change an answer or an outcome. */
+  static final Set<String> LACKING =
+      Set.of(
+          "timezone_abbreviations",
+          "default_text_search_config",
+          "session_replication_role",
+          "gin_fuzzy_search_limit",
+          "xmlbinary",
+          "exit_on_error");
+
+  private Parameters() {}
+
+  static @Nullable Parameter find(String key) {
+    return BY_KEY.get(key);
+  }
+
+  private static List<Parameter> reported() {
+    return List.of(
+        new Parameter("application_name", "", true, ANY, "The name shown in pg_stat_activity."),
+        new Parameter(
+            "client_encoding", "UTF8", true, Checks::encoding, "The client's character set."),
+        new Parameter("DateStyle", "ISO, MDY", true, Checks::dateStyle, ONE_VALUE),
+        new Parameter(
+            Settings.DEFAULT_READ_ONLY,
+            "off",
+            true,
+            BOOLEAN,
+            "Whether new transactions are read-only."),
+        new Parameter("in_hot_standby", "off", true, FIXED, "Every proxy takes writes."),
+        new Parameter("integer_datetimes", "on", true, FIXED, "Times are counted in microseconds."),
+        new Parameter(
+            "IntervalStyle",
+            "postgres",
+            true,
+            only(oneOf("postgres", "postgres_verbose", "sql_standard", "iso_8601"), "postgres"),
+            ONE_VALUE),
+        new Parameter(
+            Settings.IS_SUPERUSER,
+            "off",
+            true,
+            FIXED,
+            "Whether the current role is an administrator."),
+        new Parameter("server_encoding", "UTF8", true, FIXED, "The character set of stored text."),
+        new Parameter(
+            "server_version",
+            "15.0 (Turntable)",
+            true,
+            FIXED,
+            "The PostgreSQL version whose dialect is spoken."),
+        new Parameter(Settings.SESSION_AUTHORIZATION, "", true, ANY, "The session's role."),
+        new Parameter("standard_conforming_strings", "on", true, only(BOOLEAN, "on"), ONE_VALUE),
+        new Parameter(
+            "TimeZone",
+            "UTC",
+            true,
+            ZoneSetting::check,
+            "The time zone for showing and reading timestamps."));
+  }
+
+  private static List<Parameter> effective() {
+    return List.of(
+        plain(
+            Settings.SEARCH_PATH,
+            "\"$user\", public",
+            SearchPaths::check,
+            "The schemas tried for a bare name."),
+        plain(Settings.ROLE, "none", ANY, "The role whose rights count."),
+        plain(Settings.STATEMENT_TIMEOUT, "0", DURATION, "Cancels a statement that runs longer."),
+        plain(Settings.LOCK_TIMEOUT, "0", only(DURATION, "0"), ONE_VALUE),
+        plain(
+            Settings.IDLE_IN_TRANSACTION_TIMEOUT,
+            "0",
+            DURATION,
+            "Ends a session that stays idle longer inside a transaction."),
+        plain(
+            Settings.IDLE_TIMEOUT,
+            "0",
+            DURATION,
+            "Ends a session that stays idle longer outside a transaction."),
+        plain(
+            Settings.MIN_MESSAGES,
+            "notice",
+            oneOf(
+                "debug5", "debug4", "debug3", "debug2", "debug1", "log", "notice", "warning",
+                "error"),
+            "The least severe message sent to the client."),
+        plain(
+            Settings.DEFAULT_ISOLATION,
+            "read committed",
+            ISOLATION,
+            "The isolation level of new transactions."),
+        plain(
+            Settings.ISOLATION,
+            "read committed",
+            ISOLATION,
+            "The isolation level of this transaction."),
+        plain(Settings.READ_ONLY, "off", BOOLEAN, "Whether this transaction is read-only."),
+        plain(
+            Settings.ENGINE,
+            "auto",
+            oneOf("a", "b", "auto"),
+            "The engine that must run this session's reads."),
+        plain(
+            Settings.RESULT_CACHE,
+            "on",
+            BOOLEAN,
+            "Whether a read may be answered from the result cache."),
+        plain(
+            Settings.DEFAULT_ENGINE,
+            "a",
+            (name, _) -> {
+              throw new SqlException(
+                      SqlState.CANT_CHANGE_RUNTIME_PARAM,
+                      "parameter \"" + name + "\" belongs to the whole cluster")
+                  .with('H', "Use ALTER SYSTEM SET.");
+            },
+            "The engine on which new tables start."));
+  }
+
+  private static List<Parameter> informative() {
+    return List.of(
+        plain("server_version_num", "150000", FIXED, "The PostgreSQL version as a number."),
+        plain("max_identifier_length", "63", FIXED, "The most bytes in a name."),
+        plain("max_index_keys", "32", FIXED, "The most columns in a key."),
+        plain(Settings.MAX_CONNECTIONS, "0", FIXED, "The most clients on this proxy."),
+        plain("lc_collate", "C", FIXED, "Text sorts by its bytes."),
+        plain("lc_ctype", "C", FIXED, "Only ASCII letters have cases."),
+        plain(
+            "extra_float_digits",
+            "1",
+            Checks::floatDigits,
+            "Floats print in their shortest exact form."));
+  }
+
+  private static List<Parameter> oneValued() {
+    return Map.ofEntries(
+            Map.entry("array_nulls", "on"),
+            Map.entry("transform_null_equals", "off"),
+            Map.entry("quote_all_identifiers", "off"),
+            Map.entry("bytea_output", "hex"),
+            Map.entry("lc_messages", "C"),
+            Map.entry("lc_monetary", "C"),
+            Map.entry("lc_numeric", "C"),
+            Map.entry("lc_time", "C"),
+            Map.entry("default_tablespace", ""),
+            Map.entry("default_table_access_method", "heap"),
+            Map.entry("password_encryption", "scram-sha-256"),
+            Map.entry("backslash_quote", "safe_encoding"),
+            Map.entry("default_with_oids", "off"))
+        .entrySet()
+        .stream()
+        .map(setting ->
+            plain(
+                setting.getKey(),
+                setting.getValue(),
+                only(
+                    List.of("on", "off").contains(setting.getValue()) ? BOOLEAN : ANY,
+                    setting.getValue()),
+                ONE_VALUE))
+        .toList();
+  }
+
+  private static List<Parameter> inert() {
+    Stream<Parameter> switches =
+        Stream.of(
+                "check_function_bodies",
+                "row_security",
+                "escape_string_warning",
+                "synchronize_seqscans",
+                "jit",
+                "geqo",
+                "enable_seqscan",
+                "enable_indexscan",
+                "enable_indexonlyscan",
+                "enable_bitmapscan",
+                "enable_hashjoin",
+                "enable_mergejoin",
+                "enable_nestloop",
+                "enable_hashagg",
+                "enable_sort",
+                "enable_material",
+                "enable_memoize")
+            .map(name -> plain(name, "on", BOOLEAN, NO_EFFECT));
+    Stream<Parameter> others =
+        Stream.of(
+            plain("default_transaction_deferrable", "off", BOOLEAN, NO_EFFECT),
+            plain("transaction_deferrable", "off", BOOLEAN, NO_EFFECT),
+            plain(
+                "synchronous_commit",
+                "on",
+                oneOf("on", "off", "local", "remote_write", "remote_apply"),
+                "Every commit is durable, whatever this says."),
+            plain("xmloption", "content", oneOf("content", "document"), NO_EFFECT),
+            plain(
+                "plan_cache_mode",
+                "auto",
+                oneOf("auto", "force_generic_plan", "force_custom_plan"),
+                NO_EFFECT),
+            plain("work_mem", "4MB", MEMORY, NO_EFFECT),
+            plain("maintenance_work_mem", "64MB", MEMORY, NO_EFFECT),
+            plain("effective_cache_size", "4GB", ANY, NO_EFFECT),
+            plain("random_page_cost", "4", ANY, NO_EFFECT),
+            plain("max_parallel_workers_per_gather", "2", COUNT, NO_EFFECT));
+    return Stream.concat(switches, others).toList();
+  }
+
+  private static Parameter plain(String name, String initial, Check check, String description) {
+    return new Parameter(name, initial, false, check, description);
+  }
+}

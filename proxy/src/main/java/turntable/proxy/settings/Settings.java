@@ -1,0 +1,169 @@
+package turntable.proxy.settings;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import turntable.proxy.spi.SessionInfo;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.parse.Identifiers;
+
+/** One session's settings. Changes commit and roll back with its transactions. */
+public final class Settings {
+  public static final String SEARCH_PATH = "search_path";
+  public static final String ROLE = "role";
+  public static final String SESSION_AUTHORIZATION = "session_authorization";
+  public static final String IS_SUPERUSER = "is_superuser";
+  public static final String MAX_CONNECTIONS = "max_connections";
+  public static final String MIN_MESSAGES = "client_min_messages";
+  public static final String DEFAULT_ISOLATION = "default_transaction_isolation";
+  public static final String DEFAULT_READ_ONLY = "default_transaction_read_only";
+  public static final String ISOLATION = "transaction_isolation";
+  public static final String READ_ONLY = "transaction_read_only";
+  public static final String DEFAULT_ENGINE = "turntable.default_engine";
+  static final String STATEMENT_TIMEOUT = "statement_timeout";
+  static final String LOCK_TIMEOUT = "lock_timeout";
+  static final String IDLE_TIMEOUT = "idle_session_timeout";
+  static final String IDLE_IN_TRANSACTION_TIMEOUT = "idle_in_transaction_session_timeout";
+  static final String ENGINE = "turntable.engine";
+  static final String RESULT_CACHE = "turntable.result_cache";
+
+  /** Applications keep a few values of their own in settings with dotted names. */
+  private static final int MAX_CHANGED = 1000;
+
+  /** {@code kept} is what remains after a commit: everything but SET LOCAL. */
+  public record State(Values current, Values kept) {}
+
+  private final Values initial;
+  private Values committed;
+  private State state;
+  private @Nullable Values reported;
+
+  /** Takes values that are already checked, by their names in lower case. RESET returns to them. */
+  public Settings(Map<String, String> initial) {
+    this.initial = new Values(initial);
+    committed = this.initial;
+    state = new State(committed, committed);
+  }
+
+  /** The value as SHOW would print it. Throws if the setting cannot take it. */
+  public static String check(String name, String value) {
+    Parameter parameter = Parameters.find(Parameter.keyOf(name));
+    if (parameter != null) {
+      return parameter.check().apply(parameter.name(), value);
+    }
+    if (Parameters.LACKING.contains(Parameter.keyOf(name))) {
+      throw SqlException.unsupported("the setting " + name);
+    }
+    if (name.indexOf('.') <= 0 || Parameter.keyOf(name).startsWith("turntable.")) {
+      throw unrecognized(name);
+    }
+    return value;
+  }
+
+  /** The one value that a SET statement's list stands for. */
+  public static String join(String name, List<String> values) {
+    if (name.equals(SEARCH_PATH)) {
+      return values.stream().map(Identifiers::quote).collect(Collectors.joining(", "));
+    }
+    if (values.size() > 1 && !name.equals("datestyle")) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE, "SET " + name + " takes only one argument");
+    }
+    return String.join(", ", values);
+  }
+
+  /** The name as SHOW heads its column. */
+  public static String displayName(String name) {
+    Parameter parameter = Parameters.find(Parameter.keyOf(name));
+    return parameter == null ? name : parameter.name();
+  }
+
+  public static SqlException unrecognized(String name) {
+    return new SqlException(
+        SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"" + name + "\"");
+  }
+
+  public Values values() {
+    return state.current();
+  }
+
+  public @Nullable String find(String key) {
+    return values().find(key);
+  }
+
+  /** What RESET would restore. */
+  public String initial(String key) {
+    return Objects.requireNonNullElse(initial.find(key), "");
+  }
+
+  /** Stores a value that is already checked. */
+  public void put(String key, String value, boolean local) {
+    Values current = state.current().with(key, value);
+    if (current.changedCount() > MAX_CHANGED) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a session can change at most " + MAX_CHANGED + " settings");
+    }
+    state = new State(current, local ? state.kept() : state.kept().with(key, value));
+  }
+
+  /** As in PostgreSQL, this leaves the session's roles alone. */
+  public void resetAll() {
+    Values before = values();
+    state = new State(initial, initial);
+    for (String key : List.of(SESSION_AUTHORIZATION, ROLE, IS_SUPERUSER)) {
+      put(key, before.get(key), false);
+    }
+  }
+
+  public State save() {
+    return state;
+  }
+
+  public void restore(State saved) {
+    state = saved;
+  }
+
+  public void endTransaction(boolean commit) {
+    if (commit) {
+      committed = state.kept();
+    }
+    state = new State(committed, committed);
+  }
+
+  /** Names each reported setting that changed since the last call. */
+  public void report(BiConsumer<String, String> client) {
+    Values now = values();
+    if (now.equals(reported)) {
+      return;
+    }
+    for (Parameter parameter : Parameters.REPORTED) {
+      String value = now.get(parameter.key());
+      if (reported == null || !reported.get(parameter.key()).equals(value)) {
+        client.accept(parameter.name(), value);
+      }
+    }
+    reported = now;
+  }
+
+  /** Lists every setting, with the value that {@code lookUp} gives for it. */
+  public static List<SessionInfo.Setting> list(Function<String, @Nullable String> lookUp) {
+    return Parameters.ALL.stream()
+        .map(parameter -> {
+          String value = requireNonNull(lookUp.apply(parameter.key()));
+          return new SessionInfo.Setting(
+              parameter.name(),
+              value,
+              parameter.description(),
+              value.equals(parameter.initial()) ? "default" : "session");
+        })
+        .toList();
+  }
+}
