@@ -19,6 +19,7 @@ import turntable.proxy.dispatch.FleetDispatcher;
 import turntable.proxy.mirror.Mirror;
 import turntable.proxy.mirror.Numbers;
 import turntable.proxy.plan.PlanCache;
+import turntable.proxy.plan.ResultCache;
 import turntable.proxy.session.Login;
 import turntable.proxy.session.Services;
 import turntable.proxy.session.Sessions;
@@ -76,6 +77,7 @@ public final class ProxyNode implements AutoCloseable {
             new Mirror(catalog),
             dispatcher,
             new PlanCache(Runtime.getRuntime().maxMemory() / 3),
+            new ResultCache(Runtime.getRuntime().maxMemory() / 16),
             system,
             Resources.serial(),
             new Sessions(transport, catalog, settings),

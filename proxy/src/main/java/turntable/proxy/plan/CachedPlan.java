@@ -25,6 +25,7 @@ import turntable.sql.plan.Source;
 public final class CachedPlan {
   private final Statement statement;
   private final Scope scope;
+  private final Object stamp = new Object();
   private final List<Names.Lookup> lookups;
   private final boolean readsSystemView;
   private final List<Field> fields;
@@ -66,6 +67,11 @@ public final class CachedPlan {
 
   public BoundStatement bound() {
     return statement.bound();
+  }
+
+  /** Stands for this plan without keeping it alive. */
+  Object stamp() {
+    return stamp;
   }
 
   public Scope scope() {

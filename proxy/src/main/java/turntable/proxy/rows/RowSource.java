@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import turntable.proxy.dispatch.Result;
 import turntable.proxy.dispatch.Result.Chunk;
 
 /** Encoded rows, pulled a chunk at a time. */
@@ -28,6 +29,10 @@ public interface RowSource extends AutoCloseable {
   static RowSource of(List<Chunk> chunks) {
     Queue<Chunk> left = new ArrayDeque<>(chunks);
     return left::poll;
+  }
+
+  static RowSource of(Result result) {
+    return of(result::next, result::close);
   }
 
   static RowSource of(Supplier<@Nullable Chunk> chunks, Runnable onClose) {

@@ -51,7 +51,7 @@ final class Explanation {
       statement = commands.prepared(execute);
       parameters = commands.arguments(execute, statement);
     } else if (explain.statement().tree() instanceof Statement.Plannable tree) {
-      statement = planning.planAsWritten(explain.statement().text(), tree, types);
+      statement = planning.plan(explain.statement().text(), tree, types);
     } else {
       throw SqlException.unsupported("EXPLAIN of a statement that is not a query or a write");
     }

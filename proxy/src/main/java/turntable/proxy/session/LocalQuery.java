@@ -107,15 +107,11 @@ final class LocalQuery {
               names);
       List<Boolean> binary = List.of(true);
       Result result =
-          confirmed
-              .runner()
-              .run(
-                  plan.statement(),
-                  queries.invocation(List.of(), binary, null),
-                  requireNonNull(confirmed.point()));
+          queries.dispatch(
+              confirmed, plan.statement(), queries.invocation(List.of(), binary, null));
       RowFormat format = new RowFormat(Call.inFormats(plan.fields(), binary), context);
       List<SqlType> types = IntStream.of(fields).mapToObj(source.types()::get).toList();
-      RowReader rows = new RowReader(RowSource.of(result::next, result::close));
+      RowReader rows = new RowReader(RowSource.of(result));
       return List.of(
           new BatchStream() {
             @Override

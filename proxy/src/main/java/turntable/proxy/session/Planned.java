@@ -1,6 +1,5 @@
 package turntable.proxy.session;
 
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.engineapi.StatementText;
@@ -26,12 +25,15 @@ final class Planned implements Prepared {
   }
 
   private final String text;
-  private final Recipe recipe;
-  private final List<@Nullable Object> literals;
+  private Recipe recipe;
+  private List<@Nullable Object> literals;
   private CachedPlan plan;
   private boolean described;
 
-  /** {@code literals} are constants of the text that the recipe has as its last parameters. */
+  /**
+   * {@code literals} are constants of the text that the recipe has as parameters; then the text has
+   * none of its own.
+   */
   Planned(String text, Recipe recipe, List<@Nullable Object> literals, CachedPlan plan) {
     this.text = text;
     this.recipe = recipe;
@@ -46,8 +48,7 @@ final class Planned implements Prepared {
 
   @Override
   public List<SqlType> parameters() {
-    List<SqlType> all = plan.bound().parameters();
-    return all.subList(0, all.size() - literals.size());
+    return literals.isEmpty() ? plan.bound().parameters() : List.of();
   }
 
   Recipe recipe() {
@@ -68,15 +69,7 @@ final class Planned implements Prepared {
   }
 
   List<@Nullable Object> arguments(List<@Nullable Object> parameters) {
-    if (parameters.isEmpty()) {
-      return literals;
-    }
-    if (literals.isEmpty()) {
-      return parameters;
-    }
-    List<@Nullable Object> all = new ArrayList<>(parameters);
-    all.addAll(literals);
-    return all;
+    return literals.isEmpty() ? parameters : literals;
   }
 
   /** From now on the client relies on the types of its parameters and results. */
@@ -88,14 +81,16 @@ final class Planned implements Prepared {
     return described;
   }
 
-  void replace(CachedPlan fresh) {
-    if (described && !shape(fresh).equals(shape(plan))) {
+  void become(Planned fresh) {
+    if (described && !shape(fresh.plan).equals(shape(plan))) {
       // pgJDBC and asyncpg prepare the statement again when they see this routine's name.
       throw new SqlException(
               SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type")
           .with('R', "RevalidateCachedQuery");
     }
-    plan = fresh;
+    recipe = fresh.recipe;
+    literals = fresh.literals;
+    plan = fresh.plan;
   }
 
   private static List<Field> shape(CachedPlan plan) {

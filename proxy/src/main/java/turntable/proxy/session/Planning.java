@@ -1,5 +1,6 @@
 package turntable.proxy.session;
 
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.ReadPoint;
@@ -13,6 +14,7 @@ import turntable.proxy.session.Planned.Recipe;
 import turntable.sql.SqlException;
 import turntable.sql.bind.Binder;
 import turntable.sql.parse.Parser;
+import turntable.sql.parse.Shape;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.syntax.Query;
 import turntable.sql.syntax.Statement;
@@ -40,17 +42,37 @@ final class Planning {
     this.transaction = session.transaction();
   }
 
-  /** The statement if its plan is cached, which spares parsing it. */
+  /**
+   * The statement, if a plan for its text is cached or it can share one with other literals. Null
+   * says to parse it.
+   */
   @Nullable Planned find(String text, List<SqlType> declared) {
     CachedPlan plan = cache.find(new PlanCache.Key(text, declared, session.scope()));
-    return plan == null ? null : new Planned(text, Recipe.of(text, declared), List.of(), plan);
+    if (plan != null) {
+      return new Planned(text, Recipe.of(text, declared), List.of(), plan);
+    }
+    return declared.isEmpty() ? byShape(text) : null;
+  }
+
+  /** Any error is left for the text as written to report, in its own terms. */
+  private @Nullable Planned byShape(String text) {
+    try {
+      Shape shape = Shape.of(text);
+      if (shape == null || shape.literals().isEmpty()) {
+        return null;
+      }
+      Recipe recipe = Recipe.of(shape.key().text(), shape.key().types());
+      CachedPlan plan = bind(recipe, null, transaction.entries());
+      List<Object> values = shape.values(plan.bound().parameters(), new StatementContext(session));
+      return values == null
+          ? null
+          : new Planned(text, recipe, Collections.unmodifiableList(values), plan);
+    } catch (SqlException _) {
+      return null;
+    }
   }
 
   Planned plan(String text, Statement.Plannable tree, List<SqlType> declared) {
-    return planAsWritten(text, tree, declared);
-  }
-
-  Planned planAsWritten(String text, Statement.Plannable tree, List<SqlType> declared) {
     Recipe recipe = Recipe.of(text, declared);
     return new Planned(text, recipe, List.of(), bind(recipe, tree));
   }
@@ -108,14 +130,21 @@ final class Planning {
   }
 
   private void rebind(Planned statement) {
-    Recipe recipe = statement.recipe();
-    List<SqlType> before = statement.plan().bound().parameters();
-    CachedPlan fresh = bind(recipe, null);
-    if ((statement.typesFixed() || statement.hasLiterals())
-        && !fresh.bound().parameters().equals(before)) {
-      fresh = bind(new Recipe(recipe.form(), before, recipe.aliases()), null);
+    Planned fresh = statement.hasLiterals() ? byShape(statement.text()) : null;
+    if (fresh == null) {
+      fresh =
+          plan(
+              statement.hasLiterals()
+                  ? Recipe.of(statement.text(), List.of())
+                  : statement.recipe());
     }
-    statement.replace(fresh);
+    if (statement.typesFixed() && !fresh.parameters().equals(statement.parameters())) {
+      fresh =
+          plan(
+              new Recipe(
+                  statement.recipe().form(), statement.parameters(), statement.recipe().aliases()));
+    }
+    statement.become(fresh);
   }
 
   /** An error is believed only if it also comes from entries that a read point has confirmed. */

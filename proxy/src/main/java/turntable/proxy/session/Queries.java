@@ -4,12 +4,16 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.ReadPoint;
 import turntable.proxy.dispatch.Invocation;
 import turntable.proxy.dispatch.Result;
 import turntable.proxy.dispatch.StalePlanException;
+import turntable.proxy.dispatch.Statement;
+import turntable.proxy.dispatch.Transaction;
 import turntable.proxy.plan.CachedPlan;
+import turntable.proxy.plan.ResultCache;
 import turntable.proxy.plan.Scope;
 import turntable.proxy.rows.RowSource;
 import turntable.proxy.session.Planning.Confirmed;
@@ -25,6 +29,8 @@ import turntable.sql.plan.Program;
 final class Queries {
   /** Each attempt follows a schema change that overtook the one before. */
   private static final int MAX_ATTEMPTS = 20;
+
+  private static final String SELECT = "SELECT ";
 
   private final Session session;
   private final Planning planning;
@@ -63,7 +69,7 @@ final class Queries {
     if (replacing) {
       return session.transaction().work().rewrite(confirmed.plan().statement(), invocation, point);
     }
-    try (Result result = confirmed.runner().run(confirmed.plan().statement(), invocation, point)) {
+    try (Result result = dispatch(confirmed, confirmed.plan().statement(), invocation)) {
       return result.count();
     }
   }
@@ -106,21 +112,42 @@ final class Queries {
       return new Answer(
           fields,
           new LocalQuery(session, this, confirmed).open(arguments, requireNonNull(fields)),
-          sent -> "SELECT " + sent);
+          sent -> SELECT + sent);
     }
     requireWritable(plan);
-    Result result =
-        confirmed
-            .runner()
-            .run(
-                plan.statement(),
-                invocation(arguments, call.binary(), null),
-                requireNonNull(confirmed.point()));
+    Invocation invocation = invocation(arguments, call.binary(), null);
     String tag = tag(plan.bound().program());
+    if (!plan.writes()) {
+      return new Answer(fields, read(confirmed, invocation), sent -> tag + sent);
+    }
+    Result result = dispatch(confirmed, plan.statement(), invocation);
     return new Answer(
-        fields,
-        RowSource.of(result::next, result::close),
-        sent -> tag + (tag.equals("SELECT ") ? sent : result.count()));
+        fields, RowSource.of(result), sent -> tag + (tag.equals(SELECT) ? sent : result.count()));
+  }
+
+  private RowSource read(Confirmed confirmed, Invocation invocation) {
+    Supplier<RowSource> engine =
+        () -> RowSource.of(dispatch(confirmed, confirmed.plan().statement(), invocation));
+    boolean cacheable =
+        session.settings().values().resultCache()
+            && !(confirmed.runner() instanceof Transaction)
+            && ResultCache.suits(confirmed.plan());
+    return cacheable
+        ? session
+            .services()
+            .results()
+            .read(
+                confirmed.plan(),
+                invocation,
+                requireNonNull(confirmed.point()),
+                session.roles().currentUser().id(),
+                engine)
+        : engine.get();
+  }
+
+  /** The one way from a session to an engine. */
+  Result dispatch(Confirmed confirmed, Statement statement, Invocation invocation) {
+    return confirmed.runner().run(statement, invocation, requireNonNull(confirmed.point()));
   }
 
   private void requireWritable(CachedPlan plan) {
@@ -132,7 +159,7 @@ final class Queries {
         session
             .transaction()
             .requireWritable(
-                tag(write).equals("SELECT ") ? "SELECT FOR UPDATE" : write.command().name());
+                tag(write).equals(SELECT) ? "SELECT FOR UPDATE" : write.command().name());
       }
     }
   }
@@ -140,14 +167,14 @@ final class Queries {
   /** The command tag without its count. */
   private static String tag(Program<Plan> program) {
     return switch (program) {
-      case Program.Read<Plan> _ -> "SELECT ";
+      case Program.Read<Plan> _ -> SELECT;
       case Program.Write<Plan> write ->
           switch (write.command()) {
             case INSERT -> "INSERT 0 ";
             case UPDATE -> "UPDATE ";
             case DELETE -> "DELETE ";
             case MERGE -> "MERGE ";
-            case LOCK, LOCK_NOWAIT, LOCK_SKIP_LOCKED -> "SELECT ";
+            case LOCK, LOCK_NOWAIT, LOCK_SKIP_LOCKED -> SELECT;
           };
     };
   }

@@ -11,6 +11,7 @@ import turntable.proxy.dispatch.Dispatcher;
 import turntable.proxy.mirror.Mirror;
 import turntable.proxy.mirror.Numbers;
 import turntable.proxy.plan.PlanCache;
+import turntable.proxy.plan.ResultCache;
 import turntable.proxy.spi.Procedure;
 import turntable.proxy.spi.SystemCatalog;
 
@@ -21,6 +22,7 @@ public record Services(
     Mirror mirror,
     Dispatcher dispatcher,
     PlanCache plans,
+    ResultCache results,
     SystemCatalog system,
     Resources kernel,
     Sessions sessions,

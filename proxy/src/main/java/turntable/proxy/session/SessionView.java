@@ -24,6 +24,11 @@ final class SessionView implements SessionInfo {
   }
 
   @Override
+  public @Nullable String tempSchema() {
+    return session.temporary().name();
+  }
+
+  @Override
   public int processId() {
     return session.processId();
   }

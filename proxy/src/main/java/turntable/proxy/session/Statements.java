@@ -46,7 +46,9 @@ final class Statements {
         .<Supplier<Prepared>>map(each ->
             () ->
                 withoutParameters(
-                    prepare(script.size() == 1 ? text : each.text(), each.tree(), List.of())))
+                    script.size() == 1
+                        ? prepare(text, each.tree(), List.of())
+                        : prepareOneOfMany(each)))
         .toList();
   }
 
@@ -139,6 +141,14 @@ final class Statements {
       case SchemaChange change -> schema.change(change, types, call);
       case AccessChange change -> schema.change(change, call);
     };
+  }
+
+  private Prepared prepareOneOfMany(Sourced<Statement> statement) {
+    Planned shared =
+        !transaction.failed() && statement.tree() instanceof Statement.Plannable
+            ? planning.find(statement.text(), List.of())
+            : null;
+    return shared != null ? shared : prepare(statement.text(), statement.tree(), List.of());
   }
 
   private Prepared prepare(String text, Statement tree, List<SqlType> declared) {

@@ -33,6 +33,9 @@ public interface SessionInfo {
   /** The schemas of the search path that exist, without the implicit ones. */
   List<String> schemas();
 
+  /** The stored name of the schema of this session's temporary tables, if it has made any. */
+  @Nullable String tempSchema();
+
   /** Whether a role has a right on a schema, table, view or sequence. */
   boolean allowed(Item role, Item object, Access.Privilege privilege);
 

@@ -1,0 +1,132 @@
+package turntable.proxy.plan;
+
+import static java.util.Objects.requireNonNull;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Engine;
+import turntable.catalog.api.ReadPoint;
+import turntable.proxy.dispatch.Invocation;
+import turntable.proxy.dispatch.Result.Chunk;
+import turntable.proxy.rows.RowSource;
+import turntable.sql.function.ScalarFunction;
+
+/**
+ * Small answers to plain reads. A key holds the versions that a confirmed read point gave, so an
+ * entry is never stale: after a write it is just not asked for again.
+ */
+public final class ResultCache {
+  /** Holds a dashboard's answer, while no export can push many of those out. */
+  private static final int MAX_RESULT_BYTES = 1 << 17;
+
+  /** An estimate of what an entry costs besides its rows. */
+  private static final int ENTRY_BYTES = 500;
+
+  private record Key(
+      Object plan,
+      List<@Nullable Object> parameters,
+      List<Long> versions,
+      @Nullable Engine forced,
+      long roleId,
+      ZoneId zone,
+      List<Boolean> binary) {}
+
+  private final Cache<Key, List<Chunk>> results;
+
+  public ResultCache(long maxBytes) {
+    results =
+        Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(maxBytes)
+            .weigher((Key key, List<Chunk> chunks) ->
+                ENTRY_BYTES
+                    + (int) size(key.parameters())
+                    + chunks.stream().mapToInt(chunk -> chunk.dataRows().length).sum())
+            .build();
+  }
+
+  /**
+   * Whether the answer depends on nothing that a key leaves out, provided that nothing is staged.
+   */
+  public static boolean suits(CachedPlan plan) {
+    ScalarFunction.Volatility volatility = plan.bound().volatility();
+    return !plan.writes()
+        && (volatility == ScalarFunction.Volatility.IMMUTABLE
+            || volatility == ScalarFunction.Volatility.ZONED);
+  }
+
+  /**
+   * The cached rows, or else those of {@code engine}, which are kept if they are read to their end.
+   */
+  public RowSource read(
+      CachedPlan plan,
+      Invocation invocation,
+      ReadPoint point,
+      long roleId,
+      Supplier<RowSource> engine) {
+    List<Long> versions = new ArrayList<>();
+    for (long id : plan.statement().tableIds()) {
+      versions.add(requireNonNull(point.tables().get(id)).version());
+    }
+    Key key =
+        new Key(
+            plan.stamp(),
+            invocation.parameters(),
+            versions,
+            invocation.forced(),
+            roleId,
+            invocation.zone(),
+            invocation.binary());
+    List<Chunk> cached = results.getIfPresent(key);
+    return cached != null ? RowSource.of(cached) : new Recording(key, engine.get());
+  }
+
+  /** For when an engine is found to have answered wrongly. */
+  public void clear() {
+    results.invalidateAll();
+  }
+
+  private static long size(@Nullable Object value) {
+    return switch (value) {
+      case String text -> 2L * text.length();
+      case byte[] bytes -> bytes.length;
+      case List<?> values -> values.stream().mapToLong(each -> 24 + size(each)).sum();
+      case null, default -> 0;
+    };
+  }
+
+  private final class Recording implements RowSource {
+    private final Key key;
+    private final RowSource rows;
+    private final List<Chunk> chunks = new ArrayList<>(1);
+    private long bytes;
+
+    Recording(Key key, RowSource rows) {
+      this.key = key;
+      this.rows = rows;
+      this.bytes = size(key.parameters());
+    }
+
+    @Override
+    public @Nullable Chunk next() {
+      Chunk chunk = rows.next();
+      bytes += chunk == null ? 0 : chunk.dataRows().length;
+      if (bytes <= MAX_RESULT_BYTES && chunk == null) {
+        results.put(key, List.copyOf(chunks));
+      } else if (bytes <= MAX_RESULT_BYTES) {
+        chunks.add(chunk);
+      }
+      return chunk;
+    }
+
+    @Override
+    public void close() {
+      rows.close();
+    }
+  }
+}
