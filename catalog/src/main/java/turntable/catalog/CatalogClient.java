@@ -34,7 +34,8 @@ public final class CatalogClient extends CommandCatalog implements AutoCloseable
   private final Heartbeats heartbeats;
   private final Runnable onClose;
 
-  CatalogClient(Transport transport, List<Address> members, Scheduler scheduler, Runnable onClose) {
+  private CatalogClient(
+      Transport transport, List<Address> members, Scheduler scheduler, Runnable onClose) {
     this.scheduler = scheduler;
     this.onClose = onClose;
     link = new LeaderLink(transport, scheduler, members);
@@ -57,6 +58,12 @@ public final class CatalogClient extends CommandCatalog implements AutoCloseable
         scheduler,
         () ->
             scheduler.schedule(() -> Thread.startVirtualThread(scheduler::close), LeaderLink.TICK));
+  }
+
+  /** A client that runs on the given thread and clock. */
+  public static CatalogClient connect(
+      Transport transport, List<Address> members, Scheduler scheduler) {
+    return new CatalogClient(transport, members, scheduler, () -> {});
   }
 
   private void tick() {

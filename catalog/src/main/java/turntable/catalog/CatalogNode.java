@@ -90,8 +90,8 @@ public final class CatalogNode implements AutoCloseable {
   }
 
   /**
-   * Completes when the member is closed or removed, and fails if a full disk or another failure
-   * stopped it.
+   * Completes when the member is closed, or removes itself as leader, and fails if a full disk or
+   * another failure stopped it.
    */
   public CompletableFuture<Method.Nothing> stopped() {
     return startup.stopped();

@@ -41,7 +41,7 @@ class CatalogNodeTest {
   private void startGroup(int size) throws IOException {
     group = new TestGroup(root, size);
     client = group.client(group.network());
-    assertThat(await(client.commit(Commits.create(new CommitId(0, ++unique), TABLE), soon())))
+    assertThat(await(client.commit(Commits.createTable(new CommitId(0, ++unique), TABLE), soon())))
         .isInstanceOf(Outcome.Committed.class);
   }
 

@@ -23,7 +23,7 @@ public final class Commits {
         new Entry.Name(Entry.Space.RELATION, 0, name), id, Entry.Kind.TABLE, 0, new byte[] {1});
   }
 
-  public static Commit create(CommitId id, long tableId) {
+  public static Commit createTable(CommitId id, long tableId) {
     return new Commit(
         id, List.of(), List.of(new EntryChange.Create(table(tableId, "t" + tableId), A)));
   }

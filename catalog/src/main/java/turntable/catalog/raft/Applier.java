@@ -102,7 +102,7 @@ final class Applier implements StateMachine, InternalCommitAware {
     return results;
   }
 
-  /** With no entries kept, a member that comes back never replays its own removal. */
+  /** With no entries kept, a new member starts from a snapshot, which names the group. */
   @Override
   public void onInternalCommit(long index) {
     thread.runOrThrow(() -> snapshotKeepingAfter(index, index));

@@ -35,6 +35,11 @@ final class Elections {
    */
   private static final int RECOVERY_TICKS = 4;
 
+  /**
+   * In the middle of a change, members can disagree on what a majority is. A recovery settles it.
+   */
+  private static final int STALEMATE_TICKS = 60;
+
   /** An operator's consent to lose data lapses after 30 s. */
   private static final int CONSENT_TICKS = 600;
 
@@ -52,6 +57,7 @@ final class Elections {
   private long nextAttemptTick;
   private int candidateTerm;
   private int failures;
+  private long leaderlessTicks;
   private long suspectTicks;
   private int suspectTerm;
   private List<Address> absent = List.of();
@@ -69,7 +75,9 @@ final class Elections {
   void tick(Standing self, List<Standing> others) {
     ticks++;
     clock.advance(1);
-    if (state.role() == RaftRole.LEADER) {
+    if (state.role() == RaftRole.LEADER && !mayLead()) {
+      node.toFollower(state.term());
+    } else if (state.role() == RaftRole.LEADER) {
       failures = 0;
       if (!node.demoteToFollowerIfQuorumHeartbeatTimeoutElapsed() && ticks % HEARTBEAT_TICKS == 0) {
         node.broadcastAppendEntriesRequest();
@@ -120,7 +128,10 @@ final class Elections {
   private void considerRecovery(Standing self, List<Standing> others) {
     List<Standing> present = Stream.concat(Stream.of(self), others.stream()).toList();
     int majority = Protocol.majorityOf(self.members().size());
-    if (present.stream().filter(each -> each.trust() != Trust.SUSPECT).count() >= majority) {
+    leaderlessTicks =
+        present.stream().allMatch(each -> each.leader() == null) ? leaderlessTicks + 1 : 0;
+    if (present.stream().filter(each -> each.trust() != Trust.SUSPECT).count() >= majority
+        && leaderlessTicks < STALEMATE_TICKS) {
       consentUntilTick = 0;
       suspectTicks = 0;
       return;
@@ -150,11 +161,10 @@ final class Elections {
       suspectTerm = state.term();
       suspectTicks = 0;
     } else if (++suspectTicks >= RECOVERY_TICKS
-        && state.role() != RaftRole.LEARNER
-        && self.members().contains(self.address())
+        && mayLead()
         && Collections.max(present, NEWEST_LOG).equals(self)) {
       node.toFollower(highestTerm(others));
-      if (others.isEmpty() && majority == 1) {
+      if (self.members().equals(List.of(self.address()))) {
         node.toSingletonLeader();
       } else {
         suspicion.openBallot(others);
@@ -168,6 +178,13 @@ final class Elections {
    */
   private static int copiesOfACommit(int members) {
     return members == 2 ? 2 : (members + 1) / 2;
+  }
+
+  /** A member whose removal has not committed may hold the newest log. */
+  private boolean mayLead() {
+    return state.role() != RaftRole.LEARNER
+        && (state.isVotingMember(state.localEndpoint())
+            || state.committedGroupMembers().isKnownMember(state.localEndpoint()));
   }
 
   private int highestTerm(List<Standing> others) {

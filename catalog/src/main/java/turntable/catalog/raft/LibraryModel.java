@@ -190,8 +190,7 @@ final class LibraryModel {
   static LogRecord.Item toItem(LogEntry entry) {
     Operation operation =
         entry.getOperation() instanceof UpdateRaftGroupMembersOp change
-            ? new Operation.ChangeMembers(
-                Seat.addressesOf(change.getMembers()), Seat.addressOf(change.getEndpoint()))
+            ? new Operation.ChangeMembers(Seat.addressesOf(change.getMembers()))
             : (Operation) entry.getOperation();
     return new LogRecord.Item(entry.getIndex(), entry.getTerm(), operation);
   }
@@ -199,15 +198,16 @@ final class LibraryModel {
   private static List<LogEntry> toEntries(List<LogRecord.Item> items) {
     List<LogEntry> entries = new ArrayList<>(items.size());
     for (LogRecord.Item item : items) {
+      // Told of a removal, the library would stop a member that replays its own and has since been
+      // added again.
       Object operation =
-          item.operation()
-                  instanceof Operation.ChangeMembers(List<Address> members, Address subject)
+          item.operation() instanceof Operation.ChangeMembers(List<Address> members)
               ? MODEL
                   .createUpdateRaftGroupMembersOpBuilder()
                   .setMembers(Seat.allOf(members))
                   .setVotingMembers(Seat.allOf(members))
-                  .setEndpoint(new Seat(subject))
-                  .setMode(mode(members.contains(subject)))
+                  .setEndpoint(new Seat(members.getFirst()))
+                  .setMode(mode(true))
                   .build()
               : item.operation();
       entries.add(

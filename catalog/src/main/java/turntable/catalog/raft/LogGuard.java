@@ -6,14 +6,18 @@ import io.microraft.impl.state.LeaderState;
 import io.microraft.impl.state.RaftState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import turntable.catalog.raft.Message.*;
+import turntable.catalog.raft.Message.Append;
+import turntable.catalog.raft.Message.Envelope;
+import turntable.catalog.raft.Message.Offer;
+import turntable.catalog.raft.Message.Refused;
+import turntable.catalog.raft.Message.Want;
 import turntable.catalog.store.LogRecord;
 import turntable.net.Address;
 
 /**
- * Adjusts arriving messages where the library would mishandle them: it counts answers from earlier
- * terms, never sends a follower again what it once acknowledged, searches for agreement one entry
- * at a time, and trips over entries that a follower has already committed.
+ * Adjusts arriving messages where the library assumes that logs never shrink. By itself it would
+ * never send a follower again what that follower once acknowledged, and would search for agreement
+ * one entry a round trip.
  */
 final class LogGuard {
   private final RaftState state;
@@ -24,27 +28,30 @@ final class LogGuard {
 
   /** The message to hand to the library, or null for none. */
   @Nullable Message admit(Envelope envelope) {
-    boolean current = envelope.term() == state.term();
-    boolean stale = envelope.term() < state.term();
-    return switch (envelope.message()) {
-      case Append append -> stale ? append : skipCommitted(append, envelope.term());
-      case Offer offer ->
-          !offer.fromLeader() ? null : stale ? offer : unlessHeld(offer, envelope.term());
-      case Refused refused -> current ? rewind(envelope.from(), refused) : stale ? null : refused;
-      case Appended appended -> current ? appended : null;
-      case Want want -> current && follower(envelope.from()) != null ? want : null;
-      case PreVote _, PreVoted _, Vote _, Voted _ -> envelope.message();
-    };
+    Message message = envelope.message();
+    if (envelope.term() < state.term()) {
+      return message;
+    }
+    if (message instanceof Append append) {
+      checkCommittedEntriesAgree(append, envelope.term());
+    }
+    if (message instanceof Offer offer) {
+      return offer.fromLeader() ? prepareFor(offer) : null;
+    }
+    if (message instanceof Refused refused && envelope.term() == state.term()) {
+      return rewind(envelope.from(), refused);
+    }
+    return message instanceof Want && follower(envelope.from()) == null ? null : message;
   }
 
-  private Append skipCommitted(Append append, int term) {
+  private void checkCommittedEntriesAgree(Append append, int term) {
     long committed = state.commitIndex();
-    if (committed == 0 || append.previousIndex() > committed) {
-      return append;
+    long overlap = committed - append.previousIndex();
+    if (committed == 0 || overlap < 0) {
+      return;
     }
     int committedTerm = termAt(committed);
     List<LogRecord.Item> entries = append.entries();
-    long overlap = committed - append.previousIndex();
     boolean differs =
         overlap <= entries.size()
             && committedTerm
@@ -53,25 +60,20 @@ final class LogGuard {
       throw new IllegalStateException(
           "this member holds commits that the others gave up in a forced recovery; move its directory aside and start it empty");
     }
-    return new Append(
-        committed,
-        committedTerm,
-        entries.subList((int) Math.min(overlap, entries.size()), entries.size()),
-        append.commitIndex(),
-        append.leaderLastIndex(),
-        append.flow());
   }
 
-  private Message unlessHeld(Offer offer, int term) {
+  private Message prepareFor(Offer offer) {
     long index = offer.header().index();
-    RaftLog log = state.log();
-    if (index <= state.commitIndex()
-        || (index <= log.lastLogOrSnapshotIndex() && termAt(index) == offer.header().term())) {
-      return skipCommitted(
-          new Append(index, offer.header().term(), List.of(), index, Long.MAX_VALUE, offer.flow()),
-          term);
+    if (index < state.commitIndex()) {
+      // The library would not answer, and the leader would go on offering.
+      return new Append(index, offer.header().term(), List.of(), index, index, offer.flow());
     }
-    if (index <= log.lastLogOrSnapshotIndex()) {
+    RaftLog log = state.log();
+    if (index > state.commitIndex()
+        && index <= log.lastLogOrSnapshotIndex()
+        && termAt(index) != offer.header().term()) {
+      // The library does this after saving the snapshot, so a crash could leave these entries to
+      // follow it.
       log.truncateEntriesFrom(index);
       if (state.effectiveGroupMembers().getLogIndex() >= index) {
         state.revertGroupMembers();

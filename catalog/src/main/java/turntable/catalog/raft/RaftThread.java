@@ -66,7 +66,7 @@ final class RaftThread implements RaftNodeExecutor {
     }
   }
 
-  /** For work that the library calls, since it would log a failure and carry on. */
+  /** For work that the library calls, since it would log some failures and carry on. */
   void runOrThrow(Task task) {
     run(task);
     if (isStopped()) {

@@ -198,6 +198,10 @@ public final class Replica {
       LOG.info("{} leads the catalog in term {}", Seat.addressOf(state.leader()), announcedTerm);
     }
     if (node.getStatus() == RaftNodeStatus.TERMINATED) {
+      if (members().contains(self)) {
+        throw new IllegalStateException(
+            "the Raft library stopped after a failure that it has logged");
+      }
       LOG.info("{} is no longer a member of the catalog", self);
       thread.stop();
     }

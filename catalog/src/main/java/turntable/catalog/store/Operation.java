@@ -14,8 +14,8 @@ public sealed interface Operation {
   /** Proof for the member with this incarnation that the log has grown since it started. */
   record Rejoin(long incarnation) implements Operation {}
 
-  /** {@code members} is the group after {@code subject} was added or removed. */
-  record ChangeMembers(List<Address> members, Address subject) implements Operation {}
+  /** The group after one member was added or removed. */
+  record ChangeMembers(List<Address> members) implements Operation {}
 
   /** About how much room it takes, in memory or on the wire. */
   default long weight() {

@@ -1,0 +1,141 @@
+package turntable.catalog.simulation;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import turntable.catalog.raft.Machine;
+import turntable.catalog.raft.Replica;
+import turntable.catalog.raft.Startup;
+import turntable.catalog.raft.Tuning;
+import turntable.catalog.server.CatalogService;
+import turntable.net.Address;
+import turntable.net.Transport;
+
+/** One machine that runs the real member, again and again, on whatever its disk then holds. */
+final class SimulatedMember {
+  final Address address;
+  private final World world;
+  private final SimulatedNetwork network;
+  private final List<Address> seeds;
+  private final Tuning tuning;
+  private final List<String> violations;
+  private final List<SimulatedDisk> backups = new ArrayList<>();
+  private SimulatedDisk disk = new SimulatedDisk();
+  private SimulatedProcess process;
+  private Replica replica;
+  private boolean lostData;
+
+  SimulatedMember(
+      Address address,
+      World world,
+      SimulatedNetwork network,
+      List<Address> seeds,
+      Tuning tuning,
+      List<String> violations) {
+    this.address = address;
+    this.world = world;
+    this.network = network;
+    this.seeds = seeds;
+    this.tuning = tuning;
+    this.violations = violations;
+    process = new SimulatedProcess(world);
+    process.kill();
+    lostData = !seeds.contains(address);
+    try {
+      if (!lostData) {
+        Startup.create(disk, seeds);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    backUp();
+  }
+
+  void startIfDown() {
+    if (!process.isDead()) {
+      return;
+    }
+    SimulatedProcess started = new SimulatedProcess(world);
+    process = started;
+    replica = null;
+    disk.failAfter(Long.MAX_VALUE);
+    Transport transport = network.attach(address, started);
+    try {
+      Startup startup =
+          new Startup(
+              new Machine(address, seeds, transport, started, disk, world.random.split(), tuning),
+              running -> {
+                replica = running;
+                CatalogService.serve(running, transport, started);
+              });
+      var _ = startup.ready().thenRun(() -> lostData = false);
+      var _ =
+          startup
+              .stopped()
+              .whenComplete((_, failure) -> {
+                started.kill();
+                if (failure != null && !(failure instanceof SimulatedDisk.Failure)) {
+                  violations.add(
+                      "crash: "
+                          + address
+                          + " stopped with "
+                          + failure
+                          + " at "
+                          + Arrays.toString(failure.getStackTrace()));
+                }
+              });
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  SimulatedProcess process() {
+    return process;
+  }
+
+  /** Null unless it is running. */
+  Replica replica() {
+    return process.isDead() ? null : replica;
+  }
+
+  boolean leads() {
+    return replica() != null && replica.standing().leads();
+  }
+
+  /** Whether its disk has been replaced or damaged since it last counted toward a majority. */
+  boolean lostData() {
+    return lostData;
+  }
+
+  void backUp() {
+    backups.add(disk.copy());
+  }
+
+  void losePower() {
+    process.kill();
+    disk.losePower(world.random);
+  }
+
+  void failDiskAfter(int writes) {
+    disk.failAfter(writes);
+  }
+
+  void loseData() {
+    process.kill();
+    lostData = true;
+    switch (world.random.nextInt(4)) {
+      case 0 -> disk = new SimulatedDisk();
+      case 1 -> disk.damage(world.random);
+      default -> disk = world.anyOf(backups).copy();
+    }
+  }
+
+  @Override
+  public String toString() {
+    return replica() == null
+        ? address + " is down"
+        : replica.standing() + " at position " + replica.state().position();
+  }
+}

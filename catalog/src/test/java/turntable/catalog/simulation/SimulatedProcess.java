@@ -1,0 +1,72 @@
+package turntable.catalog.simulation;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import turntable.catalog.host.Scheduler;
+
+/** One run of a program: it can be frozen and killed, and its timers run fast or slow. */
+final class SimulatedProcess implements Scheduler {
+  private final World world;
+  private final double timerRate;
+  private final Queue<Runnable> held = new ArrayDeque<>();
+  private boolean frozen;
+  private boolean dead;
+
+  SimulatedProcess(World world) {
+    this.world = world;
+    timerRate = world.oneIn(4) ? world.random.nextDouble(0.3, 1.5) : 1;
+  }
+
+  boolean isDead() {
+    return dead;
+  }
+
+  void kill() {
+    dead = true;
+  }
+
+  void freeze() {
+    frozen = true;
+  }
+
+  void thaw() {
+    frozen = false;
+    while (!held.isEmpty()) {
+      run(held.remove());
+    }
+  }
+
+  void run(Runnable task) {
+    if (frozen) {
+      held.add(task);
+    } else if (!dead) {
+      task.run();
+    }
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    schedule(task, Duration.ZERO);
+  }
+
+  @Override
+  public void schedule(Runnable task, Duration delay) {
+    world.at(world.now() + (long) (delay.toNanos() * timerRate), () -> run(task));
+  }
+
+  @Override
+  public void background(Runnable task) {
+    world.within(Duration.ofMillis(200), () -> run(task));
+  }
+
+  @Override
+  public long nanoTime() {
+    return world.now();
+  }
+
+  @Override
+  public long wallClockMillis() {
+    return (long) (world.now() * timerRate / 1_000_000);
+  }
+}

@@ -1,0 +1,155 @@
+package turntable.catalog.simulation;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import turntable.catalog.CatalogClient;
+import turntable.catalog.Commits;
+import turntable.catalog.api.CommitId;
+import turntable.catalog.api.Outcome;
+import turntable.catalog.api.ReadPoint;
+import turntable.catalog.raft.Replica;
+import turntable.catalog.raft.Tuning;
+import turntable.catalog.state.CatalogState;
+import turntable.catalog.state.Limits;
+import turntable.catalog.state.StateChunk;
+import turntable.net.Address;
+import turntable.net.Codec;
+import turntable.net.Deadline;
+
+/** One seeded run of the real members and clients: faults, then calm, then the checks. */
+final class Simulation {
+  private static final Duration STORM = Duration.ofSeconds(10);
+  private static final int MAX_CALM_SECONDS = 20;
+
+  /**
+   * Small enough that ids and keys are forgotten, tails fill, and snapshots and new files are
+   * frequent.
+   */
+  private static final Limits LIMITS = new Limits(60, 6, 4_000, 7_000);
+
+  private static final Codec<StateChunk> CHUNK = Codec.of(StateChunk.class);
+
+  record Report(List<String> violations, Map<String, Long> counts) {}
+
+  private final World world;
+  private final SimulatedNetwork network;
+  private final History history = new History();
+  private final List<String> violations = new ArrayList<>();
+  private final Map<String, Long> counts = new TreeMap<>();
+  private final List<SimulatedMember> members = new ArrayList<>();
+  private final List<Address> seeds;
+  private long ids;
+
+  private Simulation(long seed) {
+    world = new World(seed);
+    network = new SimulatedNetwork(world);
+    seeds = addresses("member", world.oneIn(3) ? 5 : 3);
+    Tuning tuning =
+        new Tuning(
+            LIMITS,
+            world.anyOf(List.of(40, 100, 2000)),
+            1 << 20,
+            world.anyOf(List.of(1000, 10_000)));
+    addresses("member", seeds.size() + 1)
+        .forEach(address ->
+            members.add(new SimulatedMember(address, world, network, seeds, tuning, violations)));
+  }
+
+  static Report run(long seed) {
+    return new Simulation(seed).run();
+  }
+
+  private Report run() {
+    members.subList(0, seeds.size()).forEach(SimulatedMember::startIfDown);
+    List<Address> clients = addresses("client", 3);
+    List<Worker> workers = new ArrayList<>();
+    CatalogClient client = null;
+    for (Address address : clients) {
+      SimulatedProcess process = new SimulatedProcess(world);
+      client =
+          CatalogClient.connect(
+              network.attach(address, process),
+              members.stream().map(member -> member.address).toList(),
+              process);
+      workers.add(new Worker(world, client, process, history, () -> ++ids));
+    }
+    for (long table : History.TABLES) {
+      var _ = client.commit(Commits.createTable(new CommitId(0, ++ids), table), deadline());
+    }
+    world.runFor(Duration.ofMillis(700));
+    workers.forEach(Worker::work);
+    Faults faults = new Faults(world, network, members, clients, client.administration(), counts);
+    faults.inject();
+    world.runFor(STORM);
+    faults.stop();
+    workers.forEach(Worker::stop);
+    settle(client);
+    history.heard.forEach(heard ->
+        counts.merge(
+            heard.outcome() instanceof Outcome.Rejected rejected
+                ? rejected.reason().name()
+                : heard.outcome().getClass().getSimpleName(),
+            1L,
+            Long::sum));
+    counts.put("read points", (long) history.reads.size());
+    counts.put("events", world.eventCount());
+    return new Report(violations, counts);
+  }
+
+  /** Once the faults stop, every member must rejoin without help and reach the same state. */
+  private void settle(CatalogClient client) {
+    for (int second = 0; second < MAX_CALM_SECONDS; second++) {
+      members.forEach(SimulatedMember::startIfDown);
+      CompletableFuture<ReadPoint> point = client.allTables(deadline());
+      world.runFor(Duration.ofSeconds(1));
+      Replica leader =
+          members.stream()
+              .filter(SimulatedMember::leads)
+              .map(SimulatedMember::replica)
+              .findFirst()
+              .orElse(null);
+      if (leader == null || !point.isDone() || point.isCompletedExceptionally()) {
+        continue;
+      }
+      List<Replica> group =
+          members.stream()
+              .filter(member -> leader.members().contains(member.address))
+              .map(SimulatedMember::replica)
+              .toList();
+      if (group.stream()
+          .allMatch(each ->
+              each != null
+                  && each.term().trusted()
+                  && each.state().position() == leader.state().position())) {
+        if (group.stream().map(each -> contentsOf(each.state())).distinct().count() > 1) {
+          violations.add("members differ: " + members);
+        }
+        History.TABLES.forEach(
+            table -> leader.state().tableLog(table, 0).ifPresent(history.logs::add));
+        new Checker(history, violations).check();
+        return;
+      }
+    }
+    violations.add("stuck: " + members);
+  }
+
+  private static List<String> contentsOf(CatalogState state) {
+    return state.snapshot().stream()
+        .map(chunk -> HexFormat.of().formatHex(CHUNK.toBytes(chunk)))
+        .toList();
+  }
+
+  private Deadline deadline() {
+    return new Deadline(world.now() + STORM.toNanos());
+  }
+
+  private static List<Address> addresses(String host, int count) {
+    return IntStream.rangeClosed(1, count).mapToObj(port -> new Address(host, port)).toList();
+  }
+}

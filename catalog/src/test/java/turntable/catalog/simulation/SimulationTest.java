@@ -1,0 +1,57 @@
+package turntable.catalog.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Runs fixed seeds. {@code -Dsimulation.first=N -Dsimulation.count=M} runs others, or replays one.
+ */
+class SimulationTest {
+  @Test
+  void promisesHoldUnderFaults() {
+    long first = Long.getLong("simulation.first", 0);
+    long count = Long.getLong("simulation.count", 150);
+    Map<String, Long> counts = new ConcurrentSkipListMap<>();
+    List<String> failures =
+        LongStream.range(first, first + count)
+            .parallel()
+            .boxed()
+            .flatMap(seed -> {
+              Simulation.Report report = Simulation.run(seed);
+              report.counts().forEach((what, times) -> counts.merge(what, times, Long::sum));
+              return report.violations().stream()
+                  .limit(1)
+                  .map(violation -> "seed " + seed + ": " + violation);
+            })
+            .toList();
+    System.out.println(count + " seeds: " + counts);
+    assertThat(failures).isEmpty();
+    if (count >= 100) {
+      assertThat(counts)
+          .containsKeys(
+              "FENCE",
+              "DISTRUSTED",
+              "SCHEMA",
+              "ROWS",
+              "FLOOR",
+              "ORDER",
+              "FILES",
+              "CANCELLED",
+              "Unknown",
+              "LOSE_DATA",
+              "changes of members done");
+    }
+  }
+
+  @Test
+  void aSeedReplaysExactly() {
+    for (long seed = 0; seed < 5; seed++) {
+      assertThat(Simulation.run(seed)).isEqualTo(Simulation.run(seed));
+    }
+  }
+}

@@ -1,0 +1,308 @@
+package turntable.catalog.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static turntable.catalog.Commits.A;
+import static turntable.catalog.Commits.B;
+import static turntable.catalog.Commits.createTable;
+import static turntable.catalog.Commits.link;
+import static turntable.catalog.Commits.part;
+import static turntable.catalog.Commits.table;
+import static turntable.catalog.Commits.write;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import turntable.catalog.api.Commit;
+import turntable.catalog.api.CommitId;
+import turntable.catalog.api.Engine;
+import turntable.catalog.api.Entry;
+import turntable.catalog.api.EntryChange;
+import turntable.catalog.api.EntryUpdates;
+import turntable.catalog.api.Outcome;
+import turntable.catalog.api.Outcome.Committed;
+import turntable.catalog.api.Outcome.Reason;
+import turntable.catalog.api.Outcome.Rejected;
+import turntable.catalog.api.Part;
+import turntable.catalog.api.Route;
+import turntable.catalog.api.TableHead;
+import turntable.catalog.api.TableLog;
+import turntable.catalog.state.Command.Result;
+import turntable.net.Codec;
+
+class CatalogStateTest {
+  private static final Limits LIMITS = new Limits(20, 4, 2_000, 3_000);
+  private static final byte[] NONE = {};
+
+  private CatalogState state = new CatalogState(LIMITS);
+  private long unique;
+
+  @BeforeEach
+  void createTables() {
+    commit(createTable(id(), 1));
+    commit(createTable(id(), 2));
+  }
+
+  private CommitId id() {
+    return new CommitId(state.position(), ++unique);
+  }
+
+  private TableHead head(long table) {
+    return state.allTables().tables().get(table);
+  }
+
+  private Outcome run(Command command) {
+    return ((Result.Ended) state.apply(command, 0)).outcome();
+  }
+
+  private Outcome commit(Commit commit) {
+    return run(new Command.Write(commit));
+  }
+
+  private Outcome commit(Part... parts) {
+    return commit(write(id(), parts));
+  }
+
+  private Outcome change(EntryChange... changes) {
+    return commit(new Commit(id(), List.of(), List.of(changes)));
+  }
+
+  private void flip(Engine to, boolean distrust) {
+    run(new Command.Flip(id(), new long[] {1}, to, distrust));
+  }
+
+  private boolean swap(byte[] expected, long version, byte[] next, long oldestFile) {
+    return ((Result.Swapped)
+            state.apply(new Command.SwapCheckpoint(1, expected, version, next, oldestFile), 0))
+        .done();
+  }
+
+  private static void committed(Outcome outcome, long... versions) {
+    assertThat(outcome)
+        .isInstanceOfSatisfying(
+            Committed.class, each -> assertThat(each.versions()).containsExactly(versions));
+  }
+
+  private static void rejected(Outcome outcome, Reason reason) {
+    assertThat(outcome)
+        .isInstanceOfSatisfying(
+            Rejected.class, each -> assertThat(each.reason()).isEqualTo(reason));
+  }
+
+  private static Part resealed(Part part, Route route, long oldestFile) {
+    return new Part(
+        part.tableId(),
+        route.engine(),
+        route.epoch(),
+        part.computedEpoch(),
+        part.definedAt(),
+        part.baseVersion(),
+        0,
+        0,
+        part.keys(),
+        oldestFile,
+        0,
+        "update",
+        0,
+        NONE);
+  }
+
+  @Test
+  void theFenceHoldsAfterFlippingBack() {
+    Part stale = part(head(1), 5);
+    flip(B, false);
+    rejected(commit(stale), Reason.FENCE);
+    flip(A, false);
+    rejected(commit(stale), Reason.FENCE);
+    committed(commit(resealed(stale, head(1).route(), Long.MAX_VALUE)), 3);
+    assertThat(state.totals().rejections()).isEqualTo(Map.of(Reason.FENCE, 2L));
+  }
+
+  @Test
+  void aFlipToTheOwnerChangesNothing() {
+    TableHead before = head(1);
+    flip(A, true);
+    assertThat(head(1)).isEqualTo(before);
+  }
+
+  @Test
+  void distrustedWorkCannotBeHandedOver() {
+    Part old = part(head(1), 5);
+    flip(B, true);
+    flip(A, false);
+    rejected(commit(resealed(old, head(1).route(), Long.MAX_VALUE)), Reason.DISTRUSTED);
+  }
+
+  @Test
+  void onlyTheSameKeyOfTheSameTableConflicts() {
+    TableHead base = head(1);
+    committed(commit(part(base, 5), part(head(2), 6)), 1, 1);
+    committed(commit(part(base, 6)), 2);
+    rejected(commit(part(head(2), 7), part(base, 5)), Reason.ROWS);
+    assertThat(head(2).version()).isEqualTo(1);
+  }
+
+  @Test
+  void aChainsOwnWriteDoesNotHideAnotherWriters() {
+    TableHead old = head(1);
+    commit(part(old, 5));
+    committed(commit(link(head(1), 9, 0, 5)), 2);
+    rejected(commit(link(old, 9, 1, 5)), Reason.ROWS);
+  }
+
+  @Test
+  void aRejectionOrCancelEndsTheChainButARepeatDoesNot() {
+    TableHead base = head(1);
+    Commit first = write(id(), link(base, 9, 0, 5));
+    committed(commit(first), 1);
+    committed(commit(first), 1);
+    committed(commit(link(base, 9, 1, 5)), 2);
+    Commit cancelled = write(id(), link(base, 9, 2, 5));
+    rejected(run(new Command.Resolve(cancelled.id())), Reason.CANCELLED);
+    rejected(commit(cancelled), Reason.CANCELLED);
+    rejected(commit(link(base, 9, 2, 5)), Reason.ORDER);
+    rejected(commit(link(base, 9, 3, 5)), Reason.ORDER);
+  }
+
+  @Test
+  void twoPartsForOneTableAreRefused() {
+    rejected(commit(part(head(1), 5), part(head(1), 5)), Reason.ORDER);
+  }
+
+  @Test
+  void forgottenKeysRaiseTheFloor() {
+    TableHead base = head(1);
+    commit(part(base, 5));
+    commit(part(head(2), 1, 2, 3, 4));
+    rejected(commit(part(base, 6)), Reason.FLOOR);
+    committed(commit(part(head(1), 5)), 2);
+  }
+
+  @Test
+  void aPartWithoutKeysNeedsTheHeadAndRaisesTheFloor() {
+    TableHead old = head(1);
+    commit(part(old, 5));
+    rejected(commit(link(old, 0, 0, (long[]) null)), Reason.ROWS);
+    TableHead base = head(1);
+    committed(commit(link(base, 0, 0, (long[]) null)), 2);
+    rejected(commit(part(base, 6)), Reason.FLOOR);
+  }
+
+  @Test
+  void anIdThatMayHaveBeenForgottenNeverApplies() {
+    Commit done = write(id(), part(head(1)));
+    commit(done);
+    for (int i = 0; i <= LIMITS.idPositions(); i++) {
+      run(new Command.Resolve(id()));
+    }
+    assertThat(commit(done)).isEqualTo(new Outcome.Unknown());
+    assertThat(run(new Command.Resolve(done.id()))).isEqualTo(new Outcome.Unknown());
+    assertThat(head(1).version()).isEqualTo(1);
+  }
+
+  @Test
+  void filesBehindTheHorizonAreRefused() {
+    assertThat(state.apply(new Command.AdvanceHorizon(Long.MAX_VALUE), 0))
+        .isEqualTo(new Result.Value(2));
+    assertThat(state.apply(new Command.AdvanceHorizon(1), 0)).isEqualTo(new Result.Value(2));
+    rejected(commit(resealed(part(head(1)), head(1).route(), 1)), Reason.FILES);
+    committed(commit(resealed(part(head(1)), head(1).route(), 2)), 1);
+    assertThat(swap(NONE, 1, new byte[] {1}, 1)).isFalse();
+  }
+
+  @Test
+  void aFullTailRefusesCommitsUntilItIsFlushedButNeverAFlip() {
+    while (commit(part(head(1))) instanceof Committed) {
+      assertThat(head(1).version()).isLessThan(20);
+    }
+    flip(B, false);
+    rejected(commit(part(head(1))), Reason.TAIL_FULL);
+    while (commit(part(head(2))) instanceof Committed) {
+      assertThat(head(2).version()).isLessThan(5);
+    }
+    assertThat(state.largestTails(5)).containsExactly(1, 2);
+    TableHead full = head(1);
+    assertThat(swap(NONE, full.version() - 1, new byte[] {1}, 9)).isTrue();
+    assertThat(swap(NONE, full.version() - 1, new byte[] {1}, 9)).isTrue();
+    assertThat(swap(NONE, full.version(), new byte[] {2}, 9)).isFalse();
+    assertThat(state.tableLog(1, 0).orElseThrow().tail())
+        .extracting(TableLog.Version::operation)
+        .containsExactly("route");
+    committed(commit(part(full)), full.version() + 1);
+  }
+
+  @Test
+  void oneCommitCreatesAndFillsOrRedefinesAndRewrites() {
+    TableHead unborn = new TableHead(3, 0, 0, new Route(A, 1, 1), 0);
+    committed(
+        commit(new Commit(id(), List.of(part(unborn, 1)), createTable(id(), 3).changes())), 1);
+    TableHead before = head(3);
+    committed(
+        commit(
+            new Commit(
+                id(),
+                List.of(part(before, 1)),
+                List.of(new EntryChange.Replace(table(3, "renamed"), before.definedAt())))),
+        2);
+    rejected(commit(part(before, 2)), Reason.SCHEMA);
+    committed(change(new EntryChange.Drop(3, head(3).definedAt())));
+    rejected(commit(part(before, 2)), Reason.SCHEMA);
+    assertThat(state.totals().tailBytes()).isZero();
+  }
+
+  @Test
+  void changesApplyTogetherOrNotAtAll() {
+    EntryUpdates before = state.entriesSince(0);
+    rejected(
+        change(
+            new EntryChange.Drop(1, 1),
+            new EntryChange.Create(table(3, "t1"), A),
+            new EntryChange.Create(table(4, "t2"), A)),
+        Reason.NAME_TAKEN);
+    rejected(change(new EntryChange.Drop(1, 1), new EntryChange.Require(2, 99)), Reason.SCHEMA);
+    assertThat(state.entriesSince(0).put()).containsExactlyInAnyOrderElementsOf(before.put());
+    assertThat(state.entry(table(0, "t1").name()).orElseThrow().id()).isEqualTo(1);
+    committed(change(new EntryChange.Drop(1, 1), new EntryChange.Create(table(3, "t1"), A)));
+    EntryUpdates updates = state.entriesSince(before.definitionsAt());
+    assertThat(updates.put()).extracting(Entry::id).containsExactly(3L);
+    assertThat(updates.dropped()).containsExactly(1);
+  }
+
+  @Test
+  void aParentOutlivesItsChildren() {
+    Entry schema =
+        new Entry(new Entry.Name(Entry.Space.SCHEMA, 0, "s"), 8, Entry.Kind.SCHEMA, 0, NONE);
+    Entry view =
+        new Entry(new Entry.Name(Entry.Space.RELATION, 8, "v"), 9, Entry.Kind.VIEW, 0, NONE);
+    rejected(change(new EntryChange.Create(view, A)), Reason.SCHEMA);
+    long at =
+        ((Committed) change(new EntryChange.Create(schema, A), new EntryChange.Create(view, A)))
+            .position();
+    rejected(change(new EntryChange.Drop(8, at)), Reason.NOT_EMPTY);
+    committed(change(new EntryChange.Drop(9, at), new EntryChange.Drop(8, at)));
+  }
+
+  @Test
+  void aCounterNeverWraps() {
+    assertThat(state.apply(new Command.Reserve(1, Long.MAX_VALUE), 0))
+        .isEqualTo(new Result.Value(0));
+    assertThat(state.apply(new Command.Reserve(1, 1), 0)).isInstanceOf(Result.Invalid.class);
+  }
+
+  @Test
+  void aSnapshotKeepsIdsKeysAndChainsAndIgnoresLaterCommits() {
+    TableHead base = head(1);
+    Commit first = write(id(), link(base, 9, 0, 5));
+    commit(first);
+    List<StateChunk> snapshot = state.snapshot();
+    commit(link(base, 9, 1, 5));
+    Codec<StateChunk> codec = Codec.of(StateChunk.class);
+    state =
+        new CatalogState(
+            LIMITS, snapshot.stream().map(chunk -> codec.fromBytes(codec.toBytes(chunk))).toList());
+    committed(commit(first), 1);
+    rejected(commit(part(base, 5)), Reason.ROWS);
+    committed(commit(link(base, 9, 1, 5)), 2);
+    assertThat(state.entriesSince(1).complete()).isTrue();
+  }
+}
