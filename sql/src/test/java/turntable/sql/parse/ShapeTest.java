@@ -12,18 +12,18 @@ import turntable.sql.type.SqlType;
 class ShapeTest {
   @ParameterizedTest
   @CsvSource(
-      delimiter = '#',
+      delimiter = '@',
       quoteCharacter = '`',
       textBlock =
           """
-          SELECT a, 1 FROM t WHERE id = 7 AND s = 'x' ORDER BY 1 LIMIT 5; # SELECT a, 1 FROM t WHERE id = $1 AND s = $2 ORDER BY 1 LIMIT $3 # [7, x, 5]
-          UPDATE t SET n = n + -3, m = m - 4 WHERE id IN (1, 2)           # UPDATE t SET n = n + $1, m = m - $2 WHERE id IN ( $3, $4)       # [-3, 4, 1, 2]
-          INSERT INTO t VALUES (1, 'it''s', f(2)) RETURNING 3 + 4         # INSERT INTO t VALUES ( $1, $2, f(2)) RETURNING 3 + 4            # [1, it's]
-          SELECT a + 1 FROM t WHERE d > date '2024-01-01' GROUP BY a + 1  # SELECT a + 1 FROM t WHERE d > $1::date GROUP BY a + 1           # [2024-01-01]
-          SELECT 1 WHERE x::numeric(5, 2) = -1::int2 AND i > interval '1' # SELECT 1 WHERE x::numeric(5, 2) = -1::int2 AND i > interval '1' # []
-          SELECT 1 FROM t ORDER BY t.where, 1, set, 1                     # SELECT 1 FROM t ORDER BY t.where, 1, set, 1                     # []
-          SELECT 1 WHERE a IN (SELECT b FROM u WHERE c = 2 GROUP BY 1, 1) # SELECT 1 WHERE a IN (SELECT b FROM u WHERE c = $1 GROUP BY 1, 1) # [2]
-          SELECT 1 WHERE a='x'and b BETWEEN.5 AND 2                       # SELECT 1 WHERE a= $1 and b BETWEEN $2 AND $3                    # [x, .5, 2]
+          SELECT a, 1 FROM t WHERE id = 7 AND s = 'x' ORDER BY 1 LIMIT 5; @ SELECT a, 1 FROM t WHERE id = $1 AND s = $2 ORDER BY 1 LIMIT $3 @ [7, x, 5]
+          UPDATE t SET n = n + -3, m = m - 4 WHERE id IN (1, 2)           @ UPDATE t SET n = n + $1, m = m - $2 WHERE id IN ( $3, $4)       @ [-3, 4, 1, 2]
+          INSERT INTO t VALUES (1, 'it''s', f(2)) RETURNING 3 + 4         @ INSERT INTO t VALUES ( $1, $2, f(2)) RETURNING 3 + 4            @ [1, it's]
+          SELECT a + 1 FROM t WHERE d > date '2024-01-01' GROUP BY a + 1  @ SELECT a + 1 FROM t WHERE d > $1::date GROUP BY a + 1           @ [2024-01-01]
+          SELECT 1 WHERE x::numeric(5, 2) = -1::int2 AND i > interval '1' @ SELECT 1 WHERE x::numeric(5, 2) = -1::int2 AND i > interval '1' @ []
+          SELECT 1 FROM t ORDER BY t.where, 1, set, 1                     @ SELECT 1 FROM t ORDER BY t.where, 1, set, 1                     @ []
+          SELECT 1 WHERE a IN (SELECT b FROM u WHERE c = 2 GROUP BY 1, 1) @ SELECT 1 WHERE a IN (SELECT b FROM u WHERE c = $1 GROUP BY 1, 1) @ [2]
+          SELECT 1 WHERE a='x'and b BETWEEN.5 AND 2                       @ SELECT 1 WHERE a= $1 and b BETWEEN $2 AND $3                    @ [x, .5, 2]
           """)
   void liftsOnlyWhereAParameterMeansTheSame(String statement, String lifted, String literals) {
     Shape shape = requireNonNull(Shape.of(statement));
