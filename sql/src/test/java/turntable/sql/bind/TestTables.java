@@ -1,24 +1,36 @@
 package turntable.sql.bind;
 
 import java.util.ArrayList;
-import turntable.sql.plan.BoundStatement;
-import turntable.sql.schema.Definition;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import turntable.sql.schema.Namespace;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.parse.Parser;
+import turntable.sql.plan.BoundStatement;
+import turntable.sql.schema.Definition;
+import turntable.sql.schema.Namespace;
 import turntable.sql.schema.Relation;
-import turntable.sql.type.SqlType;
 import turntable.sql.syntax.Statement;
+import turntable.sql.type.SqlType;
 
 /** A few tables for binding against, each keyed by its first column. */
 public final class TestTables implements Namespace {
   private final Map<String, Relation> tables = new HashMap<>();
 
   public TestTables() {
-    add("t", "id int", "n numeric(10,2)", "s text", "v varchar(5)", "b bool", "d date", "z timestamptz", "big bigint", "sm smallint", "f float8", "j json");
+    add(
+        "t",
+        "id int",
+        "n numeric(10,2)",
+        "s text",
+        "v varchar(5)",
+        "b bool",
+        "d date",
+        "z timestamptz",
+        "big bigint",
+        "sm smallint",
+        "f float8",
+        "j json");
     add("u", "id int", "t_id int", "s text");
     add("g", "id int");
   }
@@ -28,15 +40,37 @@ public final class TestTables implements Namespace {
     for (String definition : definitions) {
       String[] parts = definition.split(" ", 2);
       SqlType type = Binder.resolveType(Parser.parseTypeName(parts[1]));
-      columns.add(new Definition.TableColumn(columns.size() + 1, parts[0], type, columns.isEmpty(), null, Definition.Identity.NONE, null));
+      columns.add(
+          new Definition.TableColumn(
+              columns.size() + 1,
+              parts[0],
+              type,
+              columns.isEmpty(),
+              null,
+              Definition.Identity.NONE,
+              null));
     }
     Definition.Key key = new Definition.Key(name + "_pkey", List.of(1));
-    tables.put(name, new Relation(tables.size() + 1, "public", name, new Definition.Table(columns, key, List.of(), List.of(), columns.size() + 1)));
+    tables.put(
+        name,
+        new Relation(
+            tables.size() + 1,
+            "public",
+            name,
+            new Definition.Table(columns, key, List.of(), List.of(), columns.size() + 1)));
   }
 
-  @Override public @Nullable Relation find(String schema, String name) { return schema.equals("public") ? tables.get(name) : null; }
+  @Override
+  public @Nullable Relation find(String schema, String name) {
+    return schema.equals("public") ? tables.get(name) : null;
+  }
 
-  @Override public List<String> searchPath() { return List.of("pg_catalog", "public"); }
+  @Override
+  public List<String> searchPath() {
+    return List.of("pg_catalog", "public");
+  }
 
-  BoundStatement bind(String statement) { return Binder.bind((Statement.Plannable) Parser.parseStatement(statement), this, List.of()); }
+  BoundStatement bind(String statement) {
+    return Binder.bind((Statement.Plannable) Parser.parseStatement(statement), this, List.of());
+  }
 }
