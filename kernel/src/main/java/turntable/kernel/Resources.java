@@ -1,15 +1,29 @@
 package turntable.kernel;
 
 import java.nio.file.Path;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** The memory, scratch disk and spare threads that all the queries on one node share. */
 public final class Resources implements AutoCloseable {
+  /** An operator holds this much without asking, so short statements neither contend nor spill. */
+  private static final long UNCOUNTED_BYTES = 4 << 20;
+
+  /** More streams than threads even out streams of unequal cost. */
+  private static final int STREAMS_PER_THREAD = 3;
+
+  private static final int IDLE_SECONDS = 30;
+
   private final long memoryBytes;
   private final Path spillDirectory;
   private final int threads;
+  private final AtomicLong reservedBytes = new AtomicLong();
+  private final ThreadPoolExecutor helpers;
 
   /**
-   * @param memoryBytes what sorts, joins and aggregates may hold together before they spill
+   * @param memoryBytes what sorts, joins and aggregates may hold together
    * @param threads how many threads may help large queries; with 0, each runs on its caller's
    *     thread alone
    */
@@ -17,6 +31,17 @@ public final class Resources implements AutoCloseable {
     this.memoryBytes = memoryBytes;
     this.spillDirectory = spillDirectory;
     this.threads = threads;
+    // No queue: a query that finds no free helper does the work itself, and never waits for another
+    // query.
+    this.helpers =
+        new ThreadPoolExecutor(
+            0,
+            Math.max(threads, 1),
+            IDLE_SECONDS,
+            TimeUnit.SECONDS,
+            new SynchronousQueue<>(),
+            Thread.ofPlatform().daemon().name("query-helper-", 0).factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
   }
 
   /** A quarter of the heap, and helpers for half of the cores. */
@@ -32,10 +57,6 @@ public final class Resources implements AutoCloseable {
         Runtime.getRuntime().maxMemory() / 4, Path.of(System.getProperty("java.io.tmpdir")), 0);
   }
 
-  public long memoryBytes() {
-    return memoryBytes;
-  }
-
   public Path spillDirectory() {
     return spillDirectory;
   }
@@ -44,6 +65,40 @@ public final class Resources implements AutoCloseable {
     return threads;
   }
 
+  public int maxStreams() {
+    return threads == 0 ? 1 : (threads + 1) * STREAMS_PER_THREAD;
+  }
+
+  public long uncountedBytes() {
+    return Math.min(UNCOUNTED_BYTES, memoryBytes / 16);
+  }
+
+  /** The memory that running queries hold. */
+  public long reservedBytes() {
+    return reservedBytes.get();
+  }
+
+  /**
+   * Takes memory if there is enough. State that can spill leaves a quarter for essential state,
+   * which cannot.
+   */
+  public boolean reserve(long bytes, boolean essential) {
+    long limit = essential ? memoryBytes : memoryBytes - memoryBytes / 4;
+    return reservedBytes.getAndUpdate(held -> held + bytes <= limit ? held + bytes : held) + bytes
+        <= limit;
+  }
+
+  public void release(long bytes) {
+    reservedBytes.addAndGet(-bytes);
+  }
+
+  /** Runs the work on a helper thread if one is free, and otherwise not at all. */
+  public void offer(Runnable work) {
+    helpers.execute(work);
+  }
+
   @Override
-  public void close() {}
+  public void close() {
+    helpers.shutdown();
+  }
 }

@@ -1,0 +1,73 @@
+package turntable.kernel.aggregate;
+
+import org.jspecify.annotations.Nullable;
+import turntable.kernel.vector.Batch;
+import turntable.kernel.vector.Batches;
+import turntable.kernel.vector.Form;
+import turntable.kernel.vector.Vector;
+import turntable.kernel.vector.VectorBuilder;
+import turntable.sql.function.AggregateFunction;
+import turntable.sql.function.AggregateFunction.Accumulator;
+import turntable.sql.type.Environment;
+
+/** The function's own accumulator for each group, given every row in order. */
+final class Accumulators implements States {
+  private static final int BYTES_PER_GROUP = 96;
+
+  private final AggregateFunction function;
+  private final Environment environment;
+
+  /** Whether the state grows with its input, as that of array_agg or of a percentile does. */
+  private final boolean collects;
+
+  private @Nullable Object[] accumulators = {};
+  private long collectedBytes;
+
+  Accumulators(AggregateFunction function, Environment environment) {
+    this.function = function;
+    this.environment = environment;
+    collects =
+        function.intrinsic() == AggregateFunction.Intrinsic.NONE
+            && Form.of(function.result()) == Form.BOXED;
+  }
+
+  @Override
+  public void add(int[] groups, int groupCount, Vector[] arguments, int size) {
+    accumulators = States.sized(accumulators, groupCount);
+    @Nullable Object[] values = new Object[arguments.length];
+    for (int row = 0; row < size; row++) {
+      for (int i = 0; i < values.length; i++) {
+        values[i] = arguments[i].get(row);
+      }
+      of(groups[row]).add(values, environment);
+    }
+    if (collects) {
+      collectedBytes += Batches.bytes(new Batch(arguments, size));
+    }
+  }
+
+  private Accumulator of(int group) {
+    if (accumulators[group] instanceof Accumulator accumulator) {
+      return accumulator;
+    }
+    Accumulator accumulator = function.accumulator().get();
+    accumulators[group] = accumulator;
+    return accumulator;
+  }
+
+  @Override
+  public Vector finish(int groupCount) {
+    accumulators = States.sized(accumulators, groupCount);
+    VectorBuilder results = new VectorBuilder(function.result(), groupCount);
+    for (int group = 0; group < groupCount; group++) {
+      results.append(of(group).result(environment));
+      accumulators[group] = null;
+    }
+    return results.build();
+  }
+
+  @Override
+  public long bytes() {
+    return (long) BYTES_PER_GROUP * accumulators.length + collectedBytes;
+  }
+}

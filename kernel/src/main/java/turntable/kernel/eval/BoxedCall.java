@@ -1,0 +1,96 @@
+package turntable.kernel.eval;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import turntable.kernel.hash.Dictionary;
+import turntable.kernel.hash.KeyTable;
+import turntable.kernel.runtime.Rows;
+import turntable.kernel.runtime.Run;
+import turntable.kernel.vector.Form;
+import turntable.kernel.vector.RowOrder;
+import turntable.kernel.vector.Vector;
+import turntable.kernel.vector.VectorBuilder;
+import turntable.kernel.vector.Vectors;
+import turntable.sql.function.ScalarFunction;
+import turntable.sql.type.Environment;
+import turntable.sql.type.SqlType;
+
+/** A call that runs the function's body on each row. */
+final class BoxedCall implements Evaluator {
+  /** Looking for repeated arguments pays only in a batch at least this large. */
+  private static final int MIN_ROWS_TO_SHARE = 128;
+
+  private static final int SAMPLE_ROWS = 64;
+
+  private final ScalarFunction function;
+  private final List<Evaluator> arguments;
+  private final Form form;
+
+  /** The only argument that differs between rows, or -1. */
+  private final int varying;
+
+  BoxedCall(ScalarFunction function, List<Evaluator> arguments) {
+    this.function = function;
+    this.arguments = arguments;
+    this.form = Form.of(function.result());
+    int[] varied =
+        IntStream.range(0, arguments.size())
+            .filter(i -> !(arguments.get(i) instanceof Invariant))
+            .toArray();
+    this.varying =
+        varied.length == 1 && function.volatility() != ScalarFunction.Volatility.VOLATILE
+            ? varied[0]
+            : -1;
+  }
+
+  @Override
+  public Vector evaluate(Rows rows, Run run) {
+    return apply(Evaluator.evaluateAll(arguments, rows, run), rows.size(), run);
+  }
+
+  Vector apply(Vector[] vectors, int size, Run run) {
+    if (varying < 0 || size < MIN_ROWS_TO_SHARE || !repeats(vectors[varying])) {
+      return applyToEach(vectors, size, run);
+    }
+    KeyTable distinct = new KeyTable(List.of(function.parameters().get(varying)), true);
+    Rows column = new Rows(new Vector[] {vectors[varying]}, size);
+    int[] ids = distinct.ids(column, true);
+    Vector[] shared = vectors.clone();
+    shared[varying] = KeyTable.firstRows(column, ids, 0).column(0);
+    return Vectors.gather(applyToEach(shared, distinct.size(), run), ids, size);
+  }
+
+  /**
+   * Whether a sample shows few distinct values, in a type whose equal values cannot be told apart.
+   */
+  private boolean repeats(Vector vector) {
+    if (function.parameters().size() != arguments.size()) {
+      return false;
+    }
+    SqlType type = function.parameters().get(varying);
+    boolean longs = Form.of(type) == Form.LONGS && vector instanceof Vector.Longs;
+    if (!longs && !RowOrder.hasPlainEquality(type)) {
+      return false;
+    }
+    Dictionary sample = Dictionary.of(type, true);
+    int[] _ = sample.ids(Vectors.slice(vector, 0, SAMPLE_ROWS), true);
+    return sample.size() < SAMPLE_ROWS * 7 / 8;
+  }
+
+  private Vector applyToEach(Vector[] vectors, int size, Run run) {
+    VectorBuilder results = new VectorBuilder(form, size);
+    ScalarFunction.Body body = function.body();
+    Environment environment = run.environment();
+    @Nullable Object[] values = new Object[vectors.length];
+    for (int row = 0; row < size; row++) {
+      boolean anyNull = false;
+      for (int i = 0; i < values.length; i++) {
+        values[i] = vectors[i].get(row);
+        anyNull |= values[i] == null;
+      }
+      results.append(anyNull && function.strict() ? null : body.apply(values, environment));
+    }
+    return results.build();
+  }
+}

@@ -1,0 +1,143 @@
+package turntable.kernel.eval;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import turntable.kernel.runtime.Operator;
+import turntable.kernel.runtime.RowStream;
+import turntable.kernel.runtime.Rows;
+import turntable.kernel.runtime.Run;
+import turntable.kernel.runtime.Slot;
+import turntable.kernel.vector.Batch;
+import turntable.kernel.vector.Batches;
+import turntable.kernel.vector.Form;
+import turntable.kernel.vector.Vector;
+import turntable.kernel.vector.VectorBuilder;
+import turntable.kernel.vector.Vectors;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.plan.Expr;
+import turntable.sql.plan.Expr.Comparison;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeCodec;
+
+/** Evaluates the subqueries that did not become joins. */
+final class Subquery {
+  /** Bounds the memory of a cache of results, which starts again when it is full. */
+  private static final int MAX_CACHED_RESULTS = 20_000;
+
+  private Subquery() {}
+
+  /**
+   * What an expression makes of its subquery's rows: a way to evaluate it over the rows that it
+   * compares, if any.
+   */
+  interface Summary {
+    Vector over(Rows values);
+  }
+
+  static Summary summarise(Expr expr, Operator query, Run run) {
+    if (expr instanceof Expr.CompareSubquery compare) {
+      return quantified(compare, query.open(run), run);
+    }
+    RowStream stream = query.open(run);
+    Rows first = stream.next();
+    if (expr instanceof Expr.ScalarSubquery
+        && first != null
+        && (first.size() > 1 || stream.next() != null)) {
+      throw new SqlException(
+          SqlState.CARDINALITY_VIOLATION,
+          "more than one row returned by a subquery used as an expression");
+    }
+    Object value =
+        expr instanceof Expr.Exists
+            ? Boolean.valueOf(first != null)
+            : first == null ? null : first.column(0).get(0);
+    return values -> Vectors.constant(expr.type(), value, values.size());
+  }
+
+  private static Summary quantified(Expr.CompareSubquery compare, RowStream stream, Run run) {
+    List<SqlType> types = compare.values().stream().map(Expr::type).toList();
+    if (compare.comparison() == Comparison.EQUAL && !compare.all()) {
+      Members members = new Members(types, run);
+      stream.forEach(members::add);
+      return members::contain;
+    }
+    Comparer comparer = Comparer.of(compare.comparison(), types.getFirst());
+    List<@Nullable Object> extremes = extremes(stream, comparer.codec());
+    return values -> {
+      VectorBuilder results = new VectorBuilder(Form.BOOLEANS, values.size());
+      for (int row = 0; row < values.size(); row++) {
+        results.append(comparer.quantify(compare.all(), values.column(0).get(row), extremes));
+      }
+      return results.build();
+    };
+  }
+
+  /**
+   * The least value, the greatest and a NULL if there is one. They decide every comparison but =
+   * ANY and its negation.
+   */
+  private static List<@Nullable Object> extremes(RowStream stream, TypeCodec codec) {
+    TreeSet<@Nullable Object> kept = new TreeSet<>(Comparator.nullsLast(codec::compare));
+    stream.forEach(rows -> {
+      for (int row = 0; row < rows.size(); row++) {
+        kept.add(rows.column(0).get(row));
+        if (kept.size() > 3) {
+          kept.remove(kept.higher(kept.first()));
+        }
+      }
+    });
+    return new ArrayList<>(kept);
+  }
+
+  /**
+   * Runs its query again for each row.
+   *
+   * @param outer the columns that the query reads from the row
+   * @param cache where results are kept by those columns and the compared values, or null if they
+   *     may not be
+   */
+  record Correlated(
+      Expr expr,
+      Operator query,
+      int slots,
+      List<Evaluator> outer,
+      List<Evaluator> compared,
+      @Nullable Slot cache)
+      implements Evaluator {
+    @Override
+    public Vector evaluate(Rows rows, Run run) {
+      Batch bindings = new Batch(Evaluator.evaluateAll(outer, rows, run), rows.size());
+      Batch values = new Batch(Evaluator.evaluateAll(compared, rows, run), rows.size());
+      Batch keys = Batches.beside(bindings, values);
+      // Java's equality is wanted here, as it tells 1.0 from 1.00.
+      Map<List<@Nullable Object>, Vector> known =
+          cache == null ? new HashMap<>() : run.once(cache, _ -> new ConcurrentHashMap<>());
+      VectorBuilder results = new VectorBuilder(expr.type(), rows.size());
+      for (int row = 0; row < rows.size(); row++) {
+        List<@Nullable Object> key = Arrays.asList(Batches.row(keys, row));
+        Vector result = known.get(key);
+        if (result == null) {
+          try (Run nested = run.nest(Batches.row(bindings, row), slots)) {
+            result = summarise(expr, query, nested).over(Rows.of(Batches.slice(values, row, 1)));
+          }
+          if (known.size() >= MAX_CACHED_RESULTS) {
+            known.clear();
+          }
+          if (cache != null) {
+            known.put(key, result);
+          }
+        }
+        results.append(result, 0);
+      }
+      return results.build();
+    }
+  }
+}

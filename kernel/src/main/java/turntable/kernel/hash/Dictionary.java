@@ -1,0 +1,55 @@
+package turntable.kernel.hash;
+
+import java.util.List;
+import turntable.kernel.vector.Form;
+import turntable.kernel.vector.Vector;
+import turntable.sql.type.SqlType;
+
+/** The distinct values of one column. NULL counts as a value only if the dictionary was made so. */
+public abstract sealed class Dictionary permits LongDictionary, BoxedDictionary {
+  public static final int ABSENT = LongIds.ABSENT;
+
+  private final boolean nullIsValue;
+  private int nullId = ABSENT;
+  private int size;
+
+  Dictionary(boolean nullIsValue) {
+    this.nullIsValue = nullIsValue;
+  }
+
+  public static Dictionary of(SqlType type, boolean nullIsValue) {
+    return Form.of(type) == Form.LONGS
+        ? new LongDictionary(nullIsValue)
+        : new BoxedDictionary(type, nullIsValue);
+  }
+
+  /**
+   * Each row's id. A value not seen before gets the next id if {@code add}, and is otherwise
+   * ABSENT.
+   */
+  public abstract int[] ids(Vector vector, boolean add);
+
+  /** The values other than NULL, in ascending order. */
+  public abstract List<Object> sortedValues();
+
+  public abstract long bytes();
+
+  public final int size() {
+    return size;
+  }
+
+  final int idOfNull(boolean add) {
+    if (add && nullIsValue && nullId == ABSENT) {
+      nullId = size++;
+    }
+    return nullId;
+  }
+
+  /** Notes an id that was just found or given out. */
+  final int seen(int id) {
+    if (id == size) {
+      size++;
+    }
+    return id;
+  }
+}

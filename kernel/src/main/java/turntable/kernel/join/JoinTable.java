@@ -1,0 +1,129 @@
+package turntable.kernel.join;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import turntable.kernel.eval.Selection;
+import turntable.kernel.hash.KeyTable;
+import turntable.kernel.runtime.Operator;
+import turntable.kernel.runtime.Reservation;
+import turntable.kernel.runtime.RowStream;
+import turntable.kernel.runtime.Rows;
+import turntable.kernel.runtime.Run;
+import turntable.kernel.spill.Spool;
+import turntable.kernel.vector.Batch;
+import turntable.kernel.vector.Batches;
+
+/** The build side in memory: its rows, chained by key. Many threads may probe it. */
+final class JoinTable {
+  static final int END = -1;
+
+  /** For each row and key column: its share of the hash table and the chains. */
+  private static final int BYTES_PER_KEY = 56;
+
+  final JoinSpec spec;
+  final KeyTable keys;
+
+  /** For an outer join, one more row follows, all NULL. */
+  final Batch rows;
+
+  final int size;
+
+  /** The first row with each key. */
+  final int[] first;
+
+  /** The next row with the same key. */
+  final int[] next;
+
+  /** Threads only ever set these, and they are read after the last has finished. */
+  final boolean[] matched;
+
+  private final Reservation memory;
+
+  JoinTable(JoinSpec spec, List<Batch> batches, Reservation memory) {
+    this.spec = spec;
+    this.memory = memory;
+    List<Batch> parts = new ArrayList<>(batches);
+    int padding = spec.mode().returnsPairs() && spec.mode().keepsUnmatchedProbes() ? 1 : 0;
+    if (padding > 0 || parts.isEmpty()) {
+      parts.add(JoinSpec.nullRows(spec.buildTypes(), padding));
+    }
+    rows = Batches.concat(parts);
+    size = rows.size() - padding;
+    keys = new KeyTable(spec.keyTypes(), spec.nullsMatch());
+    next = keys.ids(Rows.of(Batches.slice(rows, 0, size)), true);
+    first = new int[keys.size()];
+    Arrays.fill(first, END);
+    for (int row = size - 1; row >= 0; row--) {
+      int id = next[row];
+      if (id >= 0) {
+        next[row] = first[id];
+        first[id] = row;
+      }
+    }
+    matched = new boolean[spec.mode().tracksBuildRows() ? size : 0];
+  }
+
+  /** Moves the spools' rows into a table, or leaves them and returns null if memory is short. */
+  static @Nullable JoinTable tryBuild(JoinSpec spec, List<Spool> spools, Run run) {
+    List<Batch> batches = new ArrayList<>();
+    long bytes = 0;
+    for (Spool spool : spools) {
+      List<Batch> held = spool.inMemory();
+      if (held == null) {
+        return null;
+      }
+      for (Batch batch : held) {
+        batches.add(batch);
+        bytes +=
+            Batches.bytes(batch) + (long) BYTES_PER_KEY * batch.size() * spec.keyTypes().size();
+      }
+    }
+    Reservation memory = new Reservation(run);
+    if (!memory.tryHold(bytes)) {
+      return null;
+    }
+    spools.forEach(Spool::discard);
+    return new JoinTable(spec, batches, memory);
+  }
+
+  RowStream probe(Rows probes, Run run) {
+    return new Probe(this, probes, run);
+  }
+
+  /**
+   * Joins all the streams. The last to end adds the build rows that are still owed, and frees the
+   * table.
+   */
+  List<RowStream> probeAll(List<RowStream> streams, Run run) {
+    AtomicInteger running = new AtomicInteger(streams.size());
+    return Operator.each(
+        streams,
+        stream ->
+            RowStream.concat(
+                List.of(
+                    stream.flatMap(probes -> probe(probes, run)),
+                    RowStream.deferred(() ->
+                        running.decrementAndGet() == 0
+                            ? leftovers().then(this::release)
+                            : RowStream.EMPTY))));
+  }
+
+  void release() {
+    memory.release();
+  }
+
+  private RowStream leftovers() {
+    if (!spec.mode().tracksBuildRows()) {
+      return RowStream.EMPTY;
+    }
+    Selection owed = Selection.where(matched, spec.mode() == JoinMode.BUILD_SEMI, size);
+    RowStream stream = RowStream.of(Rows.of(rows).pick(owed.rows(), owed.count()));
+    return spec.mode().returnsPairs()
+        ? stream.map(
+            build -> Rows.of(JoinSpec.nullRows(spec.probeTypes(), build.size())).beside(build))
+        : stream;
+  }
+}

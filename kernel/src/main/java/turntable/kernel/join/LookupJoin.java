@@ -1,0 +1,81 @@
+package turntable.kernel.join;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import turntable.kernel.hash.KeyTable;
+import turntable.kernel.runtime.KeyHint;
+import turntable.kernel.runtime.Lazy;
+import turntable.kernel.runtime.Operator;
+import turntable.kernel.runtime.RowStream;
+import turntable.kernel.runtime.Rows;
+import turntable.kernel.runtime.Run;
+import turntable.kernel.scan.Scan;
+
+/**
+ * A join whose build side can seek by the keys. It fetches the rows for each probe batch, until
+ * that has cost as much as reading the side whole. It decides as it runs, because one plan serves
+ * tables of every size.
+ *
+ * @param slot the source that the build side reads
+ * @param scannedShare how much of that source it reads when it does not seek
+ * @param expectedProbes the planner's guess at the probe side's rows
+ */
+public record LookupJoin(
+    JoinSpec spec,
+    Operator probe,
+    Operator build,
+    int slot,
+    double scannedShare,
+    double expectedProbes)
+    implements Operator {
+  @Override
+  public List<RowStream> open(Run run, List<KeyHint> hints, int maxStreams) {
+    Lookups lookups = new Lookups(run, HashJoin.buildHints(spec, hints));
+    List<KeyHint> probeHints = HashJoin.probeHints(spec, hints);
+    JoinTable table = lookups.wholeIfCheaperThan(expectedProbes);
+    if (table != null) {
+      return table.probeAll(HashJoin.openProbe(probe, table, run, probeHints, maxStreams), run);
+    }
+    return Operator.each(
+        probe.open(run, probeHints, maxStreams), stream -> stream.flatMap(lookups::join));
+  }
+
+  private final class Lookups {
+    private final Run run;
+    private final List<KeyHint> hints;
+    private final double wholeRows;
+    private final AtomicLong seeks = new AtomicLong();
+    private final Lazy<Optional<JoinTable>> whole = new Lazy<>(this::buildWhole);
+
+    Lookups(Run run, List<KeyHint> hints) {
+      this.run = run;
+      this.hints = hints;
+      this.wholeRows = (double) run.source(slot).estimatedRows() * scannedShare;
+    }
+
+    @Nullable JoinTable wholeIfCheaperThan(double seekCount) {
+      return seekCount * Scan.SEEK_ROWS > wholeRows ? whole.get().orElse(null) : null;
+    }
+
+    RowStream join(Rows probes) {
+      JoinTable table = wholeIfCheaperThan((double) seeks.get());
+      if (table != null) {
+        return table.probe(probes, run);
+      }
+      KeyTable keys = new KeyTable(spec.keyTypes(), false);
+      int[] _ = keys.ids(probes, true);
+      table = wholeIfCheaperThan((double) seeks.addAndGet(keys.size()));
+      return table != null
+          ? table.probe(probes, run)
+          : HashJoin.join(
+              spec, run, RowStream.of(probes), build.open(run, spec.hints(keys, hints), 1), 0);
+    }
+
+    /** Empty if the side does not fit in memory, and then the look-ups go on. */
+    private Optional<JoinTable> buildWhole() {
+      return HashJoin.tableIfItFits(spec, run, build.split(run, hints));
+    }
+  }
+}

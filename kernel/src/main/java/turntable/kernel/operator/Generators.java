@@ -1,0 +1,96 @@
+package turntable.kernel.operator;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import turntable.kernel.eval.Evaluator;
+import turntable.kernel.runtime.Operator;
+import turntable.kernel.runtime.RowStream;
+import turntable.kernel.runtime.Rows;
+import turntable.kernel.runtime.Run;
+import turntable.kernel.vector.Batches;
+import turntable.kernel.vector.Vector;
+import turntable.kernel.vector.VectorBuilder;
+import turntable.sql.function.TableFunction;
+import turntable.sql.type.SqlType;
+
+/** Operators that make rows without an input. */
+public final class Generators {
+  /** A function's first batch is small, in case its reader wants little. */
+  private static final int FIRST_BATCH_ROWS = 64;
+
+  private Generators() {}
+
+  /** Literal rows. Their cells are computed in reading order. */
+  public static Operator values(
+      List<SqlType> types, List<List<Function<Run, @Nullable Object>>> cells) {
+    return Operator.serial(run -> {
+      List<@Nullable Object[]> rows = new ArrayList<>(cells.size());
+      for (List<Function<Run, @Nullable Object>> row : cells) {
+        @Nullable Object[] values = new Object[row.size()];
+        for (int i = 0; i < values.length; i++) {
+          values[i] = row.get(i).apply(run);
+        }
+        rows.add(values);
+      }
+      return RowStream.of(Rows.of(Batches.of(types, rows)));
+    });
+  }
+
+  /** A function's columns, then their row number if {@code types} has one more. */
+  public static Operator function(
+      TableFunction function, List<Evaluator> arguments, List<SqlType> types) {
+    return Operator.serial(run -> {
+      @Nullable Object[] values = new Object[arguments.size()];
+      for (int i = 0; i < values.length; i++) {
+        values[i] = arguments.get(i).value(run);
+      }
+      return new FunctionRows(
+          run,
+          function.body().rows(values, run.environment()),
+          types,
+          function.columnTypes().size());
+    });
+  }
+
+  private static final class FunctionRows implements RowStream {
+    private final Run run;
+    private final Iterator<@Nullable Object[]> rows;
+    private final List<SqlType> types;
+    private final int width;
+    private long made;
+
+    FunctionRows(Run run, Iterator<@Nullable Object[]> rows, List<SqlType> types, int width) {
+      this.run = run;
+      this.rows = rows;
+      this.types = types;
+      this.width = width;
+    }
+
+    @Override
+    public @Nullable Rows next() {
+      run.environment().checkCancelled();
+      int capacity = made == 0 ? FIRST_BATCH_ROWS : Batches.ROWS;
+      VectorBuilder[] builders = new VectorBuilder[types.size()];
+      Arrays.setAll(builders, i -> new VectorBuilder(types.get(i), capacity));
+      int size = 0;
+      for (; size < capacity && rows.hasNext(); size++) {
+        @Nullable Object[] row = rows.next();
+        made++;
+        for (int i = 0; i < width; i++) {
+          builders[i].append(row[i]);
+        }
+        if (builders.length > width) {
+          builders[width].appendLong(made);
+        }
+      }
+      return size == 0
+          ? null
+          : new Rows(
+              Arrays.stream(builders).map(VectorBuilder::build).toArray(Vector[]::new), size);
+    }
+  }
+}

@@ -1,0 +1,31 @@
+package turntable.kernel.operator;
+
+import java.util.List;
+import java.util.function.UnaryOperator;
+import turntable.kernel.hash.KeyTable;
+import turntable.kernel.runtime.Reservation;
+import turntable.kernel.runtime.Rows;
+import turntable.kernel.runtime.Run;
+import turntable.sql.type.SqlType;
+
+/**
+ * Passes the first row with each key. The keys are the rows' first columns, and must fit in memory.
+ */
+public final class Unique implements UnaryOperator<Rows> {
+  private final KeyTable seen;
+  private final Reservation memory;
+  private int passed;
+
+  public Unique(Run run, List<SqlType> keyTypes) {
+    this.seen = new KeyTable(keyTypes, true);
+    this.memory = new Reservation(run);
+  }
+
+  @Override
+  public Rows apply(Rows rows) {
+    Rows firsts = KeyTable.firstRows(rows, seen.ids(rows, true), passed);
+    passed += firsts.size();
+    memory.hold(seen.bytes(), "the distinct rows seen so far");
+    return firsts;
+  }
+}

@@ -1,0 +1,210 @@
+package turntable.kernel.planning;
+
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import turntable.kernel.eval.Compiler;
+import turntable.sql.plan.Column;
+import turntable.sql.plan.Expr;
+import turntable.sql.plan.Exprs;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Plan.Assignment;
+import turntable.sql.plan.Plans;
+
+/**
+ * Dissolves projections into the expressions above them, so that plans which differ only in nesting
+ * and naming become the same. A projection stays where a value must be computed once, or below an
+ * outer join's NULLs.
+ */
+final class Normalizer {
+  /** Bounds how much a value that reads no column may grow by being copied to each use. */
+  private static final int MAX_COPIED_NODES = 32;
+
+  private final Int2IntOpenHashMap uses = new Int2IntOpenHashMap();
+
+  /** The values of the columns whose assignments were dissolved. */
+  private final Int2ObjectMap<Expr> dissolved = new Int2ObjectOpenHashMap<>();
+
+  private int highestId;
+
+  Normalizer(Plan plan) {
+    count(plan);
+  }
+
+  int highestColumnId() {
+    return highestId;
+  }
+
+  private void count(Plan plan) {
+    switch (plan) {
+      case Plan.Project project -> {
+        for (Assignment assignment : project.assignments()) {
+          highestId = Math.max(highestId, assignment.column().id());
+          if (!Terms.passesOn(assignment)) {
+            count(assignment.value());
+          }
+        }
+      }
+      case Plan.SameColumns _, Plan.Join _ -> Plans.expressions(plan).forEach(this::count);
+      default -> {
+        plan.output().forEach(column -> highestId = Math.max(highestId, column.id()));
+        Plans.expressions(plan).forEach(this::count);
+      }
+    }
+    Plans.children(plan).forEach(this::count);
+  }
+
+  private void count(Expr expr) {
+    if (expr instanceof Expr.Reference(var column)) {
+      uses.addTo(column.id(), 1);
+    }
+    Exprs.children(expr).forEach(this::count);
+    Plan query = Exprs.subquery(expr);
+    if (query != null) {
+      count(query);
+    }
+  }
+
+  /** The plan under one projection that gives its columns in their order. */
+  Plan whole(Plan plan) {
+    List<Column> output = plan.output();
+    output.forEach(column -> uses.addTo(column.id(), 1));
+    Plan body = normalize(plan);
+    List<Assignment> assignments = new ArrayList<>(output.size());
+    for (Column column : output) {
+      assignments.add(new Assignment(column, valueOf(column)));
+    }
+    output.forEach(column -> dissolved.remove(column.id()));
+    return new Plan.Project(body, assignments);
+  }
+
+  private Plan normalize(Plan plan) {
+    return switch (plan) {
+      case Plan.Project project -> project(project);
+      case Plan.Join join -> join(join);
+      case Plan.SetOperation _, Plan.Recursive _ -> Plans.mapChildren(plan, this::whole);
+      case Plan.With with ->
+          new Plan.With(with.id(), whole(with.definition()), normalize(with.input()));
+      case Plan.Aggregate aggregate -> {
+        Plan result = inPlace(plan);
+        aggregate.keys().forEach(key -> dissolved.remove(key.column().id()));
+        yield result;
+      }
+      case Plan.Sort _, Plan.Limit _ -> belowProjection((Plan.SameColumns) inPlace(plan));
+      default -> inPlace(plan);
+    };
+  }
+
+  private Plan inPlace(Plan plan) {
+    return Plans.mapExpressions(Plans.mapChildren(plan, this::normalize), this::rewrite);
+  }
+
+  private Expr rewrite(Expr expr) {
+    if (expr instanceof Expr.Reference(var column)) {
+      return dissolved.getOrDefault(column.id(), expr);
+    }
+    Expr inner = Exprs.mapChildren(expr, this::rewrite);
+    return Simplifier.simplify(
+        Exprs.subquery(inner) == null ? inner : Exprs.mapSubquery(inner, this::whole));
+  }
+
+  private Expr valueOf(Column column) {
+    return rewrite(new Expr.Reference(column));
+  }
+
+  private Plan project(Plan.Project project) {
+    Plan input = normalize(project.input());
+    List<Assignment> kept = new ArrayList<>();
+    for (Assignment assignment : project.assignments()) {
+      if (!Terms.passesOn(assignment)) {
+        Expr value = rewrite(assignment.value());
+        if (dissolves(assignment.column(), value)) {
+          dissolved.put(assignment.column().id(), value);
+        } else {
+          kept.add(new Assignment(assignment.column(), value));
+        }
+      }
+    }
+    return extend(input, kept);
+  }
+
+  private boolean dissolves(Column column, Expr value) {
+    if (value instanceof Expr.Reference
+        || value instanceof Expr.Constant
+        || value instanceof Expr.Parameter) {
+      return true;
+    }
+    if (Exprs.any(value, node -> Compiler.isVolatile(node) || Exprs.subquery(node) != null)) {
+      return false;
+    }
+    int[] nodes = {0};
+    return uses.get(column.id()) <= 1
+        || !Exprs.any(
+            value, node -> node instanceof Expr.Reference || ++nodes[0] > MAX_COPIED_NODES);
+  }
+
+  private static Plan extend(Plan input, List<Assignment> more) {
+    return more.isEmpty()
+        ? input
+        : new Plan.Project(input, Terms.concat(Plans.passOn(input.output()), more));
+  }
+
+  private Plan join(Plan.Join join) {
+    Plan.JoinKind kind = join.kind();
+    Plan left =
+        kind == Plan.JoinKind.RIGHT || kind == Plan.JoinKind.FULL
+            ? padded(join.left())
+            : normalize(join.left());
+    Plan right =
+        kind == Plan.JoinKind.LEFT || kind == Plan.JoinKind.FULL
+            ? padded(join.right())
+            : normalize(join.right());
+    boolean lateral = join.lateral() && Terms.reads(right, Terms.ids(left.output()));
+    return new Plan.Join(kind, left, right, rewrite(join.condition()), lateral);
+  }
+
+  /** A side that an outer join may replace by NULLs has to compute its own values. */
+  private Plan padded(Plan side) {
+    Plan body = normalize(side);
+    BitSet own = Terms.ids(body.output());
+    List<Assignment> computed = new ArrayList<>();
+    for (Column column : side.output()) {
+      Expr value = valueOf(column);
+      if (!(value instanceof Expr.Reference(var source) && own.get(source.id()))) {
+        computed.add(new Assignment(column, value));
+        dissolved.remove(column.id());
+      }
+    }
+    return extend(body, computed);
+  }
+
+  /**
+   * Moves a sort or a limit below a projection that it does not read, so that calls with effects or
+   * costs see only the rows that are returned, in order.
+   */
+  private static Plan belowProjection(Plan.SameColumns node) {
+    if (!(node.input() instanceof Plan.Project project)) {
+      return node;
+    }
+    List<Assignment> computed =
+        project.assignments().stream().filter(assignment -> !Terms.passesOn(assignment)).toList();
+    BitSet read = Terms.with(new BitSet(), Plans.expressions(node));
+    boolean skipsEffects =
+        node instanceof Plan.Limit limit
+            && limit.offset() != null
+            && computed.stream().anyMatch(it -> Terms.isVolatile(it.value()));
+    Map<Boolean, List<Assignment>> byUse =
+        computed.stream().collect(Collectors.partitioningBy(it -> read.get(it.column().id())));
+    List<Assignment> later = byUse.getOrDefault(false, List.of());
+    if (skipsEffects || later.isEmpty()) {
+      return node;
+    }
+    Plan below = extend(project.input(), byUse.getOrDefault(true, List.of()));
+    return extend(belowProjection((Plan.SameColumns) Plans.mapChildren(node, _ -> below)), later);
+  }
+}

@@ -1,0 +1,176 @@
+package turntable.kernel.planning;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import turntable.kernel.eval.Compiler;
+import turntable.kernel.operator.Limit;
+import turntable.kernel.operator.Unique;
+import turntable.kernel.runtime.Operator;
+import turntable.kernel.sort.Ordering;
+import turntable.kernel.sort.Sort;
+import turntable.kernel.sort.Sorter;
+import turntable.kernel.window.Window;
+import turntable.kernel.window.WindowFunction;
+import turntable.sql.plan.Column;
+import turntable.sql.plan.Expr;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Plans;
+import turntable.sql.plan.SortKey;
+import turntable.sql.plan.WindowCall;
+import turntable.sql.type.SqlType;
+
+/** Plans the nodes that depend on the order of rows. */
+final class OrderPlanner {
+  /** A guess at a limit that is not a constant. */
+  static final double LIMITED_ROWS = 100;
+
+  private final NodePlanner planner;
+
+  OrderPlanner(NodePlanner planner) {
+    this.planner = planner;
+  }
+
+  /** {@code counts} is the limit just above, if there is one. */
+  Planned sort(Plan.Sort sort, Demand demand, Limit.@Nullable Counts counts) {
+    Demand below =
+        new Demand(
+            demand.filters(),
+            Terms.with(demand.columns(), Terms.values(sort.keys())),
+            demand.firstBy() == null ? null : sort.keys());
+    Planned input = planner.plan(sort.input(), below);
+    return input.traits().order().satisfies(sort.keys())
+        ? input
+        : sorted(input, sort.keys(), demand.columns(), counts);
+  }
+
+  /** Sorts rows, which then have the keys as their first columns. */
+  private Planned sorted(
+      Planned input, List<SortKey> keys, BitSet needed, Limit.@Nullable Counts counts) {
+    Planned keyed = planner.keysFirst(input, Terms.values(keys), needed);
+    Traits.Order order = input.traits().order();
+    if (order.satisfies(keys)) {
+      return keyed;
+    }
+    boolean reversed = counts != null && order.byKey() && order.reversed().satisfies(keys);
+    Operator sort =
+        new Sort(
+            keyed.operator(),
+            ordering(keys, 0),
+            counts == null ? _ -> Sorter.ALL : counts::total,
+            reversed);
+    List<SortKey> repeatable =
+        keys.stream().takeWhile(key -> !Terms.isVolatile(key.value())).toList();
+    return keyed
+        .over(sort)
+        .with(input.traits().ordered(new Traits.Order(repeatable, false, order.fixed())));
+  }
+
+  private static Ordering ordering(List<SortKey> keys, int firstColumn) {
+    return new Ordering(
+        IntStream.range(0, keys.size())
+            .mapToObj(i -> Ordering.Key.of(firstColumn + i, keys.get(i)))
+            .toList());
+  }
+
+  private static List<SortKey> ascending(List<Expr> values) {
+    return values.stream().map(value -> new SortKey(value, false, false)).toList();
+  }
+
+  Planned limit(Plan.Limit limit, Demand demand) {
+    Compiler compiler = planner.compiler(List.of());
+    Expr count = limit.count();
+    Expr offset = limit.offset();
+    Limit.Counts counts =
+        new Limit.Counts(
+            count == null ? null : compiler.compile(count),
+            offset == null ? null : compiler.compile(offset));
+    List<Expr> ties = Terms.values(limit.ties());
+    Demand below =
+        new Demand(
+            List.of(), Terms.with(demand.allColumns(), ties), count == null ? null : List.of());
+    boolean countsAreFixed = Plans.expressions(limit).stream().noneMatch(Terms::isVolatile);
+    Planned input =
+        limit.input() instanceof Plan.Sort sort && count != null && ties.isEmpty() && countsAreFixed
+            ? sort(sort, below, counts)
+            : planner.plan(limit.input(), below);
+    if (!ties.isEmpty()) {
+      input = planner.keysFirst(input, ties, demand.allColumns());
+    }
+    double rows = count instanceof Expr.Constant(Long given, _) ? Math.max(1, given) : LIMITED_ROWS;
+    Traits traits = count == null ? input.traits() : input.traits().stoppedAfter(rows);
+    Planned limited =
+        input.over(
+            new Limit(input.operator(), counts, ties.isEmpty() ? null : ordering(limit.ties(), 0)));
+    return planner.filter(
+        limited.with(traits.withoutSeek()), demand.filters(), demand.columns(), true);
+  }
+
+  Planned distinctOn(Plan.DistinctOn distinct, Demand demand) {
+    List<Expr> keys = distinct.keys();
+    BitSet needed = demand.allColumns();
+    Planned input =
+        planner.keysFirst(
+            planner.plan(distinct.input(), Demand.of(Terms.with(needed, keys))), keys, needed);
+    Operator rows = input.operator();
+    List<SqlType> types = input.types().subList(0, keys.size());
+    Ordering ordering = ordering(ascending(keys), 0);
+    boolean adjacent = groupingPrefix(input.traits().order(), keys) != null;
+    Operator firsts =
+        Operator.serial(run ->
+            rows.open(run).map(adjacent ? ordering.firstOfEachRun() : new Unique(run, types)));
+    return planner.filter(
+        new Planned(firsts, input.layout(), input.traits().scaled(0.5).withoutSeek()),
+        demand.filters(),
+        demand.columns(),
+        true);
+  }
+
+  /**
+   * The first keys of the order if they are just these values, so that equal values are adjacent,
+   * and otherwise null.
+   */
+  private static @Nullable List<SortKey> groupingPrefix(Traits.Order order, List<Expr> values) {
+    Set<Expr> wanted = new HashSet<>(values);
+    wanted.removeIf(
+        value -> value instanceof Expr.Reference(var column) && order.fixed().get(column.id()));
+    List<SortKey> prefix =
+        order.keys().stream().takeWhile(key -> values.contains(key.value())).toList();
+    return Terms.values(prefix).containsAll(wanted) ? prefix : null;
+  }
+
+  Planned window(Plan.Window window, Demand demand) {
+    List<Expr> here = new ArrayList<>(demand.filters());
+    BitSet partitioning = new BitSet();
+    window
+        .partition()
+        .forEach(key ->
+            GroupPlanner.exactColumn(key).ifPresent(column -> partitioning.set(column.id())));
+    BitSet others = Terms.ids(window.output());
+    others.andNot(partitioning);
+    List<Expr> pushed =
+        Terms.take(
+            here, term -> !Terms.mayFail(term) && Terms.readsOnly(term, partitioning, others));
+    BitSet needed = Terms.with(Terms.with(demand.columns(), here), Plans.expressions(window));
+    Planned input = planner.plan(window.input(), new Demand(pushed, needed, null));
+    Planned sorted =
+        sorted(input, Terms.concat(ascending(window.partition()), window.order()), needed, null);
+    Compiler compiler = planner.compiler(sorted.layout());
+    List<WindowFunction> functions =
+        window.calls().stream().map(call -> new WindowFunction(call, compiler)).toList();
+    Operator operator =
+        new Window(
+            sorted.operator(),
+            ordering(ascending(window.partition()), 0),
+            ordering(window.order(), window.partition().size()),
+            functions);
+    List<Column> layout =
+        Terms.concat(sorted.layout(), window.calls().stream().map(WindowCall::output).toList());
+    return planner.filter(
+        new Planned(operator, layout, sorted.traits().withoutSeek()), here, demand.columns(), true);
+  }
+}

@@ -1,0 +1,80 @@
+package turntable.kernel.scan;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import turntable.kernel.Restriction;
+import turntable.kernel.eval.Evaluator;
+import turntable.kernel.runtime.Run;
+import turntable.sql.plan.Expr.Comparison;
+
+/** What a condition implies about one field, once the values in it are known. */
+@FunctionalInterface
+public interface Bound {
+  /** The restriction, or null if the field may have any value. */
+  @Nullable Restriction resolve(Run run, Field field);
+
+  static Bound compare(Comparison comparison, Evaluator value) {
+    return (run, field) -> {
+      Object end = value.value(run);
+      if (end == null) {
+        return field.oneOf(List.of());
+      }
+      return switch (comparison) {
+        case EQUAL -> field.oneOf(List.of(end));
+        case LESS, LESS_OR_EQUAL ->
+            new Restriction.Range(
+                field.index(), null, false, end, comparison == Comparison.LESS_OR_EQUAL);
+        case GREATER, GREATER_OR_EQUAL ->
+            new Restriction.Range(
+                field.index(), end, comparison == Comparison.GREATER_OR_EQUAL, null, false);
+        case NOT_EQUAL, DISTINCT, NOT_DISTINCT -> null;
+      };
+    };
+  }
+
+  static Bound inList(List<Evaluator> values) {
+    return (run, field) ->
+        field.oneOfAny(values.stream().<@Nullable Object>map(value -> value.value(run)).toList());
+  }
+
+  static Bound inArray(Evaluator array) {
+    return (run, field) ->
+        field.oneOfAny(array.value(run) instanceof List<?> elements ? elements : List.of());
+  }
+
+  /** The strings that start with the literal prefix of a LIKE pattern. */
+  static Bound like(Evaluator pattern) {
+    return (run, field) -> {
+      String prefix = pattern.value(run) instanceof String text ? text.split("[%_\\\\]", 2)[0] : "";
+      if (prefix.isEmpty()) {
+        return null;
+      }
+      char last = prefix.charAt(prefix.length() - 1);
+      String beyond =
+          last < Character.MIN_SURROGATE - 1
+              ? prefix.substring(0, prefix.length() - 1) + (char) (last + 1)
+              : null;
+      return new Restriction.Range(field.index(), prefix, true, beyond, false);
+    };
+  }
+
+  static Bound allOf(List<Bound> bounds) {
+    return (run, field) -> {
+      Restriction all = null;
+      for (Bound bound : bounds) {
+        all = field.intersect(all, bound.resolve(run, field));
+      }
+      return all;
+    };
+  }
+
+  static Bound anyOf(List<Bound> bounds) {
+    return (run, field) -> {
+      Restriction any = field.oneOf(List.of());
+      for (int i = 0; i < bounds.size() && any != null; i++) {
+        any = field.union(any, bounds.get(i).resolve(run, field));
+      }
+      return any;
+    };
+  }
+}

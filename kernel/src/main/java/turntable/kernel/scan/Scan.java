@@ -1,0 +1,161 @@
+package turntable.kernel.scan;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import turntable.kernel.DataSource;
+import turntable.kernel.Restriction;
+import turntable.kernel.hash.LongDictionary;
+import turntable.kernel.runtime.KeyHint;
+import turntable.kernel.runtime.Operator;
+import turntable.kernel.runtime.RowStream;
+import turntable.kernel.runtime.Rows;
+import turntable.kernel.runtime.Run;
+import turntable.kernel.vector.Batch;
+import turntable.kernel.vector.BatchStream;
+import turntable.kernel.vector.Batches;
+import turntable.sql.SqlException;
+
+/**
+ * Reads some fields of a source. It may return rows outside its bounds and hints.
+ *
+ * @param bounds for each column, what the filter above implies about it, if anything
+ * @param key the columns that begin the source's key, in its order
+ * @param seeksAnyField whether a list of values helps the source on other fields too
+ */
+public record Scan(
+    int slot,
+    int[] fieldIndexes,
+    List<Field> fields,
+    @Nullable Bound[] bounds,
+    int[] key,
+    boolean seeksAnyField)
+    implements Operator {
+  /** Seeking a key costs about as much as reading and joining this many rows. */
+  public static final int SEEK_ROWS = 8;
+
+  /**
+   * Lists on several key columns multiply, so later ones are given as ranges beyond this many
+   * seeks.
+   */
+  private static final int MAX_COMBINED_SEEKS = 4096;
+
+  /** A longer list would take too much memory, and too long to sort. */
+  private static final int MAX_SEEKS = 200_000;
+
+  @Override
+  public List<RowStream> open(Run run, List<KeyHint> hints, int maxStreams) {
+    DataSource source = run.source(slot);
+    @Nullable Restriction[] byColumn = new Restriction[bounds.length];
+    for (int column = 0; column < byColumn.length; column++) {
+      byColumn[column] = resolve(run, column);
+    }
+    if (!hints.isEmpty()) {
+      narrow(byColumn, hints, source.estimatedRows());
+    }
+    List<Restriction> restrictions = new ArrayList<>();
+    for (Restriction restriction : byColumn) {
+      if (Field.isEmpty(restriction)) {
+        return List.of(RowStream.EMPTY);
+      }
+      if (restriction != null) {
+        restrictions.add(restriction);
+      }
+    }
+    List<RowStream> streams = new ArrayList<>();
+    for (BatchStream batches : source.scan(fieldIndexes, restrictions, maxStreams)) {
+      streams.add(new Reader(run, batches));
+    }
+    return streams.isEmpty() ? List.of(RowStream.EMPTY) : streams;
+  }
+
+  private @Nullable Restriction resolve(Run run, int column) {
+    Bound bound = bounds[column];
+    try {
+      return bound == null ? null : bound.resolve(run, fields.get(column));
+    } catch (SqlException _) {
+      // The filter raises the same error if a row reaches this value, and none may.
+      return null;
+    }
+  }
+
+  private void narrow(@Nullable Restriction[] byColumn, List<KeyHint> hints, long sourceRows) {
+    for (KeyHint hint : hints) {
+      Field field = fields.get(hint.column());
+      if (hint.keys().size() == 0) {
+        byColumn[hint.column()] = field.oneOf(List.of());
+      } else if (seeksAnyField && hint.keys().size() <= MAX_SEEKS) {
+        byColumn[hint.column()] =
+            field.intersect(field.oneOf(hint.keys().sortedValues()), byColumn[hint.column()]);
+      } else if (hint.keys() instanceof LongDictionary longs) {
+        byColumn[hint.column()] =
+            field.intersect(
+                byColumn[hint.column()],
+                new Restriction.Range(field.index(), longs.min(), true, longs.max(), true));
+      }
+    }
+    long seeks = 1;
+    for (int column : key) {
+      long allowed =
+          seeks == 1 ? Math.clamp(sourceRows / 2, 1, MAX_SEEKS) : MAX_COMBINED_SEEKS / seeks;
+      for (KeyHint hint : hints) {
+        if (hint.column() == column && hint.keys().size() <= allowed) {
+          byColumn[column] =
+              fields
+                  .get(column)
+                  .intersect(
+                      fields.get(column).oneOf(hint.keys().sortedValues()), byColumn[column]);
+        }
+      }
+      if (!(byColumn[column] instanceof Restriction.OneOf listed) || listed.values().isEmpty()) {
+        return;
+      }
+      seeks *= listed.values().size();
+    }
+  }
+
+  private static final class Reader implements RowStream, Run.Held {
+    private final Run run;
+    private final BatchStream batches;
+    private RowStream large = EMPTY;
+    private boolean started;
+    private boolean ended;
+
+    Reader(Run run, BatchStream batches) {
+      this.run = run;
+      this.batches = batches;
+    }
+
+    @Override
+    public @Nullable Rows next() {
+      if (ended) {
+        return null;
+      }
+      if (!started) {
+        started = true;
+        run.hold(this);
+      }
+      run.environment().checkCancelled();
+      Rows rest = large.next();
+      if (rest != null) {
+        return rest;
+      }
+      Batch batch = batches.next();
+      if (batch == null) {
+        ended = true;
+        run.free(this);
+        return null;
+      }
+      if (batch.size() <= 4 * Batches.ROWS) {
+        return Rows.of(batch);
+      }
+      large = RowStream.of(Rows.of(batch));
+      return large.next();
+    }
+
+    @Override
+    public void free() {
+      batches.close();
+    }
+  }
+}

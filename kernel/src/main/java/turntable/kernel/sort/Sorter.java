@@ -1,0 +1,127 @@
+package turntable.kernel.sort;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import turntable.kernel.runtime.Reservation;
+import turntable.kernel.runtime.RowStream;
+import turntable.kernel.runtime.Rows;
+import turntable.kernel.runtime.Run;
+import turntable.kernel.spill.SpillFile;
+import turntable.kernel.vector.Batch;
+import turntable.kernel.vector.Batches;
+import turntable.kernel.vector.RowOrder;
+
+/**
+ * Sorts the rows it is given. It keeps only as many as are wanted, and writes sorted runs to disk
+ * when memory is short.
+ */
+public final class Sorter {
+  public static final long ALL = Long.MAX_VALUE;
+
+  /** A sort needs its input, one copy of it end to end, and its index arrays. */
+  private static final int COPIES = 3;
+
+  private final Run run;
+  private final Ordering ordering;
+  private final long wanted;
+  private final Reservation memory;
+  private final List<Batch> buffer = new ArrayList<>();
+  private final List<RowStream> sortedRuns = new ArrayList<>();
+  private @Nullable SpillFile file;
+  private long bufferedRows;
+  private long bufferedBytes;
+
+  /** The last wanted row so far. A later row matters only if it sorts before this one. */
+  private @Nullable Rows cutoff;
+
+  /** The output may have more than {@code wanted} rows, of which only that many are right. */
+  public Sorter(Run run, Ordering ordering, long wanted) {
+    this.run = run;
+    this.ordering = ordering;
+    this.wanted = wanted;
+    this.memory = new Reservation(run);
+  }
+
+  public void add(Rows rows) {
+    Rows useful = cutoff == null ? rows : before(cutoff, rows);
+    if (useful.size() == 0) {
+      return;
+    }
+    keep(useful.toBatch());
+    if (bufferedRows / 2 >= wanted && bufferedRows >= Batches.ROWS) {
+      Batch first = takeSorted().toBatch();
+      keep(first);
+      cutoff = Rows.of(Batches.slice(first, first.size() - 1, 1));
+    }
+    if (!memory.tryHold(COPIES * bufferedBytes)) {
+      spill();
+    }
+  }
+
+  /** Takes over the rows of a sorter that read later input. */
+  public void absorb(Sorter later) {
+    later.memory.release();
+    RowStream.concat(later.sortedRuns).forEach(this::add);
+    later.buffer.forEach(batch -> add(Rows.of(batch)));
+    later.buffer.clear();
+    later.release();
+  }
+
+  public RowStream finish() {
+    if (!buffer.isEmpty()) {
+      sortedRuns.add(RowStream.of(takeSorted()));
+    }
+    return Merge.of(sortedRuns, ordering).then(this::release);
+  }
+
+  private void release() {
+    sortedRuns.clear();
+    memory.release();
+    if (file != null) {
+      file.delete();
+    }
+  }
+
+  private Rows before(Rows last, Rows rows) {
+    RowOrder order = ordering.between(rows, last);
+    int[] earlier = new int[rows.size()];
+    int count = 0;
+    for (int row = 0; row < earlier.length; row++) {
+      if (order.compare(row, 0) < 0) {
+        earlier[count++] = row;
+      }
+    }
+    return rows.keep(earlier, count);
+  }
+
+  private void keep(Batch batch) {
+    buffer.add(batch);
+    bufferedRows += batch.size();
+    bufferedBytes += Batches.bytes(batch);
+  }
+
+  private Rows takeSorted() {
+    Rows all = Rows.of(Batches.concat(buffer));
+    buffer.clear();
+    bufferedRows = 0;
+    bufferedBytes = 0;
+    return ordering.sort(all, (int) Math.min(wanted, all.size()));
+  }
+
+  private void spill() {
+    SpillFile target = file == null ? new SpillFile(run) : file;
+    file = target;
+    long start = target.end();
+    RowStream.of(takeSorted()).forEach(rows -> target.write(rows.toBatch()));
+    sortedRuns.add(target.stream(start, target.end()));
+    if (sortedRuns.size() % Merge.MAX_STREAMS == 0) {
+      List<RowStream> newest =
+          sortedRuns.subList(sortedRuns.size() - Merge.MAX_STREAMS / 2, sortedRuns.size());
+      long mergedStart = target.end();
+      Merge.of(newest, ordering).forEach(rows -> target.write(rows.toBatch()));
+      newest.clear();
+      sortedRuns.add(target.stream(mergedStart, target.end()));
+    }
+  }
+}

@@ -1,0 +1,119 @@
+package turntable.kernel.spill;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import org.jspecify.annotations.Nullable;
+import turntable.kernel.runtime.RowStream;
+import turntable.kernel.runtime.Rows;
+import turntable.kernel.runtime.Run;
+import turntable.kernel.vector.Batch;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+
+/** Batches appended to a scratch file, and read back by position. */
+public final class SpillFile implements Run.Held {
+  private final Run run;
+  private final FileChannel channel;
+  private long end;
+
+  /** A batch, and where the next one starts. */
+  public record Read(Batch batch, long next) {}
+
+  public SpillFile(Run run) {
+    this.run = run;
+    try {
+      Path directory = Files.createDirectories(run.resources().spillDirectory());
+      channel =
+          FileChannel.open(
+              Files.createTempFile(directory, "spill", null),
+              StandardOpenOption.READ,
+              StandardOpenOption.WRITE,
+              StandardOpenOption.DELETE_ON_CLOSE);
+    } catch (IOException e) {
+      throw failure(e);
+    }
+    run.hold(this);
+  }
+
+  public long end() {
+    return end;
+  }
+
+  public void write(Batch batch) {
+    try {
+      byte[] bytes = BatchBytes.encode(batch);
+      ByteBuffer frame =
+          ByteBuffer.allocate(Integer.BYTES + bytes.length).putInt(bytes.length).put(bytes).flip();
+      while (frame.hasRemaining()) {
+        end += channel.write(frame, end);
+      }
+    } catch (IOException e) {
+      throw failure(e);
+    }
+  }
+
+  public Read read(long position) {
+    run.environment().checkCancelled();
+    int length = read(position, Integer.BYTES).getInt();
+    return new Read(
+        BatchBytes.decode(read(position + Integer.BYTES, length)),
+        position + Integer.BYTES + length);
+  }
+
+  /** The batches between two positions. */
+  public RowStream stream(long from, long to) {
+    return new RowStream() {
+      private long position = from;
+
+      @Override
+      public @Nullable Rows next() {
+        if (position == to) {
+          return null;
+        }
+        Read read = read(position);
+        position = read.next;
+        return Rows.of(read.batch);
+      }
+    };
+  }
+
+  /** Every batch, after which the file is deleted. */
+  public RowStream drain() {
+    return stream(0, end).then(this::delete);
+  }
+
+  public void delete() {
+    run.free(this);
+  }
+
+  @Override
+  public void free() {
+    try {
+      channel.close();
+    } catch (IOException _) {
+      // Its contents are no longer wanted, and it has no name left to remove.
+    }
+  }
+
+  private ByteBuffer read(long position, int length) {
+    ByteBuffer buffer = ByteBuffer.allocate(length);
+    try {
+      while (buffer.hasRemaining()) {
+        if (channel.read(buffer, position + buffer.position()) < 0) {
+          throw new IOException("the file is too short");
+        }
+      }
+    } catch (IOException e) {
+      throw failure(e);
+    }
+    return buffer.flip();
+  }
+
+  private static SqlException failure(IOException cause) {
+    return new SqlException(SqlState.DISK_FULL, "could not use a temporary file: " + cause);
+  }
+}

@@ -1,0 +1,119 @@
+package turntable.kernel.window;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
+import turntable.kernel.eval.Compiler;
+import turntable.kernel.eval.Evaluator;
+import turntable.kernel.sort.Ordering;
+import turntable.kernel.vector.RowOrder;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.plan.Expr;
+import turntable.sql.plan.WindowCall;
+import turntable.sql.plan.WindowCall.Edge;
+import turntable.sql.plan.WindowCall.Unit;
+import turntable.sql.type.Interval;
+import turntable.sql.type.NonFinite;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.Types;
+
+/** One compiled end of a frame. */
+record FrameEdge(
+    Unit unit, Edge edge, boolean isEnd, @Nullable Evaluator offset, @Nullable Evaluator limit) {
+  static FrameEdge compile(Unit unit, WindowCall.Bound bound, boolean isEnd, Compiler compiler) {
+    Expr offset = bound.offset();
+    Expr limit = bound.limit();
+    return new FrameEdge(
+        unit,
+        bound.edge(),
+        isEnd,
+        offset == null ? null : compiler.compile(offset),
+        limit == null ? null : compiler.compile(limit));
+  }
+
+  /** For each row, its frame's first row, or the row after its last. */
+  int[] positions(Chunk chunk) {
+    int[] positions = new int[chunk.size()];
+    Arrays.setAll(
+        positions,
+        switch (edge) {
+          case UNBOUNDED_PRECEDING -> chunk.partitions()::start;
+          case UNBOUNDED_FOLLOWING -> chunk.partitions()::end;
+          case CURRENT_ROW -> unit == Unit.ROWS ? byRows(chunk, 0) : byGroups(chunk, 0);
+          case PRECEDING, FOLLOWING -> byOffset(chunk);
+        });
+    return positions;
+  }
+
+  private IntUnaryOperator byOffset(Chunk chunk) {
+    Object distance = checked(requireNonNull(offset).value(chunk.run()));
+    if (unit == Unit.RANGE) {
+      return byValue(chunk);
+    }
+    long steps = Math.min((Long) distance, Integer.MAX_VALUE) * (edge == Edge.PRECEDING ? -1 : 1);
+    return unit == Unit.ROWS ? byRows(chunk, steps) : byGroups(chunk, steps);
+  }
+
+  private IntUnaryOperator byRows(Chunk chunk, long steps) {
+    return row ->
+        Math.clamp(
+            row + steps + (isEnd ? 1 : 0),
+            chunk.partitions().start(row),
+            chunk.partitions().end(row));
+  }
+
+  private IntUnaryOperator byGroups(Chunk chunk, long steps) {
+    int[] numbers = chunk.peers().numbers();
+    return row ->
+        chunk.peers()
+            .starts()[
+            Math.clamp(
+                numbers[row] + steps + (isEnd ? 1 : 0),
+                numbers[chunk.partitions().start(row)],
+                numbers[chunk.partitions().end(row) - 1] + 1)];
+  }
+
+  private IntUnaryOperator byValue(Chunk chunk) {
+    Ordering.Key key = chunk.order().keys().getFirst();
+    RowOrder order =
+        key.between(chunk.rows().column(key.column()), chunk.evaluate(requireNonNull(limit)));
+    return row -> {
+      int low = chunk.partitions().start(row);
+      int high = chunk.partitions().end(row);
+      while (low < high) {
+        int middle = (low + high) >>> 1;
+        if (order.compare(middle, row) < (isEnd ? 1 : 0)) {
+          low = middle + 1;
+        } else {
+          high = middle;
+        }
+      }
+      return low;
+    };
+  }
+
+  private Object checked(@Nullable Object distance) {
+    String which = isEnd ? "frame ending offset" : "frame starting offset";
+    if (distance == null) {
+      throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, which + " must not be null");
+    }
+    boolean invalid =
+        switch (distance) {
+          case Number number -> number.doubleValue() < 0 || Double.isNaN(number.doubleValue());
+          case Interval interval ->
+              Types.codec(SqlType.INTERVAL).compare(interval, new Interval(0, 0, 0)) < 0;
+          default -> distance != NonFinite.POSITIVE_INFINITY;
+        };
+    if (invalid) {
+      throw new SqlException(
+          SqlState.INVALID_PRECEDING_OR_FOLLOWING_SIZE,
+          unit == Unit.RANGE
+              ? "invalid preceding or following size in window function"
+              : which + " must not be negative");
+    }
+    return distance;
+  }
+}
