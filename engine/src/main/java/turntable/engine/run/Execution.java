@@ -1,9 +1,13 @@
 package turntable.engine.run;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
@@ -13,6 +17,7 @@ import turntable.engineapi.Values;
 import turntable.kernel.DataSource;
 import turntable.kernel.vector.BatchStream;
 import turntable.net.Transport;
+import turntable.sql.plan.Program;
 import turntable.sql.plan.Source;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
@@ -29,6 +34,7 @@ public final class Execution {
   private final List<@Nullable Object> parameters;
   private final ZoneId sessionZone;
   private final @Nullable View[] views;
+  private final Map<Integer, SavedRows> saved = new HashMap<>(0);
 
   /** A table as it was committed, and with the transaction's own work on top. */
   public record View(Snapshot committed, Snapshot own, boolean staged) {}
@@ -41,6 +47,29 @@ public final class Execution {
     this.parameters = Values.decode(call.parameters());
     this.sessionZone = call.zone().equals("Z") ? ZoneOffset.UTC : ZoneId.of(call.zone());
     this.views = new View[statement.slots().size()];
+    if (statement.program() instanceof Program.Write<PlannedQuery> write) {
+      for (PlannedQuery query : write.saved()) {
+        saved.put(
+            views.length - write.saved().size() + saved.size(),
+            new SavedRows(() -> open(query), query.types()));
+      }
+    }
+  }
+
+  public Map<Integer, byte[]> exportSaved() {
+    Map<Integer, byte[]> exported = new HashMap<>();
+    saved.forEach((slot, rows) -> exported.compute(slot, (_, _) -> rows.export()));
+    return exported;
+  }
+
+  public void restoreSaved(Map<Integer, byte[]> exported) {
+    exported.forEach((slot, rows) -> requireNonNull(saved.get(slot)).restore(rows));
+  }
+
+  private DataSource rowsIn(int slot) {
+    return statement.sources().get(slot).role() == Source.Role.SAVED
+        ? requireNonNull(saved.get(slot))
+        : view(slot).own();
   }
 
   public Compiled statement() {
@@ -94,7 +123,7 @@ public final class Execution {
   }
 
   public BatchStream open(PlannedQuery query) {
-    return open(query, slot -> view(slot).own(), false);
+    return open(query, this::rowsIn, false);
   }
 
   /**
@@ -103,7 +132,7 @@ public final class Execution {
   public BatchStream open(PlannedQuery query, Source.Role role, DataSource rows) {
     return open(
         query,
-        slot -> statement.sources().get(slot).role() == role ? rows : view(slot).own(),
+        slot -> statement.sources().get(slot).role() == role ? rows : rowsIn(slot),
         role == Source.Role.TARGET);
   }
 

@@ -16,6 +16,7 @@ import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Program;
 import turntable.sql.plan.Rewritten;
+import turntable.sql.plan.SavedSources;
 import turntable.sql.plan.Source;
 import turntable.sql.schema.Namespace;
 import turntable.sql.schema.Relation;
@@ -78,7 +79,7 @@ public final class PlanCache {
     return switch (text.dialect()) {
       case StatementText.Postgres postgres -> {
         requireDialectOf(Engine.A);
-        BoundStatement bound = bind(postgres);
+        BoundStatement bound = SavedSources.split(bind(postgres));
         if (!bound.relations().equals(slots)) {
           throw new IllegalStateException(
               "the statement names other relations here than at the proxy");

@@ -54,7 +54,11 @@ final class WriteRequest {
   }
 
   CompletableFuture<Reply> reply() {
-    return switch (run.request().draft()) {
+    Draft draft = run.request().draft();
+    if (draft != null) {
+      run.execution().restoreSaved(draft.saved());
+    }
+    return switch (draft) {
       case null -> compute(BulkDraft.suits(run.program()));
       case Draft.Proposals proposals -> apply(Values.decodeRows(proposals.rows()));
       case Draft.Bulk bulk ->
@@ -96,7 +100,9 @@ final class WriteRequest {
       Iterator<@Nullable Object[]> each = rows.iterator();
       byte[] encoded = Values.encodeRows(each, MAX_DRAFT_BYTES);
       if (!each.hasNext()) {
-        return now(new Reply.Drafted(new Draft.Proposals(run.epoch(), encoded)));
+        return now(
+            new Reply.Drafted(
+                new Draft.Proposals(run.epoch(), run.execution().exportSaved(), encoded)));
       }
     }
     return apply(rows);
@@ -115,7 +121,11 @@ final class WriteRequest {
               Reply.Rows.NONE,
               run.stageAlone(change, CatchUp.rowDelta(run.program(), draft.rows())))
           : new Reply.Drafted(
-              new Draft.Bulk(run.epoch(), run.changes().encode(change), draft.rows()));
+              new Draft.Bulk(
+                  run.epoch(),
+                  run.execution().exportSaved(),
+                  run.changes().encode(change),
+                  draft.rows()));
     }
   }
 

@@ -14,6 +14,7 @@ import turntable.sql.function.ScalarFunction;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Program;
+import turntable.sql.plan.SavedSources;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
 
@@ -31,6 +32,7 @@ public final class Statement {
   private final String text;
   private final List<String> searchPath;
   private final BoundStatement bound;
+  private final BoundStatement shipped;
   private final long[] tableIds;
   private final Map<ZoneId, ForB> forB = new ConcurrentHashMap<>(1);
   private final Map<ZoneId, Object> notes = new ConcurrentHashMap<>(1);
@@ -50,6 +52,7 @@ public final class Statement {
     this.text = text;
     this.searchPath = List.copyOf(searchPath);
     this.bound = bound;
+    this.shipped = SavedSources.split(bound);
     this.tableIds =
         bound.relations().stream()
             .filter(relation -> relation.definition() instanceof Definition.Table)
@@ -140,7 +143,7 @@ public final class Statement {
 
   private ForB rewrite(ZoneId zone) {
     try {
-      return new ForB(ship(new StatementText.Spark(Rewriter.rewrite(bound, zone))), null);
+      return new ForB(ship(new StatementText.Spark(Rewriter.rewrite(shipped, zone))), null);
     } catch (SqlException refusal) {
       if (refusal.state() != SqlState.FEATURE_NOT_SUPPORTED) {
         throw refusal;
@@ -150,6 +153,6 @@ public final class Statement {
   }
 
   private Shipment ship(StatementText.Dialect dialect) {
-    return new Shipment(new StatementText(dialect, bound.relations(), shape()));
+    return new Shipment(new StatementText(dialect, shipped.relations(), shape()));
   }
 }

@@ -1,5 +1,6 @@
 package turntable.sql.plan;
 
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +19,8 @@ public sealed interface Program<Q> {
               var changes,
               var onConflict,
               var violations,
-              var returning) ->
+              var returning,
+              var saved) ->
           new Write<R>(
               command,
               target,
@@ -28,7 +30,8 @@ public sealed interface Program<Q> {
                   : new OnConflict<R>(
                       onConflict.arbiter(), mapIfPresent(onConflict.update(), convert)),
               mapIfPresent(violations, convert),
-              mapIfPresent(returning, convert));
+              mapIfPresent(returning, convert),
+              saved.stream().map(convert).toList());
     };
   }
 
@@ -69,6 +72,7 @@ public sealed interface Program<Q> {
    *     lock), then any extra columns
    * @param violations over CHANGED: the name of a CHECK constraint for each row that breaks one
    * @param returning over CHANGED: what the client gets
+   * @param saved the queries that fill the SAVED slots, which are the last ones
    */
   record Write<Q>(
       Command command,
@@ -76,8 +80,19 @@ public sealed interface Program<Q> {
       Q changes,
       @Nullable OnConflict<Q> onConflict,
       @Nullable Q violations,
-      @Nullable Q returning)
-      implements Program<Q> {}
+      @Nullable Q returning,
+      List<Q> saved)
+      implements Program<Q> {
+    public Write(
+        Command command,
+        int target,
+        Q changes,
+        @Nullable OnConflict<Q> onConflict,
+        @Nullable Q violations,
+        @Nullable Q returning) {
+      this(command, target, changes, onConflict, violations, returning, List.of());
+    }
+  }
 
   /**
    * What to do with an inserted row whose key is taken.

@@ -30,6 +30,8 @@ public record Source(Role role, List<String> names, List<SqlType> types, List<In
     CHANGED,
     /** Rows that come with the request, as from COPY. */
     SUPPLIED,
+    /** The rows of a subquery that a write computes only once. */
+    SAVED,
     /** A system view, which only a proxy can read. */
     SYSTEM
   }
