@@ -14,7 +14,6 @@ import turntable.sql.SqlState;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Access.Privilege;
-import turntable.sql.schema.Definition;
 import turntable.sql.schema.StoredObject;
 
 /**
@@ -78,27 +77,11 @@ public record Rights(Entries entries, long roleId) {
       Item view = entries.byId(use.viaViewId());
       if (view != null) {
         new Rights(entries, view.access().owner()).require(object, use.privilege());
-      } else if (!servesIdentity(object)) {
+      } else {
         require(requireNonNull(entries.byId(object.parent())), Privilege.USAGE);
         require(object, use.privilege());
       }
     }
-  }
-
-  /**
-   * An identity column's sequence needs no right of its own from those who may insert into the
-   * table.
-   */
-  private boolean servesIdentity(Item object) {
-    Item table =
-        object.rel().definition() instanceof Definition.Sequence sequence
-            ? entries.byId(sequence.ownerTableId())
-            : null;
-    return table != null
-        && allows(table, Privilege.INSERT)
-        && table.table().columns().stream()
-            .anyMatch(column ->
-                column.identity() != Definition.Identity.NONE && entries.drawsFrom(column, object));
   }
 
   public void requireOwner(Item object) {

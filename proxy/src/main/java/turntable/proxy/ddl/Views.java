@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import turntable.catalog.api.Entry;
 import turntable.proxy.mirror.Item;
 import turntable.proxy.plan.Scope;
@@ -19,6 +20,7 @@ import turntable.sql.plan.Plans;
 import turntable.sql.plan.Program;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Definition.TableColumn;
+import turntable.sql.schema.Relation;
 import turntable.sql.syntax.Query;
 import turntable.sql.syntax.SchemaChange.CreateView;
 
@@ -91,7 +93,8 @@ final class Views {
             create.query().text(),
             path,
             columns(query, create.columns()),
-            read.stream().map(Item::id).toList());
+            query.dependencies().stream()
+                .collect(Collectors.toMap(Relation::id, Views::lastColumnId)));
     read.forEach(editor::relyOn);
     Item old = editor.entries().byName(Editor.relationName(schema.id(), create.name().name()));
     if (old == null || !create.orReplace()) {
@@ -108,9 +111,17 @@ final class Views {
     return over(table, editor).stream().filter(view -> reads(view, table.id(), field)).toList();
   }
 
+  private static int lastColumnId(Relation relation) {
+    return switch (relation.definition()) {
+      case Definition.Table table -> table.nextColumnId() - 1;
+      case Definition.View view -> view.columns().size();
+      case Definition.Sequence _, Definition.SystemView _ -> Integer.MAX_VALUE;
+    };
+  }
+
   private void replace(Item old, Definition.View view) {
     editor.rights().requireOwner(old);
-    if (view.dependencies().contains(old.id())) {
+    if (view.dependencies().containsKey(old.id())) {
       throw new SqlException(
           SqlState.INVALID_TABLE_DEFINITION, "view \"" + old.name() + "\" would read itself");
     }

@@ -82,7 +82,7 @@ public final class Item {
     if (object instanceof StoredObject.Index index) {
       ids.add(index.tableId());
     } else if (object instanceof Rel rel && rel.definition() instanceof Definition.View view) {
-      ids.addAll(view.dependencies());
+      ids.addAll(view.dependencies().keySet());
     } else if (object instanceof Rel rel
         && rel.definition() instanceof Definition.Sequence sequence) {
       ids.add(sequence.ownerTableId());

@@ -62,7 +62,7 @@ public final class TemporarySchema {
     // No other session can name it, and this one may change its role.
     Access access =
         new Access(
-            editor.rights().roleId(),
+            Access.NO_ROLE,
             Stream.of(Access.Privilege.USAGE, Access.Privilege.CREATE)
                 .map(right -> new Access.Grant(Access.PUBLIC, right))
                 .toList());

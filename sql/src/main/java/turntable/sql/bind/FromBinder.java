@@ -2,6 +2,7 @@ package turntable.sql.bind;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -89,7 +90,8 @@ final class FromBinder {
       case Definition.Table stored -> {
         int slot =
             binding.slots().forReading(relation, () -> Slots.stored(Source.Role.TABLE, stored));
-        List<Column> columns = binding.storedColumns(slot, stored.columns());
+        List<Column> columns =
+            binding.storedColumns(slot, binding.slots().visible(relation, stored.columns()));
         yield rows(
             Slots.scan(slot, columns),
             storedRange(relation, table.alias(), columns, scope.block()),
@@ -117,7 +119,10 @@ final class FromBinder {
                             (Query) Parser.parseStatement(view.query()), Scope.root(binding)));
         yield rows(
             plan,
-            Range.ofRelation(relation, table.alias(), viewFields(relation, view, plan.output())),
+            Range.ofRelation(
+                relation,
+                table.alias(),
+                viewFields(binding.slots().visible(relation, view.columns()), plan.output())),
             false,
             scope);
       }
@@ -130,7 +135,7 @@ final class FromBinder {
   static Range storedRange(
       Relation relation, FromItem.@Nullable Alias alias, List<Column> columns, Block block) {
     Definition.Table table = WriteTarget.definition(relation);
-    if (table.primaryKey() != null) {
+    if (table.primaryKey() != null && Collections.max(Slots.primaryKey(table)) < columns.size()) {
       block.keyedTables.add(
           new Block.KeyedTable(
               Slots.primaryKey(table).stream().map(columns::get).toList(), columns));
@@ -145,20 +150,10 @@ final class FromBinder {
         .with(new Range.WholeRow(witness, false, false));
   }
 
-  /** A view keeps the columns that it was made with, though a star in it may by now give more. */
-  private static List<Field> viewFields(
-      Relation relation, Definition.View view, List<Column> output) {
-    List<String> names = view.columns().stream().map(Definition.TableColumn::name).toList();
-    if (output.size() == names.size()) {
-      return Field.renamed(Field.of(output), names, "view");
-    }
-    List<Field> fields =
-        Field.of(output).stream().filter(field -> names.contains(field.name())).toList();
-    if (fields.stream().map(Field::name).toList().equals(names)) {
-      return fields;
-    }
-    throw SqlException.unsupported(
-            "reading view \"" + relation.name() + "\", whose star has changed its meaning,")
-        .with('H', "Create the view again.");
+  private static List<Field> viewFields(List<Definition.TableColumn> columns, List<Column> output) {
+    return Field.renamed(
+        Field.of(output.subList(0, columns.size())),
+        columns.stream().map(Definition.TableColumn::name).toList(),
+        "view");
   }
 }

@@ -49,7 +49,7 @@ final class Slots {
   Relation find(QualifiedName name) {
     for (String schema : name.schema() != null ? List.of(name.schema()) : searchPath()) {
       Relation relation = namespace.find(schema, name.name());
-      if (relation != null) {
+      if (relation != null && (seenByView().isEmpty() || seenByView().containsKey(relation.id()))) {
         dependOn(relation);
         return relation;
       }
@@ -62,6 +62,20 @@ final class Slots {
     return !openViews.isEmpty() && openViews.getLast().definition() instanceof Definition.View view
         ? view.searchPath()
         : namespace.searchPath();
+  }
+
+  private Map<Long, Integer> seenByView() {
+    return !openViews.isEmpty() && openViews.getLast().definition() instanceof Definition.View view
+        ? view.dependencies()
+        : Map.of();
+  }
+
+  /** Inside a view, only the columns that existed when it was made. They come first. */
+  List<Definition.TableColumn> visible(Relation relation, List<Definition.TableColumn> columns) {
+    Integer lastId = seenByView().get(relation.id());
+    return lastId == null
+        ? columns
+        : columns.stream().filter(column -> column.id() <= lastId).toList();
   }
 
   void dependOn(Relation relation) {

@@ -1,6 +1,9 @@
 package turntable.sql.schema;
 
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.type.SqlType;
 
@@ -20,9 +23,18 @@ public sealed interface Definition {
       int nextColumnId)
       implements Definition {}
 
-  /** A view, whose query is bound under the search path that it was made with. */
+  /**
+   * A view, whose query is bound under the search path that it was made with.
+   *
+   * @param dependencies by id, each relation that it reads, with the id of that relation's last
+   *     column at the time. The query sees no other relation and no later column, so its names and
+   *     stars keep their meaning. Empty for a built-in view.
+   */
   record View(
-      String query, List<String> searchPath, List<TableColumn> columns, List<Long> dependencies)
+      String query,
+      List<String> searchPath,
+      List<TableColumn> columns,
+      Map<Long, Integer> dependencies)
       implements Definition {}
 
   record Sequence(long start, long increment, long min, long max, long ownerTableId)
@@ -52,6 +64,28 @@ public sealed interface Definition {
       @Nullable String defaultExpression,
       Identity identity,
       byte @Nullable [] missingValue) {
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof TableColumn column && fields().equals(column.fields());
+    }
+
+    @Override
+    public int hashCode() {
+      return fields().hashCode();
+    }
+
+    /** With the bytes in a form that compares by content. */
+    private List<@Nullable Object> fields() {
+      return Arrays.asList(
+          id,
+          name,
+          type,
+          notNull,
+          defaultExpression,
+          identity,
+          missingValue == null ? null : ByteBuffer.wrap(missingValue));
+    }
+
     public TableColumn withName(String changed) {
       return new TableColumn(id, changed, type, notNull, defaultExpression, identity, missingValue);
     }
