@@ -7,8 +7,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,12 +49,11 @@ public final class BlobRepair {
 
   public static final int GROUPS = Placement.GROUPS;
 
-  private final Catalog catalog;
   private final Nodes nodes;
   private final PlacementEntry entry;
 
   public BlobRepair(Transport transport, Catalog catalog) {
-    this.catalog = catalog;
+
     nodes = new Nodes(transport, catalog);
     entry = new PlacementEntry(catalog);
   }
@@ -60,22 +62,9 @@ public final class BlobRepair {
   public Report repair() {
     PlacementEntry.Found found = entry.require();
     Placement map = found.placement();
-    List<String> all = map.nodes().stream().map(Placement.Node::name).toList();
-    Map<String, BlobProtocol.Digests> digests =
-        nodes.ask(
-            map,
-            nodes.preferAlive(all, 1),
-            BlobProtocol.DIGESTS,
-            new BlobProtocol.Fence(map.version()),
-            WAIT);
+    Map<String, BlobProtocol.Digests> digests = digests(map);
     LongAdder copied = new LongAdder();
-    List<Boolean> whole =
-        IntStream.range(0, GROUPS)
-            .boxed()
-            .gather(
-                java.util.stream.Gatherers.mapConcurrent(
-                    GROUPS_AT_ONCE, group -> repairGroup(map, group, digests, copied)))
-            .toList();
+    List<Boolean> whole = eachGroup(group -> repairGroup(map, group, digests, copied));
     Placement next =
         map.advance(whole::get).filter(changed -> entry.replace(found, changed)).orElse(map);
     long objects =
@@ -88,7 +77,7 @@ public final class BlobRepair {
         copied.sum(),
         Collections.frequency(whole, false),
         (int) next.groups().stream().filter(Placement.Group::isMoving).count(),
-        all.stream().filter(node -> !digests.containsKey(node)).toList());
+        map.names().stream().filter(node -> !digests.containsKey(node)).toList());
   }
 
   /** Returns whether every member now holds everything that was acknowledged before the round. */
@@ -194,10 +183,20 @@ public final class BlobRepair {
    */
   public int scrub(int group) {
     Placement map = entry.require().placement();
+    return scrub(map, group, digests(map).keySet());
+  }
+
+  public int scrubAll() {
+    Placement map = entry.require().placement();
+    Set<String> up = digests(map).keySet();
+    return eachGroup(group -> scrub(map, group, up)).stream().reduce(0, Integer::sum);
+  }
+
+  private int scrub(Placement map, int group, Set<String> up) {
     return nodes
         .ask(
             map,
-            nodes.preferAlive(map.groups().get(group).holders(), 1),
+            map.groups().get(group).holders().stream().filter(up::contains).toList(),
             BlobProtocol.SCRUB,
             new BlobProtocol.InGroup(map.version(), group),
             SCRUB_WAIT)
@@ -207,16 +206,38 @@ public final class BlobRepair {
         .sum();
   }
 
+  private Map<String, BlobProtocol.Digests> digests(Placement map) {
+    return nodes.ask(
+        map,
+        nodes.preferAlive(map.names(), 1),
+        BlobProtocol.DIGESTS,
+        new BlobProtocol.Fence(map.version()),
+        WAIT);
+  }
+
+  private static <T> List<T> eachGroup(Function<Integer, T> work) {
+    return IntStream.range(0, GROUPS)
+        .boxed()
+        .gather(Gatherers.mapConcurrent(GROUPS_AT_ONCE, work))
+        .toList();
+  }
+
   /** Gives a running blob node its share of the groups, over the next rounds. */
-  public void add(String name) {
-    Member member =
-        catalog.fleet().withRole(Member.Role.BLOB).stream()
-            .filter(node -> node.name().equals(name))
-            .findFirst()
-            .orElseThrow(() ->
-                new IllegalArgumentException(
-                    "no blob node named \"" + name + "\" is running; start it first"));
-    change(entry.require(), Placement.Node.of(member));
+  public void add(Member member) {
+    PlacementEntry.Found found = entry.require();
+    Placement.Node node = Placement.Node.of(member);
+    if (nodes
+        .ask(
+            found.placement().with(node),
+            List.of(node.name()),
+            BlobProtocol.LIST,
+            new BlobProtocol.Listing("", 1),
+            WAIT)
+        .isEmpty()) {
+      throw new IllegalArgumentException(
+          "\"" + node.name() + "\" does not answer as a blob node; start it first");
+    }
+    change(found, node);
   }
 
   /** Moves a node's groups away, over the next rounds. The node may be dead. */
@@ -248,7 +269,7 @@ public final class BlobRepair {
    * stopped.
    */
   public List<String> nodes() {
-    return entry.require().placement().nodes().stream().map(Placement.Node::name).sorted().toList();
+    return entry.require().placement().names();
   }
 
   private void change(PlacementEntry.Found found, Placement.Node node) {

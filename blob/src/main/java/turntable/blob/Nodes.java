@@ -63,8 +63,10 @@ final class Nodes {
     return replies;
   }
 
+  /** A tool that has not joined the fleet hears of no one, and then gives everyone a try. */
   boolean isAlive(String node) {
-    return alive().containsKey(node);
+    Map<String, Address> up = alive();
+    return up.isEmpty() || up.containsKey(node);
   }
 
   /** Those that the catalog holds to be alive, or all of them if that leaves too few. */

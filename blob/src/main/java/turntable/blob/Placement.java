@@ -71,6 +71,10 @@ record Placement(long version, List<Node> nodes, List<Group> groups) {
     return groups.get(groupOf(name));
   }
 
+  List<String> names() {
+    return nodes.stream().map(Node::name).toList();
+  }
+
   Optional<Node> node(String name) {
     return nodes.stream().filter(node -> node.name().equals(name)).findFirst();
   }

@@ -193,8 +193,7 @@ public final class ReplicatedStore implements BlobStore {
     return retry(
         "list objects",
         (map, _, _) -> {
-          List<String> all =
-              nodes.preferAlive(map.nodes().stream().map(Placement.Node::name).toList(), 1);
+          List<String> all = nodes.preferAlive(map.names(), 1);
           Collection<BlobProtocol.Names> replies =
               nodes
                   .ask(

@@ -77,6 +77,11 @@ final class BlobCluster implements AutoCloseable {
         () -> Long.MAX_VALUE);
   }
 
+  void add(String name) {
+    start(name);
+    repair.add(catalog.fleet().members().getLast());
+  }
+
   void stop(String name) {
     Running node = running.remove(name);
     node.node().close();

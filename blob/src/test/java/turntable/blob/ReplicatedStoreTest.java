@@ -119,7 +119,7 @@ class ReplicatedStoreTest {
         Files.write(file, random.nextBoolean() ? bytes : Arrays.copyOf(bytes, bytes.length / 2));
       }
       readAll(cluster.store);
-      IntStream.range(0, BlobRepair.GROUPS).forEach(cluster.repair::scrub);
+      cluster.repair.scrubAll();
       assertThat(cluster.files("b1")).isEmpty();
       cluster.settle();
       assertThat(cluster.files("b1")).hasSize(40);
@@ -161,8 +161,7 @@ class ReplicatedStoreTest {
       assertThatThrownBy(() -> cluster.repair.remove("b0"))
           .hasMessageContaining("add another first");
       for (int i = 0; i < 3; i++) {
-        cluster.start("b" + (i + 3));
-        cluster.repair.add("b" + (i + 3));
+        cluster.add("b" + (i + 3));
         // The first dies before it is removed; the others hand over.
         if (i == 0) {
           cluster.stop("b0");
@@ -190,8 +189,7 @@ class ReplicatedStoreTest {
     try (BlobCluster cluster = new BlobCluster(root, 1)) {
       write(cluster.store, 50);
       for (int i = 1; i < 5; i++) {
-        cluster.start("b" + i);
-        cluster.repair.add("b" + i);
+        cluster.add("b" + i);
       }
       cluster.settle();
       readAll(cluster.store);
@@ -203,8 +201,7 @@ class ReplicatedStoreTest {
   @Test
   void aRestartedNodeRefusesAPutUnderAnOldMap() {
     try (BlobCluster cluster = new BlobCluster(root, 3)) {
-      cluster.start("b3");
-      cluster.repair.add("b3");
+      cluster.add("b3");
       cluster.stop("b0");
       cluster.start("b0");
       BlobProtocol.Put late =

@@ -11,6 +11,7 @@ import turntable.catalog.api.Fleet;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableLog;
+import turntable.catalog.api.Tails;
 import turntable.catalog.client.Administration;
 import turntable.catalog.client.CommandStream;
 import turntable.catalog.client.Heartbeats;
@@ -113,9 +114,9 @@ public final class CatalogClient extends CommandCatalog implements AutoCloseable
   }
 
   @Override
-  public CompletableFuture<long[]> largestTails(int limit, Deadline deadline) {
+  public CompletableFuture<Tails> largestTails(int limit, Deadline deadline) {
     return link.ask(new Request.LargestTails(limit), deadline)
-        .thenApply(reply -> ((Reply.Tables) reply).ids());
+        .thenApply(reply -> ((Reply.Tables) reply).tails());
   }
 
   @Override

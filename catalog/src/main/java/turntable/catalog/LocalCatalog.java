@@ -14,6 +14,7 @@ import turntable.catalog.api.Fleet;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableLog;
+import turntable.catalog.api.Tails;
 import turntable.catalog.state.CatalogState;
 import turntable.catalog.state.Command;
 import turntable.catalog.state.Limits;
@@ -69,7 +70,7 @@ public class LocalCatalog extends CommandCatalog {
   }
 
   @Override
-  public CompletableFuture<long[]> largestTails(int limit, Deadline deadline) {
+  public CompletableFuture<Tails> largestTails(int limit, Deadline deadline) {
     return completedFuture(state.largestTails(limit));
   }
 

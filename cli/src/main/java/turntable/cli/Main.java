@@ -7,6 +7,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
 import turntable.bench.BenchCommand;
+import turntable.blob.BlobException;
 import turntable.net.RpcException;
 
 /** The entry point. */
@@ -23,6 +24,8 @@ import turntable.net.RpcException;
       MigrateCommand.class,
       NodeCommand.class,
       CatalogCommand.class,
+      BlobCommand.class,
+      CheckCommand.class,
       DownCommand.class,
       BenchCommand.class
     })
@@ -44,6 +47,7 @@ public final class Main {
     if (failure instanceof IllegalArgumentException
         || failure instanceof IllegalStateException
         || failure instanceof SQLException
+        || failure instanceof BlobException
         || failure instanceof RpcException) {
       command.getErr().println("turntable: " + failure.getMessage());
     } else if (failure instanceof IOException || failure instanceof UncheckedIOException) {

@@ -30,6 +30,7 @@ public final class ControllerNode implements AutoCloseable {
   private final EntryCache entries;
   private final ShapeRegistry registry = new ShapeRegistry();
   private final ShapeArchive archive;
+  private final StorageChores storage;
   private final List<Thread> chores = new ArrayList<>();
 
   public ControllerNode(Transport transport, Catalog catalog, BlobStore store, Member self) {
@@ -57,6 +58,11 @@ public final class ControllerNode implements AutoCloseable {
             this::survey);
     every(Duration.ofMillis(100), "migration", migrator::runIfAsked);
     every(Duration.ofSeconds(30), "saving shapes", archive::saveIfChanged);
+    storage = new StorageChores(transport, catalog, store);
+    every(StorageChores.FLUSH_PAUSE, "flushing tails", storage::flush);
+    every(StorageChores.REPAIR_PAUSE, "blob repair", storage::repair);
+    every(StorageChores.SCRUB_PAUSE, "scrubbing", storage::scrub);
+    every(StorageChores.CLEAN_UP_PAUSE, "clean-up", storage::cleanUp);
   }
 
   /**
@@ -121,5 +127,6 @@ public final class ControllerNode implements AutoCloseable {
   @Override
   public void close() {
     chores.forEach(Thread::interrupt);
+    storage.close();
   }
 }

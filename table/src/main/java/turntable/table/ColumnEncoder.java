@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.github.luben.zstd.ZstdCompressCtx;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -187,7 +188,7 @@ final class ColumnEncoder {
           writer.writeLong(longAt(row));
         }
       }
-      writer.getBytes().writeAllTo(new io.netty.buffer.ByteBufOutputStream(page));
+      writer.getBytes().writeAllTo(new ByteBufOutputStream(page));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

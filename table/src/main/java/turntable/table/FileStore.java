@@ -120,6 +120,15 @@ final class FileStore {
     };
   }
 
+  /** Loads the top of a run, which every read of it starts from. */
+  void openRoot(Run run) {
+    if (run.root().isData()) {
+      open(run.root());
+    } else {
+      entries(run.root());
+    }
+  }
+
   /** Visits a segment and all under it, except under those for which the visitor says false. */
   void walk(Segment segment, Predicate<Segment> visitor) {
     if (visitor.test(segment) && !segment.isData()) {

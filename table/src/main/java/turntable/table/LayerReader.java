@@ -67,7 +67,7 @@ record LayerReader(FileStore store, Projection projection, boolean keep) {
     return new Overlay(
         cursors.removeLast(),
         overlay(cursors, Overlay.Tie.NEWER_WINS),
-        projection,
+        projection.order(),
         Overlay.Tie.NEWER_WINS);
   }
 
@@ -79,7 +79,7 @@ record LayerReader(FileStore store, Projection projection, boolean keep) {
         : new Overlay(
             overlay(cursors.subList(half, cursors.size()), tie),
             overlay(cursors.subList(0, half), tie),
-            projection,
+            projection.order(),
             tie);
   }
 

@@ -48,15 +48,15 @@ final class Overlay implements Cursor {
 
   private final Side older;
   private final Side newer;
-  private final Projection projection;
+
   private final KeyOrder order;
   private final Tie tie;
 
-  Overlay(Cursor older, Cursor newer, Projection projection, Tie tie) {
+  Overlay(Cursor older, Cursor newer, KeyOrder order, Tie tie) {
     this.older = new Side(older);
     this.newer = new Side(newer);
-    this.projection = projection;
-    this.order = projection.order();
+
+    this.order = order;
     this.tie = tie;
   }
 
@@ -75,55 +75,47 @@ final class Overlay implements Cursor {
         : interleave(under, over);
   }
 
-  /**
-   * Merges until one chunk ends. A pick is a row of the older chunk, or the complement of one of
-   * the newer.
-   */
+  /** Merges until one chunk ends, a stretch at a time, so a few newer rows cost few comparisons. */
   private Chunk interleave(Chunk under, Chunk over) {
-    int[] picks =
-        new int[Math.min(Batches.ROWS, under.size() - older.row + over.size() - newer.row)];
-    int count = 0;
-    int i = older.row;
-    int j = newer.row;
-    while (count < picks.length && i < under.size() && j < over.size()) {
-      int side = order.compare(under, i, over, j);
-      if (side == 0) {
-        picks[count++] = tie.newerWins(under, i, over, j) ? ~j : i;
-        i++;
-        j++;
+    Splice splice = new Splice();
+    while (splice.size() < Batches.ROWS && older.row < under.size() && newer.row < over.size()) {
+      int side = order.compare(under, older.row, over, newer.row);
+      int room = Batches.ROWS - splice.size();
+      if (side < 0) {
+        int count = countBefore(under, older.row, room, over, newer.row);
+        splice.addOlder(older.row, count);
+        older.row += count;
+      } else if (side > 0) {
+        int count = countBefore(over, newer.row, room, under, older.row);
+        splice.addNewer(newer.row, count);
+        newer.row += count;
       } else {
-        picks[count++] = side < 0 ? i++ : ~j++;
+        if (tie.newerWins(under, older.row, over, newer.row)) {
+          splice.addNewer(newer.row, 1);
+        } else {
+          splice.addOlder(older.row, 1);
+        }
+        older.row++;
+        newer.row++;
       }
     }
-    older.row = i;
-    newer.row = j;
-    return splice(under, over, picks, count);
+    return splice.apply(under, over);
   }
 
-  private Chunk splice(Chunk under, Chunk over, int[] picks, int count) {
-    ChunkBuilder out = new ChunkBuilder(projection, count);
-    int width = projection.columns().length;
-    for (int start = 0, end; start < count; start = end) {
-      boolean isNewer = picks[start] < 0;
-      Chunk source = isNewer ? over : under;
-      int first = isNewer ? ~picks[start] : picks[start];
-      boolean deleted = source.isDelete(first);
-      int step = isNewer ? -1 : 1;
-      end = start + 1;
-      while (end < count
-          && picks[end] == picks[end - 1] + step
-          && source.isDelete(first + end - start) == deleted) {
-        end++;
-      }
-      for (int column = 0; column < width; column++) {
-        if (end - start == 1) {
-          out.column(column).append(source.column(column), first);
-        } else {
-          out.column(column).append(source.column(column), first, end - start);
-        }
-      }
-      out.endRows(end - start, deleted);
+  /**
+   * How many rows from {@code start}, which is one of them, come before the other row. Steps double
+   * until one overshoots.
+   */
+  private int countBefore(Chunk chunk, int start, int most, Chunk other, int otherRow) {
+    int end = Math.min(chunk.size(), start + most);
+    int step = 1;
+    while (start + step < end && order.compare(chunk, start + step, other, otherRow) < 0) {
+      step *= 2;
     }
-    return out.build();
+    return KeyOrder.countWhile(
+            start + step / 2 + 1,
+            Math.min(end, start + step),
+            row -> order.compare(chunk, row, other, otherRow) < 0)
+        - start;
   }
 }

@@ -9,7 +9,30 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.apache.parquet.format.*;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.ColumnOrder;
+import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.format.ConvertedType;
+import org.apache.parquet.format.DataPageHeader;
+import org.apache.parquet.format.DateType;
+import org.apache.parquet.format.DecimalType;
+import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.FieldRepetitionType;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.LogicalType;
+import org.apache.parquet.format.MicroSeconds;
+import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.PageType;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Statistics;
+import org.apache.parquet.format.StringType;
+import org.apache.parquet.format.TimeType;
+import org.apache.parquet.format.TimeUnit;
+import org.apache.parquet.format.TimestampType;
+import org.apache.parquet.format.Type;
+import org.apache.parquet.format.TypeDefinedOrder;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.type.TypeKind;
 
@@ -28,17 +51,11 @@ final class ParquetFooter {
   static PageHeader pageHeader(ColumnEncoder column, ColumnEncoder.Body body, int rows) {
     return new PageHeader(PageType.DATA_PAGE, body.rawLength(), body.bytes().length)
         .setData_page_header(
-            new DataPageHeader(
-                rows,
-                valueEncoding(column),
-                org.apache.parquet.format.Encoding.RLE,
-                org.apache.parquet.format.Encoding.RLE));
+            new DataPageHeader(rows, valueEncoding(column), Encoding.RLE, Encoding.RLE));
   }
 
-  private static org.apache.parquet.format.Encoding valueEncoding(ColumnEncoder column) {
-    return column.encoding().isDelta()
-        ? org.apache.parquet.format.Encoding.DELTA_BINARY_PACKED
-        : org.apache.parquet.format.Encoding.PLAIN;
+  private static Encoding valueEncoding(ColumnEncoder column) {
+    return column.encoding().isDelta() ? Encoding.DELTA_BINARY_PACKED : Encoding.PLAIN;
   }
 
   void add(
@@ -66,7 +83,7 @@ final class ParquetFooter {
             .setMeta_data(
                 new ColumnMetaData(
                         element.getType(),
-                        List.of(org.apache.parquet.format.Encoding.RLE, valueEncoding(column)),
+                        List.of(Encoding.RLE, valueEncoding(column)),
                         List.of(name),
                         column.encoding().isCompressed()
                             ? CompressionCodec.ZSTD
@@ -111,8 +128,7 @@ final class ParquetFooter {
   }
 
   private static SchemaElement withTimeType(TypeKind kind, SchemaElement element) {
-    org.apache.parquet.format.TimeUnit micros =
-        org.apache.parquet.format.TimeUnit.MICROS(new MicroSeconds());
+    TimeUnit micros = TimeUnit.MICROS(new MicroSeconds());
     return switch (kind) {
       case TIME -> element.setLogicalType(LogicalType.TIME(new TimeType(false, micros)));
       case TIMESTAMP, TIMESTAMPTZ ->

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.vector.Batches;
 import turntable.net.Transport;
@@ -87,7 +88,7 @@ final class RunWriter {
     while (level.size() > 1) {
       level =
           level.stream()
-              .gather(java.util.stream.Gatherers.windowFixed(Manifest.MAX_ENTRIES))
+              .gather(Gatherers.windowFixed(Manifest.MAX_ENTRIES))
               .map(this::writeManifest)
               .toList();
     }

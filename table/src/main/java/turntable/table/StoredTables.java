@@ -1,6 +1,7 @@
 package turntable.table;
 
 import java.util.List;
+import java.util.Optional;
 import turntable.blob.BlobStore;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.TableLog;
@@ -173,11 +174,7 @@ public final class StoredTables implements Tables, AutoCloseable {
     Failures.run(() -> {
       for (Layer layer : versions.refresh(tableId, position).layers()) {
         if (layer instanceof Run run) {
-          if (run.root().isData()) {
-            store.open(run.root());
-          } else {
-            store.entries(run.root());
-          }
+          store.openRoot(run);
         }
       }
     });
@@ -199,9 +196,12 @@ public final class StoredTables implements Tables, AutoCloseable {
 
   /** Returns whether the table then needs compaction. */
   private boolean flush(long tableId, long position, boolean now) {
-    if (history.findLog(tableId, Long.MAX_VALUE, position).isEmpty()) {
+    Optional<TableLog> current = history.findLog(tableId, Long.MAX_VALUE, position);
+    if (current.isEmpty()) {
       return false;
     }
+    // Another node may have flushed. Its files are opened before readers here are moved onto them.
+    Checkpoint.of(current.get()).runs().forEach(store::openRoot);
     Contents contents = versions.refresh(tableId, position);
     if (now || needsFlush(contents)) {
       TableLog log = history.log(tableId, 0, position);

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import turntable.blob.BlobStore;
 import turntable.catalog.api.Catalog;
@@ -44,7 +45,7 @@ public final class TableCheck {
         all.tables().keySet().stream()
             .sorted()
             .gather(
-                java.util.stream.Gatherers.mapConcurrent(
+                Gatherers.mapConcurrent(
                     TABLES_AT_ONCE, tableId -> check(history, tableId, all.position(), horizon)))
             .toList();
     return new Report(

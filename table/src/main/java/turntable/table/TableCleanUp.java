@@ -25,8 +25,13 @@ import turntable.sql.SqlException;
  * catalog's horizon. One thread uses it.
  */
 public final class TableCleanUp {
-  /** What a sweep did. A table is skipped when its metadata cannot be read. */
-  public record Swept(long horizon, long deleted, long kept, int tablesSkipped) {}
+  /**
+   * What a sweep did. A table is skipped when its metadata cannot be read.
+   *
+   * @param untidy tables that would free space or need fewer runs after a flush
+   */
+  public record Swept(
+      long horizon, long deleted, long kept, int tablesSkipped, List<Long> untidy) {}
 
   private record Sample(Instant time, long position) {}
 
@@ -89,13 +94,15 @@ public final class TableCleanUp {
       sweep.table(old);
     }
     goneBy = sweep.gone;
-    return new Swept(horizon, sweep.deleted, sweep.seen - sweep.deleted, sweep.skipped);
+    return new Swept(
+        horizon, sweep.deleted, sweep.seen - sweep.deleted, sweep.skipped, sweep.untidy);
   }
 
   private final class Sweep {
     private final long horizon;
     private final long position;
     private final Map<Long, Long> gone = new HashMap<>();
+    private final List<Long> untidy = new ArrayList<>();
     private long seen;
     private long deleted;
     private int skipped;
@@ -113,6 +120,7 @@ public final class TableCleanUp {
         if (log.isEmpty() && mayHaveReaders(tableId)) {
           return;
         }
+        log.filter(Upkeep::isUntidy).ifPresent(_ -> untidy.add(tableId));
         Set<FileName> needed = log.map(this::needed).orElse(Set.of());
         for (FileName file : files) {
           if (!needed.contains(file)) {

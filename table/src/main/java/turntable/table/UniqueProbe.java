@@ -2,6 +2,7 @@ package turntable.table;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -140,9 +141,7 @@ final class UniqueProbe {
     long hash = 0;
     for (int i = 0; i < key.length; i++) {
       Object value = key[i];
-      hash =
-          it.unimi.dsi.fastutil.HashCommon.murmurHash3(
-              31 * hash + (value == null ? 1 : codecs[i].hash(value)));
+      hash = HashCommon.murmurHash3(31 * hash + (value == null ? 1 : codecs[i].hash(value)));
     }
     return hash & ~ROW_MASK;
   }

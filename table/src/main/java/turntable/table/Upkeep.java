@@ -3,6 +3,7 @@ package turntable.table;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import turntable.catalog.api.TableLog;
 import turntable.net.Transport;
 import turntable.sql.schema.StoredObject;
@@ -18,12 +19,12 @@ record Upkeep(TableHistory history, FileStore store) {
   /** A swap fails only when another has just succeeded. */
   private static final int MAX_SWAP_ATTEMPTS = 10;
 
-  /** Moves the whole tail of this log into files. False if another upkeep got there first. */
-  boolean flush(TableLog log) {
-    if (log.tail().isEmpty()) {
-      return true;
-    }
+  /** Moves the whole tail of this log into files. Empty if another upkeep got there first. */
+  Optional<Checkpoint> flush(TableLog log) {
     Checkpoint previous = Checkpoint.of(log);
+    if (log.tail().isEmpty()) {
+      return Optional.of(previous);
+    }
     List<Layer> layers = previous.contents().with(log.tail()).layers();
     RunMerger merger = merger(log);
     List<Run> runs = new ArrayList<>();
@@ -42,8 +43,8 @@ record Upkeep(TableHistory history, FileStore store) {
         History.write(
             store, name, new History.Link(previous, Edits.runsAddedBy(log.tail())), log.tail());
     TableLog.Version last = log.tail().getLast();
-    return swap(
-        log, new Checkpoint(last.version(), last.position(), runs, commits), log.position());
+    Checkpoint next = new Checkpoint(last.version(), last.position(), runs, commits);
+    return swap(log, next, log.position()) ? Optional.of(next) : Optional.empty();
   }
 
   private static boolean isSmall(Layer layer) {
@@ -52,6 +53,24 @@ record Upkeep(TableHistory history, FileStore store) {
 
   static boolean needsCompaction(List<? extends Layer> layers) {
     return RunMerger.countToMerge(largeRuns(layers)) > 0;
+  }
+
+  /** Whether a tail, however short, has emptied the table or left runs that should be merged. */
+  static boolean isUntidy(TableLog log) {
+    List<Run> runs = new ArrayList<>(Checkpoint.of(log).runs());
+    for (TableLog.Version commit : log.tail()) {
+      for (Edit step : Edits.fromBytes(commit.change()).steps()) {
+        if (step instanceof Edit.Clear && !runs.isEmpty()) {
+          return true;
+        }
+        if (step instanceof Edit.Add add) {
+          runs.addFirst(add.run());
+        }
+      }
+    }
+    return runs.size() > Checkpoint.of(log).runs().size()
+        ? RunMerger.countToMerge(runs) > 0
+        : needsCompaction(runs);
   }
 
   /** The runs from the newest large one down. */

@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import turntable.sql.type.Interval;
 import turntable.sql.type.NonFinite;
 import turntable.sql.type.SqlType;
@@ -62,7 +63,7 @@ class DataFileTest {
           Map.entry(SqlType.INT4.asArray(), List.of(List.of(), Arrays.asList(1L, null))));
 
   @ParameterizedTest
-  @org.junit.jupiter.params.provider.ValueSource(ints = {1, 2, 100, 129, 1024, 1025, 5000})
+  @ValueSource(ints = {1, 2, 100, 129, 1024, 1025, 5000})
   void everyValueComesBackFromTheLogAndFromFiles(int rows) {
     Random random = new Random(rows);
     SqlType[] types =

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import turntable.blob.MemoryStore;
@@ -142,8 +143,7 @@ final class Fixture implements AutoCloseable {
   /** Writes rows, each with its id and stamp last, through a ChangeWriter. */
   Change write(Tables node, Stream<Object[]> rows) {
     try (ChangeWriter writer = node.writer(TABLE, now().position(), definition)) {
-      rows.gather(java.util.stream.Gatherers.windowFixed(1500))
-          .forEach(some -> writer.add(batch(some), false));
+      rows.gather(Gatherers.windowFixed(1500)).forEach(some -> writer.add(batch(some), false));
       return writer.finish();
     }
   }

@@ -65,7 +65,7 @@ public interface Catalog {
   CompletableFuture<Long> reserve(long counter, long count, Deadline deadline);
 
   /** The tables whose tails most need flushing, largest first. */
-  CompletableFuture<long[]> largestTails(int limit, Deadline deadline);
+  CompletableFuture<Tails> largestTails(int limit, Deadline deadline);
 
   /**
    * Moves the clean-up horizon toward {@code position}, staying behind every node's oldest open

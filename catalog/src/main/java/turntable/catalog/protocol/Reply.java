@@ -7,6 +7,7 @@ import turntable.catalog.api.EntryUpdates;
 import turntable.catalog.api.Fleet;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableLog;
+import turntable.catalog.api.Tails;
 import turntable.catalog.state.CatalogState;
 import turntable.catalog.state.Command;
 import turntable.net.Address;
@@ -24,7 +25,7 @@ public sealed interface Reply {
 
   record Log(@Nullable TableLog log) implements Reply {}
 
-  record Tables(long[] ids) implements Reply {}
+  record Tables(Tails tails) implements Reply {}
 
   record Position(long position) implements Reply {}
 

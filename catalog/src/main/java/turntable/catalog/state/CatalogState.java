@@ -28,6 +28,7 @@ import turntable.catalog.api.Part;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableHead;
 import turntable.catalog.api.TableLog;
+import turntable.catalog.api.Tails;
 import turntable.catalog.state.Command.Result;
 
 /**
@@ -256,17 +257,21 @@ public final class CatalogState {
                 table.tailBytes()));
   }
 
-  public long[] largestTails(int limit) {
+  public Tails largestTails(int limit) {
     List<TableState> all;
     synchronized (this) {
       all = tables.all();
     }
-    return all.stream()
-        .filter(table -> table.tailBytes() > 0)
-        .sorted(Comparator.comparingLong(TableState::tailBytes).reversed())
-        .limit(Math.max(0, limit))
-        .mapToLong(table -> table.head().id())
-        .toArray();
+    List<TableState> largest =
+        all.stream()
+            .filter(table -> table.tailBytes() > 0)
+            .sorted(Comparator.comparingLong(TableState::tailBytes).reversed())
+            .limit(Math.max(0, limit))
+            .toList();
+    return new Tails(
+        all.stream().mapToLong(TableState::tailBytes).sum(),
+        largest.stream().mapToLong(table -> table.head().id()).toArray(),
+        largest.stream().mapToLong(TableState::tailBytes).toArray());
   }
 
   public synchronized Totals totals() {

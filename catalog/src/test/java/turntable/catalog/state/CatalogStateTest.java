@@ -220,7 +220,7 @@ class CatalogStateTest {
     while (commit(part(head(2))) instanceof Committed) {
       assertThat(head(2).version()).isLessThan(5);
     }
-    assertThat(state.largestTails(5)).containsExactly(1, 2);
+    assertThat(state.largestTails(5).tableIds()).containsExactly(1, 2);
     TableHead full = head(1);
     assertThat(swap(NONE, full.version() - 1, new byte[] {1}, 9)).isTrue();
     assertThat(swap(NONE, full.version() - 1, new byte[] {1}, 9)).isTrue();

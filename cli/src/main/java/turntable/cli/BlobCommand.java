@@ -1,0 +1,77 @@
+package turntable.cli;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+import turntable.blob.BlobRepair;
+import turntable.catalog.api.Member;
+import turntable.controlapi.Retention;
+
+@Command(name = "blob", description = "Change the blob nodes, and how long they keep old versions.")
+final class BlobCommand {
+  private static final Duration ROUND_PAUSE = Duration.ofMillis(500);
+
+  @Command(
+      name = "add",
+      description = "Give a running blob node, already in cluster.json, its share of the data.")
+  int add(@Parameters(paramLabel = "NAME") String name, @Mixin DirectoryOption where)
+      throws IOException {
+    Member member = where.directory().description().node(name).member(0);
+    return move(where, repair -> repair.add(member), name + " has its share.");
+  }
+
+  @Command(
+      name = "remove",
+      description =
+          "Move the data off a blob node, which may be dead. Then stop it and delete it from cluster.json.")
+  int remove(@Parameters(paramLabel = "NAME") String name, @Mixin DirectoryOption where)
+      throws IOException {
+    return move(where, repair -> repair.remove(name), name + " is no longer needed.");
+  }
+
+  @Command(
+      name = "retention",
+      description = "Show or set for how many minutes a replaced version stays readable.")
+  int retention(
+      @Parameters(paramLabel = "MINUTES", arity = "0..1") @Nullable Long minutes,
+      @Mixin DirectoryOption where)
+      throws IOException {
+    return where
+        .cluster()
+        .withCatalog((_, catalog) -> {
+          if (minutes != null && !new Retention(minutes).save(catalog)) {
+            throw new IllegalStateException("the retention changed meanwhile; try again");
+          }
+          System.out.println(
+              "Old versions are kept for " + Retention.of(catalog).minutes() + " minutes.");
+          return 0;
+        });
+  }
+
+  /** The controller runs the same rounds, so the move goes on if this command is interrupted. */
+  private static int move(DirectoryOption where, Consumer<BlobRepair> change, String done)
+      throws IOException {
+    return where
+        .cluster()
+        .withCatalog((transport, catalog) -> {
+          BlobRepair repair = new BlobRepair(transport, catalog);
+          change.accept(repair);
+          for (BlobRepair.Report report = repair.repair();
+              report.movingGroups() > 0;
+              report = repair.repair()) {
+            System.out.println(
+                report.movingGroups()
+                    + " groups are moving"
+                    + (report.nodesDown().isEmpty() ? "" : "; down: " + report.nodesDown()));
+            LockSupport.parkNanos(ROUND_PAUSE.toNanos());
+          }
+          System.out.println(done);
+          return 0;
+        });
+  }
+}

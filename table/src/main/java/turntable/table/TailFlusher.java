@@ -1,0 +1,94 @@
+package turntable.table;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Gatherers;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import turntable.blob.BlobException;
+import turntable.blob.BlobStore;
+import turntable.catalog.api.Catalog;
+import turntable.catalog.api.Tails;
+import turntable.net.Transport;
+import turntable.sql.SqlException;
+
+/**
+ * Keeps the catalog's tails short where no writer does: on quiet tables, and when many small tails
+ * add up. Compactions that it starts run in the background.
+ */
+public final class TailFlusher implements AutoCloseable {
+  /** A node that opens the table replays its tail, which at this size takes a few milliseconds. */
+  static final long TABLE_BYTES = 512 << 10;
+
+  /** A quarter of what the catalog allows for all tails, which leaves room for bursts. */
+  public static final long DEFAULT_TOTAL_BYTES = 64 << 20;
+
+  private static final Logger LOG = LoggerFactory.getLogger(TailFlusher.class);
+  private static final int TABLES_PER_ROUND = 2000;
+  private static final int TABLES_AT_ONCE = 4;
+  private static final long CACHE_BYTES = 32 << 20;
+
+  private final TableHistory history;
+  private final Upkeep upkeep;
+  private final long totalBytes;
+  private final Background compactions = new Background("compaction", 1);
+
+  public TailFlusher(Catalog catalog, BlobStore blobs, long totalBytes) {
+    FileStore store = new FileStore(blobs, new SharedCache(CACHE_BYTES));
+    history = new TableHistory(catalog, store);
+    upkeep = new Upkeep(history, store);
+    this.totalBytes = totalBytes;
+  }
+
+  /**
+   * Flushes the tails that are too long, and then the largest until the total is low enough.
+   * Returns how many.
+   */
+  public int flushLargest() {
+    Tails tails =
+        Transport.await(history.catalog().largestTails(TABLES_PER_ROUND, TableHistory.deadline()));
+    List<Long> due = new ArrayList<>();
+    long left = tails.totalBytes();
+    for (int i = 0;
+        i < tails.tableIds().length && (left > totalBytes || tails.bytes()[i] >= TABLE_BYTES);
+        i++) {
+      due.add(tails.tableIds()[i]);
+      left -= tails.bytes()[i];
+    }
+    return flush(due);
+  }
+
+  /** One table's failure does not hold up the others, unless it is the whole store's. */
+  public int flush(List<Long> tableIds) {
+    if (tableIds.isEmpty()) {
+      return 0;
+    }
+    long position = history.position();
+    return tableIds.stream()
+        .gather(
+            Gatherers.mapConcurrent(TABLES_AT_ONCE, tableId -> flush(tableId, position) ? 1 : 0))
+        .reduce(0, Integer::sum);
+  }
+
+  private boolean flush(long tableId, long position) {
+    try {
+      Optional<Checkpoint> flushed = history.findLog(tableId, 0, position).flatMap(upkeep::flush);
+      if (flushed.isPresent() && Upkeep.needsCompaction(flushed.get().runs())) {
+        compactions.request(tableId, () -> upkeep.compact(tableId, position));
+      }
+      return flushed.isPresent();
+    } catch (BlobException | SqlException e) {
+      if (e instanceof BlobException blob && blob.reason() != BlobException.Reason.MISSING) {
+        throw e;
+      }
+      LOG.warn("Could not flush table {}: {}", tableId, e.getMessage());
+      return false;
+    }
+  }
+
+  @Override
+  public void close() {
+    compactions.close();
+  }
+}
