@@ -1,23 +1,29 @@
 package turntable.kernel.join;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import turntable.kernel.eval.Selection;
 import turntable.kernel.hash.KeyTable;
 import turntable.kernel.runtime.KeyHint;
 import turntable.kernel.runtime.Lazy;
 import turntable.kernel.runtime.Operator;
+import turntable.kernel.runtime.Reservation;
 import turntable.kernel.runtime.RowStream;
 import turntable.kernel.runtime.Rows;
 import turntable.kernel.runtime.Run;
 import turntable.kernel.scan.Scan;
+import turntable.kernel.vector.Batch;
 
 /**
  * A join whose build side can seek by the keys. It fetches the rows for each probe batch, until
  * that has cost as much as reading the side whole. It decides as it runs, because one plan serves
  * tables of every size.
  *
+ * @param unique whether the build side has at most one row for each key, in which case the probe
+ *     side keeps its order
  * @param slot the source that the build side reads
  * @param scannedShare how much of that source it reads when it does not seek
  * @param expectedProbes the planner's guess at the probe side's rows
@@ -26,6 +32,7 @@ public record LookupJoin(
     JoinSpec spec,
     Operator probe,
     Operator build,
+    boolean unique,
     int slot,
     double scannedShare,
     double expectedProbes)
@@ -67,10 +74,19 @@ public record LookupJoin(
       KeyTable keys = new KeyTable(spec.keyTypes(), false);
       int[] _ = keys.ids(probes, true);
       table = wholeIfCheaperThan((double) seeks.addAndGet(keys.size()));
-      return table != null
-          ? table.probe(probes, run)
-          : HashJoin.join(
-              spec, run, RowStream.of(probes), build.open(run, spec.hints(keys, hints), 1), 0);
+      if (table != null) {
+        return table.probe(probes, run);
+      }
+      RowStream matches =
+          RowStream.concat(build.open(run, spec.hints(keys, hints), 1))
+              .map(rows -> Selection.whereFound(keys.ids(rows, false), true).of(rows));
+      if (!unique) {
+        return HashJoin.join(spec, run, RowStream.of(probes), List.of(matches), 0);
+      }
+      // These are no more rows than the batch has, so they need no reservation and never spill.
+      List<Batch> batches = new ArrayList<>();
+      matches.forEach(rows -> batches.add(rows.toBatch()));
+      return new JoinTable(spec, batches, new Reservation(run)).probe(probes, run);
     }
 
     /** Empty if the side does not fit in memory, and then the look-ups go on. */

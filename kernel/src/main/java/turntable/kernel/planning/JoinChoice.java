@@ -146,6 +146,7 @@ final class JoinChoice {
             builds.types(),
             residual.isEmpty() ? null : planner.compiler(pair).compile(Exprs.and(residual)));
     Traits.Seek seek = looksUp(how, build) ? build.traits().seek() : null;
+    boolean oneMatch = build.traits().isUniqueOn(build.keys);
     Operator join =
         seek == null
             ? new HashJoin(spec, probes.operator(), builds.operator())
@@ -153,6 +154,7 @@ final class JoinChoice {
                 spec,
                 probes.operator(),
                 builds.operator(),
+                oneMatch,
                 seek.slot(),
                 seek.scannedShare(),
                 seek.sized() ? probe.traits().rows() : 0);
@@ -160,7 +162,6 @@ final class JoinChoice {
       join = Operator.serial(join::open);
     }
 
-    boolean oneMatch = build.traits().isUniqueOn(build.keys);
     boolean followsProbes = !how.tracksBuildRows() && (oneMatch || !how.returnsPairs());
     // Only a look-up of one row for each key is sure never to spill, which would lose the order.
     Traits.Order order =

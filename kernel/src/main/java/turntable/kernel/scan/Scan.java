@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.DataSource;
 import turntable.kernel.Restriction;
+import turntable.kernel.hash.Dictionary;
 import turntable.kernel.hash.LongDictionary;
 import turntable.kernel.runtime.KeyHint;
 import turntable.kernel.runtime.Operator;
@@ -42,6 +43,12 @@ public record Scan(
 
   /** A longer list would take too much memory, and too long to sort. */
   private static final int MAX_SEEKS = 200_000;
+
+  /**
+   * Keys this close together, on average, share pages, and reading past the rows between them is
+   * cheap.
+   */
+  private static final int DENSE_GAP = 32;
 
   @Override
   public List<RowStream> open(Run run, List<KeyHint> hints, int maxStreams) {
@@ -99,7 +106,7 @@ public record Scan(
       long allowed =
           seeks == 1 ? Math.clamp(sourceRows / 2, 1, MAX_SEEKS) : MAX_COMBINED_SEEKS / seeks;
       for (KeyHint hint : hints) {
-        if (hint.column() == column && hint.keys().size() <= allowed) {
+        if (hint.column() == column && hint.keys().size() <= allowed && !isDense(hint.keys())) {
           byColumn[column] =
               fields
                   .get(column)
@@ -112,6 +119,13 @@ public record Scan(
       }
       seeks *= listed.values().size();
     }
+  }
+
+  /** Whether reading from the least key to the greatest costs less than seeking each. */
+  private static boolean isDense(Dictionary keys) {
+    return keys.size() > 1
+        && keys instanceof LongDictionary longs
+        && (double) longs.max() - (double) longs.min() < (double) keys.size() * DENSE_GAP;
   }
 
   private static final class Reader implements RowStream, Run.Held {

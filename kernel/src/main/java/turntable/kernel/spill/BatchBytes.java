@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -20,6 +21,9 @@ import turntable.kernel.vector.VectorBuilder;
 import turntable.sql.SqlException;
 import turntable.sql.type.Interval;
 import turntable.sql.type.NonFinite;
+import turntable.sql.type.RowValue;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeKind;
 
 /**
  * A batch as bytes that only this process will read. Values describe themselves, since a record's
@@ -37,7 +41,8 @@ final class BatchBytes {
     BYTES,
     UUID,
     INTERVAL,
-    LIST
+    LIST,
+    RECORD
   }
 
   private static final List<Tag> TAGS = List.of(Tag.values());
@@ -147,6 +152,14 @@ final class BatchBytes {
         out.writeInt(interval.days());
         out.writeLong(interval.micros());
       }
+      case RowValue record -> {
+        tagged(out, Tag.RECORD).writeInt(record.size());
+        for (int i = 0; i < record.size(); i++) {
+          writeBytes(out, record.names().get(i).getBytes(UTF_8));
+          writeType(out, record.types().get(i));
+          writeValue(out, record.get(i));
+        }
+      }
       case List<?> list -> {
         tagged(out, Tag.LIST).writeInt(list.size());
         for (Object element : list) {
@@ -170,6 +183,7 @@ final class BatchBytes {
       case DECIMAL -> new BigDecimal(new BigInteger(readBytes(in)), in.getInt());
       case UUID -> new UUID(in.getLong(), in.getLong());
       case INTERVAL -> new Interval(in.getInt(), in.getInt(), in.getLong());
+      case RECORD -> readRecord(in);
       case LIST -> {
         @Nullable Object[] elements = new Object[in.getInt()];
         for (int i = 0; i < elements.length; i++) {
@@ -178,6 +192,24 @@ final class BatchBytes {
         yield Collections.unmodifiableList(Arrays.asList(elements));
       }
     };
+  }
+
+  private static void writeType(DataOutputStream out, SqlType type) throws IOException {
+    out.writeByte(type.kind().ordinal());
+    out.writeInt(type.typmod());
+    out.writeBoolean(type.array());
+  }
+
+  private static RowValue readRecord(ByteBuffer in) {
+    List<String> names = new ArrayList<>();
+    List<SqlType> types = new ArrayList<>();
+    @Nullable Object[] values = new Object[in.getInt()];
+    for (int i = 0; i < values.length; i++) {
+      names.add(new String(readBytes(in), UTF_8));
+      types.add(new SqlType(TypeKind.values()[in.get()], in.getInt(), in.get() != 0));
+      values[i] = readValue(in);
+    }
+    return new RowValue(names, types, values);
   }
 
   private static DataOutputStream tagged(DataOutputStream out, Tag tag) throws IOException {

@@ -1,30 +1,32 @@
 package turntable.system.kernel;
-import turntable.system.Postgres;
 
-import org.junit.jupiter.api.AfterAll;
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.DynamicTest;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Objects;
 import java.nio.file.Path;
-import turntable.kernel.Resources;
-import java.sql.ResultSet;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.api.io.TempDir;
+import turntable.kernel.Resources;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.TestFactory;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import turntable.system.Postgres;
+import turntable.system.TextRows;
 
-import java.sql.Connection;
-import java.util.function.LongUnaryOperator;
-/** The kernel against PostgreSQL, with right and wrong estimates, with helpers, and with so little memory that it spills. */
+/**
+ * The kernel against PostgreSQL, with right and wrong estimates, with helpers, and with so little
+ * memory that it spills.
+ */
 class KernelTest {
   private static final int FIRST_SEED = Integer.getInteger("kernel.seed", 0);
   private static final int QUERIES = Integer.getInteger("kernel.queries", 250);
@@ -41,10 +43,14 @@ class KernelTest {
     postgres = new Postgres();
     oracle = postgres.connect();
     DATABASE.copyTo(oracle);
-    settings = List.of(
-        new Setting("plain", new Resources(1 << 30, spill, 0), rows -> rows),
-        new Setting("helpers and wrong estimates", new Resources(1 << 30, spill, 3), rows -> 1_000_000 / rows),
-        new Setting("little memory", new Resources(60_000, spill, 2), rows -> rows * 1000));
+    settings =
+        List.of(
+            new Setting("plain", new Resources(1 << 30, spill, 0), rows -> rows),
+            new Setting(
+                "helpers and wrong estimates",
+                new Resources(1 << 30, spill, 3),
+                rows -> 1_000_000 / rows),
+            new Setting("little memory", new Resources(60_000, spill, 2), rows -> rows * 1000));
   }
 
   @AfterAll
@@ -55,24 +61,38 @@ class KernelTest {
   }
 
   @TestFactory
-  Stream<DynamicTest> randomQueries() { return cases(IntStream.range(FIRST_SEED, FIRST_SEED + QUERIES).mapToObj(seed -> new Queries(seed).next())); }
+  Stream<DynamicTest> randomQueries() {
+    return cases(
+        IntStream.range(FIRST_SEED, FIRST_SEED + QUERIES)
+            .mapToObj(seed -> new Queries(seed).next()));
+  }
 
   @TestFactory
   Stream<DynamicTest> writtenQueries() throws IOException {
     try (InputStream in = KernelTest.class.getResourceAsStream("queries.sql")) {
-      return cases(new String(in.readAllBytes(), UTF_8).lines().filter(line -> !line.isBlank() && !line.startsWith("--")));
+      return cases(
+          new String(in.readAllBytes(), UTF_8)
+              .lines()
+              .filter(line -> !line.isBlank() && !line.startsWith("--")));
     }
   }
 
-  private static Stream<DynamicTest> cases(Stream<String> queries) { return queries.map(sql -> DynamicTest.dynamicTest(sql, () -> check(sql))); }
+  private static Stream<DynamicTest> cases(Stream<String> queries) {
+    return queries.map(sql -> DynamicTest.dynamicTest(sql, () -> check(sql)));
+  }
 
   private static void check(String sql) {
     List<List<String>> expected = ask(sql);
     for (Setting setting : settings) {
       List<List<String>> actual;
-      try { actual = DATABASE.query(sql, setting.resources, setting.estimate); } catch (SqlException e) { actual = List.of(List.of(e.state().code())); }
+      try {
+        actual = DATABASE.query(sql, setting.resources, setting.estimate);
+      } catch (SqlException e) {
+        actual = List.of(List.of(e.state().code()));
+      }
       // State that cannot spill may be refused, but only for want of memory.
-      if (!setting.equals(settings.getLast()) || !actual.equals(List.of(List.of(SqlState.OUT_OF_MEMORY.code())))) {
+      if (!setting.equals(settings.getLast())
+          || !actual.equals(List.of(List.of(SqlState.OUT_OF_MEMORY.code())))) {
         assertThat(actual).as("%s: %s", setting.name, sql).isEqualTo(expected);
       }
       assertThat(setting.resources.reservedBytes()).as("memory held after %s", sql).isZero();
@@ -80,14 +100,10 @@ class KernelTest {
   }
 
   private static List<List<String>> ask(String sql) {
-    try (var statement = oracle.createStatement(); ResultSet results = statement.executeQuery(sql)) {
-      List<List<String>> rows = new ArrayList<>();
-      while (results.next()) {
-        List<String> row = new ArrayList<>();
-        for (int column = 1; column <= results.getMetaData().getColumnCount(); column++) { row.add(Objects.requireNonNullElse(results.getString(column), "NULL")); }
-        rows.add(row);
-      }
-      return rows;
-    } catch (SQLException e) { return List.of(List.of(e.getSQLState())); }
+    try {
+      return TextRows.of(oracle, sql);
+    } catch (SQLException e) {
+      return List.of(List.of(e.getSQLState()));
+    }
   }
 }

@@ -1,45 +1,66 @@
 package turntable.system.kernel;
 
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import turntable.kernel.DataSource;
+import turntable.kernel.MemorySource;
+import turntable.kernel.Restriction;
 import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.BatchStream;
 import turntable.kernel.vector.Batches;
-import java.util.Collections;
-import java.util.Comparator;
-import turntable.kernel.DataSource;
-import java.time.Duration;
-import java.util.List;
-import java.util.concurrent.locks.LockSupport;
-import turntable.kernel.MemorySource;
-import turntable.kernel.Restriction;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Types;
 
-/** A source that returns no row outside its restrictions, so a restriction that is too tight gives a wrong answer. It splits as finely as it may. */
+/**
+ * A source that returns no row outside its restrictions, so a restriction that is too tight gives a
+ * wrong answer. It splits as finely as it may.
+ */
 record StrictSource(List<Object[]> rows, List<SqlType> types) implements DataSource {
   private static final int BATCH_ROWS = 300;
 
-  @Override public long estimatedRows() { return rows.size(); }
+  @Override
+  public long estimatedRows() {
+    return rows.size();
+  }
 
-  @Override public List<BatchStream> scan(int[] fields, List<Restriction> restrictions, int maxStreams) {
-    List<Object[]> kept = rows.stream().filter(row -> restrictions.stream().allMatch(it -> allows(it, row[it.field()]))).toList();
+  @Override
+  public List<BatchStream> scan(int[] fields, List<Restriction> restrictions, int maxStreams) {
+    List<Object[]> kept =
+        rows.stream()
+            .filter(row -> restrictions.stream().allMatch(it -> allows(it, row[it.field()])))
+            .toList();
     List<Batch> batches = new ArrayList<>();
-    for (int start = 0; start < kept.size(); start += BATCH_ROWS) { batches.add(Batches.of(types, kept.subList(start, Math.min(kept.size(), start + BATCH_ROWS)))); }
+    for (int start = 0; start < kept.size(); start += BATCH_ROWS) {
+      batches.add(
+          Batches.of(types, kept.subList(start, Math.min(kept.size(), start + BATCH_ROWS))));
+    }
     List<BatchStream> streams = new MemorySource(batches).scan(fields, restrictions, maxStreams);
     return streams.size() == 1 ? streams : streams.stream().map(StrictSource::slow).toList();
   }
 
   /** Slow enough for the kernel to call its helpers. */
   private static BatchStream slow(BatchStream stream) {
-    return () -> { LockSupport.parkNanos(Duration.ofMillis(1).toNanos()); return stream.next(); };
+    return () -> {
+      LockSupport.parkNanos(Duration.ofMillis(1).toNanos());
+      return stream.next();
+    };
   }
 
   private boolean allows(Restriction restriction, Object value) {
     Comparator<Object> order = Types.codec(types.get(restriction.field()))::compare;
-    return value != null && switch (restriction) {
-      case Restriction.OneOf listed -> Collections.binarySearch(listed.values(), value, order) >= 0;
-      case Restriction.Range range -> (range.low() == null || order.compare(value, range.low()) >= (range.lowIncluded() ? 0 : 1))
-          && (range.high() == null || order.compare(range.high(), value) >= (range.highIncluded() ? 0 : 1));
-    };
+    return value != null
+        && switch (restriction) {
+          case Restriction.OneOf listed ->
+              Collections.binarySearch(listed.values(), value, order) >= 0;
+          case Restriction.Range range ->
+              (range.low() == null
+                      || order.compare(value, range.low()) >= (range.lowIncluded() ? 0 : 1))
+                  && (range.high() == null
+                      || order.compare(range.high(), value) >= (range.highIncluded() ? 0 : 1));
+        };
   }
 }
