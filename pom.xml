@@ -183,6 +183,13 @@
 
   <profiles>
     <profile>
+      <!-- The pg_* pack for real Spark, and the check of engine B against it. -->
+      <id>spark</id>
+      <modules>
+        <module>spark-pack</module>
+      </modules>
+    </profile>
+    <profile>
       <!-- Error Prone on all code; NullAway on the source alone. -->
       <id>lint</id>
       <build>

@@ -14,5 +14,37 @@
       <artifactId>sql</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>turntable</groupId>
+      <artifactId>dialect-b</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>turntable</groupId>
+      <artifactId>kernel</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
+  <profiles>
+    <profile>
+      <!-- The check against real Spark runs this module's cases. -->
+      <id>spark</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-jar-plugin</artifactId>
+            <executions>
+              <execution>
+                <goals>
+                  <goal>test-jar</goal>
+                </goals>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

@@ -6,6 +6,7 @@ import turntable.sql.pack.SparkType;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Program;
 import turntable.sql.plan.Rewritten;
+import turntable.sql.plan.Source;
 import turntable.sql.type.SqlType;
 
 /** Compiles engine B's text, and adapts what goes in and comes out to the client's types. */
@@ -19,9 +20,22 @@ public final class DialectB {
         .program()
         .map(text -> {
           Compilation compilation = new Compilation(statement.sources(), statement.parameters());
-          Rows rows = new QueryBinder(compilation, Scope.EMPTY).bind(Parser.parse(text));
-          return toClientTypes(rows, outputs.next(), compilation);
+          return toClientTypes(bind(text, compilation), outputs.next(), compilation);
         });
+  }
+
+  /**
+   * Compiles one query without parameters, and leaves its columns with the types that Spark gives
+   * them.
+   */
+  public static Plan compileQuery(String text, List<Source> sources) {
+    Compilation compilation = new Compilation(sources, List.of());
+    Rows rows = bind(text, compilation);
+    return Projection.of(compilation, rows.plan(), rows.values());
+  }
+
+  private static Rows bind(String text, Compilation compilation) {
+    return new QueryBinder(compilation, Scope.EMPTY).bind(Parser.parse(text));
   }
 
   /** Every carrier keeps its values in the client type's form, so only the labels change. */

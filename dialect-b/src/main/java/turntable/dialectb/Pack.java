@@ -6,8 +6,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import turntable.sql.SqlException;
-import turntable.sql.SqlState;
 import turntable.sql.function.AggregateFunction;
 import turntable.sql.function.AggregateFunction.Accumulator;
 import turntable.sql.function.ScalarFunction;
@@ -15,10 +13,11 @@ import turntable.sql.function.ScalarFunction.Intrinsic;
 import turntable.sql.function.TableFunction;
 import turntable.sql.pack.Directions;
 import turntable.sql.pack.FixedZone;
+import turntable.sql.pack.RowCount;
 import turntable.sql.pack.Signature;
 import turntable.sql.pack.SparkType;
 import turntable.sql.pack.SparkType.Simple;
-import turntable.sql.pack.TypeName;
+import turntable.sql.pack.TypeLabel;
 import turntable.sql.pack.WindowShape;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Plan;
@@ -57,8 +56,8 @@ final class Pack {
     return switch (name) {
       case "pg_call", "pg_volatile" ->
           call(Signature.parse(arguments.getFirst().text()), rest(arguments, 1));
-      case "pg_value" -> value(TypeName.parse(arguments.getFirst().text()), arguments.get(1));
-      case "pg_as" -> carryAs(TypeName.parse(arguments.getFirst().text()), arguments.get(1));
+      case "pg_value" -> value(TypeLabel.parse(arguments.getFirst().text()), arguments.get(1));
+      case "pg_as" -> carryAs(TypeLabel.parse(arguments.getFirst().text()), arguments.get(1));
       case "pg_any", "pg_all" ->
           Typed.condition(
               new Expr.CompareArray(
@@ -66,15 +65,8 @@ final class Pack {
                   name.equals("pg_all"),
                   arguments.get(1).expr(),
                   arguments.get(2).expr()));
-      case "pg_limit" ->
-          count(
-              name,
-              arguments,
-              Integer.MAX_VALUE,
-              SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE,
-              "LIMIT");
-      case "pg_offset" ->
-          count(name, arguments, 0, SqlState.INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE, "OFFSET");
+      case "pg_limit", "pg_offset" ->
+          count(name, arguments, name.equals("pg_limit") ? RowCount.LIMIT : RowCount.OFFSET);
       default -> throw Coercions.unknownFunction(name, arguments);
     };
   }
@@ -116,21 +108,14 @@ final class Pack {
         : Calls.strict("pg_as", List.of(value.expr()), carrier, Intrinsic.IDENTITY, a -> a[0]);
   }
 
-  private static Typed count(
-      String name, List<Typed> arguments, long ifNull, SqlState ifNegative, String clause) {
+  private static Typed count(String name, List<Typed> arguments, RowCount count) {
     return Calls.of(
         name,
         Typed.exprs(arguments),
         Simple.INT,
         false,
         Intrinsic.NONE,
-        (values, _) -> {
-          long count = values[0] instanceof Long given ? given : ifNull;
-          if (count < 0) {
-            throw new SqlException(ifNegative, clause + " must not be negative");
-          }
-          return Math.min(count, Integer.MAX_VALUE);
-        });
+        (values, _) -> (long) count.toInt(values[0]));
   }
 
   /** An ordered call has the directions as its second argument, and the sort keys last. */
@@ -165,7 +150,8 @@ final class Pack {
         shape.kind() == WindowCall.Kind.AGGREGATE
             ? aggregate(Signature.parse(arguments.get(1).text()))
             : null;
-    SqlType type = aggregate != null ? aggregate.result() : TypeName.parse(arguments.get(1).text());
+    SqlType type =
+        aggregate != null ? aggregate.result() : TypeLabel.parse(arguments.get(1).text());
     return new WindowFunctions.Bound(
         shape.assemble(rest(arguments, 2), aggregate, compilation.newColumn(type)),
         SparkType.computed(type));

@@ -50,8 +50,8 @@ record QueryBinder(Compilation compilation, Scope outer) {
       case Query.Derived(var query, var alias) -> aliased(bind(query), alias);
       case Query.Generated(Term.Apply call, var alias) ->
           aliased(Pack.rows(call.name(), terms(outer).bind(call.arguments()), compilation), alias);
-      case Query.Generated _ ->
-          throw SqlException.unsupported("inline of anything but the pack's rows on engine B");
+      case Query.Generated(var rows, var alias) ->
+          aliased(StructArrays.inline(terms(outer).bind(rows), compilation), alias);
       case Query.Join join -> {
         Rows left = from(join.left());
         Rows right =

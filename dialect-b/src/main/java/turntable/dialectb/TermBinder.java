@@ -10,7 +10,9 @@ import turntable.sql.pack.SparkType;
 import turntable.sql.pack.SparkType.Simple;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Expr.Comparison;
+import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
+import turntable.sql.type.SqlType;
 
 /**
  * Binds expressions under Spark's type rules.
@@ -51,6 +53,9 @@ record TermBinder(
       case Term.Name name -> scope.findColumn(name);
       case Term.Parameter(var name) -> compilation.parameter(name);
       case Term.Cast(var operand, var type) -> Conversions.cast(bind(operand), type);
+      case Term.Apply(var name, var operands, _, _, _)
+          when name.equals("not") && operands.getFirst() instanceof Term.InQuery in ->
+          falseIfNull(new Expr.Not(in(in)));
       case Term.Apply call -> {
         if (call.distinct() || call.filter() != null || call.over() != null) {
           throw Coercions.mismatch(call.name() + " cannot aggregate here");
@@ -64,7 +69,7 @@ record TermBinder(
             new Expr.ScalarSubquery(queries().plan(rows, List.of(type)), type.inMemory()), type);
       }
       case Term.Exists(var query) -> Typed.condition(new Expr.Exists(queries().bind(query).plan()));
-      case Term.InQuery(var values, var query) -> in(bind(values), queries().bind(query));
+      case Term.InQuery in -> falseIfNull(in(in));
     };
   }
 
@@ -76,8 +81,24 @@ record TermBinder(
     return bound;
   }
 
+  /** Binds a term for a place where NULL counts as false. */
   Expr condition(Term term) {
-    return condition(bind(term));
+    return asFilter(condition(bind(term)));
+  }
+
+  /** Spark answers IN and NOT IN over a subquery by a join, which has no third outcome. */
+  private static Typed falseIfNull(Expr condition) {
+    return Typed.condition(new Expr.Coalesce(List.of(condition, Exprs.FALSE), SqlType.BOOL));
+  }
+
+  private static Expr asFilter(Expr condition) {
+    return switch (condition) {
+      case Expr.And _, Expr.Or _ -> Exprs.mapChildren(condition, TermBinder::asFilter);
+      case Expr.Coalesce(var operands, _)
+          when operands.size() == 2 && operands.getLast().equals(Exprs.FALSE) ->
+          operands.getFirst();
+      default -> condition;
+    };
   }
 
   private static Expr condition(Typed value) {
@@ -120,6 +141,8 @@ record TermBinder(
       case "+", "-", "*", "/", "%", "div", "abs" -> Arithmetic.bind(name, arguments);
       case "greatest", "least" -> Arithmetic.extreme(name, arguments);
       case "||", "length", "replace", "startswith", "like" -> Strings.bind(name, arguments);
+      case "struct", "size", "concat", "array_distinct", "array_except" ->
+          StructArrays.bind(name, arguments);
       default -> new Times(compilation).bind(name, arguments);
     };
   }
@@ -144,7 +167,9 @@ record TermBinder(
     return new Typed(new Expr.Case(branches, results.getLast().expr(), type.inMemory()), type);
   }
 
-  private Typed in(List<Typed> values, Rows rows) {
+  private Expr in(Term.InQuery in) {
+    List<Typed> values = bind(in.values());
+    Rows rows = queries().bind(in.query());
     if (values.size() != rows.fields().size()) {
       throw Coercions.mismatch("the two sides of IN have different numbers of columns");
     }
@@ -155,11 +180,10 @@ record TermBinder(
             .toList();
     Plan query =
         Projection.of(compilation, rows.plan(), pairs.stream().map(List::getLast).toList());
-    return Typed.condition(
-        new Expr.CompareSubquery(
-            Comparison.EQUAL,
-            false,
-            pairs.stream().map(pair -> pair.getFirst().expr()).toList(),
-            query));
+    return new Expr.CompareSubquery(
+        Comparison.EQUAL,
+        false,
+        pairs.stream().map(pair -> pair.getFirst().expr()).toList(),
+        query);
   }
 }

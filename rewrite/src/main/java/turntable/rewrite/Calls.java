@@ -30,11 +30,14 @@ record Calls(ExprPrinter exprs) {
     return own != null ? own : new PackCalls(exprs.context()).scalar(call.function(), arguments);
   }
 
-  /** Casts a constant now, since the zone is known. A failure is left for the run to report. */
+  /**
+   * Casts a constant now, since the zone is known. A cast that fails, or reads the clock, is left
+   * for the run.
+   */
   private Expr foldCast(Expr expr) {
     if (expr instanceof Expr.Call(var function, var arguments)
         && function.name().equals("cast")
-        && function.volatility().compareTo(Volatility.ZONED) <= 0
+        && function.volatility().compareTo(Volatility.STABLE) <= 0
         && arguments.size() == 1
         && foldCast(arguments.getFirst()) instanceof Expr.Constant(var value, _)
         && function.result().kind() != TypeKind.RECORD) {

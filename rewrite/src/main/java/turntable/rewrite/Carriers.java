@@ -6,7 +6,7 @@ import turntable.sql.pack.SparkType;
 import turntable.sql.pack.SparkType.Decimal;
 import turntable.sql.pack.SparkType.Packed;
 import turntable.sql.pack.SparkType.Simple;
-import turntable.sql.pack.TypeName;
+import turntable.sql.pack.TypeLabel;
 import turntable.sql.type.SqlType;
 
 /** Brings values that meet onto one Spark type, without changing any of them. */
@@ -67,7 +67,7 @@ record Carriers(Context context) {
     if (value.type() instanceof Packed || target instanceof Packed) {
       context.use(Rule.PACKED_VALUE);
       return Sql.atom(
-          "pg_as('" + TypeName.of(target.inMemory()) + "', " + value.text() + ")", target);
+          "pg_as('" + TypeLabel.of(target.inMemory()) + "', " + value.text() + ")", target);
     }
     return value.cast(target);
   }

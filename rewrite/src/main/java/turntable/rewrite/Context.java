@@ -5,10 +5,16 @@ import static java.util.Objects.requireNonNull;
 import java.time.ZoneId;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import turntable.sql.pack.SparkType;
+import turntable.sql.plan.Column;
+import turntable.sql.plan.Expr;
+import turntable.sql.plan.Exprs;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Plans;
 import turntable.sql.plan.Source;
 
 /** What the printers of one statement share. */
@@ -17,10 +23,11 @@ final class Context {
   private final ZoneId zone;
   private final Set<Rule> used = EnumSet.noneOf(Rule.class);
   private final Map<Integer, Shared> shared = new HashMap<>();
+  private final Set<Integer> columnsInUse = new HashSet<>();
   private int aliases;
 
-  /** A common table expression. */
-  record Shared(String name, List<SparkType> types) {}
+  /** What a FROM clause says to read a common table expression. */
+  record Shared(String relation, List<SparkType> types) {}
 
   Context(List<Source> sources, ZoneId zone) {
     this.sources = sources;
@@ -29,6 +36,40 @@ final class Context {
 
   Source source(int slot) {
     return sources.get(slot);
+  }
+
+  /** Notes the columns that are named, or taken by position, anywhere in a query. */
+  void findColumnsInUse(Plan query) {
+    useOutput(query);
+    Plans.forEach(
+        query,
+        node -> {
+          Plans.expressions(node).forEach(this::useColumns);
+          if (node instanceof Plan.SetOperation
+              || node instanceof Plan.Recursive
+              || node instanceof Plan.With) {
+            Plans.children(node).forEach(this::useOutput);
+          }
+        });
+  }
+
+  private void useColumns(Expr expr) {
+    if (expr instanceof Expr.Reference(var column)) {
+      columnsInUse.add(column.id());
+    }
+    Plan subquery = Exprs.subquery(expr);
+    if (subquery != null) {
+      useOutput(subquery);
+    }
+    Exprs.children(expr).forEach(this::useColumns);
+  }
+
+  private void useOutput(Plan plan) {
+    plan.output().forEach(column -> columnsInUse.add(column.id()));
+  }
+
+  boolean isInUse(Column column) {
+    return columnsInUse.contains(column.id());
   }
 
   ZoneId zone() {
@@ -48,10 +89,12 @@ final class Context {
     return "r" + aliases++;
   }
 
-  Shared share(int id, List<SparkType> types) {
-    Shared table = new Shared("w" + aliases++, types);
-    shared.put(id, table);
-    return table;
+  String newTableName() {
+    return "w" + aliases++;
+  }
+
+  void share(int id, String relation, List<SparkType> types) {
+    shared.put(id, new Shared(relation, types));
   }
 
   Shared shared(int id) {

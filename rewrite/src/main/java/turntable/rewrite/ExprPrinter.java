@@ -3,6 +3,7 @@ package turntable.rewrite;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.function.Function;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.pack.SparkType;
 import turntable.sql.pack.SparkType.Simple;
@@ -22,8 +23,8 @@ record ExprPrinter(Context context, Scope scope) {
       case Expr.Call call -> new Calls(this).print(call);
       case Expr.Compare(var comparison, var left, var right) ->
           compare(comparison, print(left), print(right));
-      case Expr.And(var terms) -> connect(terms, " AND ", "TRUE");
-      case Expr.Or(var terms) -> connect(terms, " OR ", "FALSE");
+      case Expr.And(var terms) -> connect(terms, " AND ", "TRUE", this::print);
+      case Expr.Or(var terms) -> connect(terms, " OR ", "FALSE", this::print);
       case Expr.Not(Expr.IsNull(var operand)) ->
           Sql.condition(print(operand).operand() + " IS NOT NULL");
       case Expr.Not(var operand) -> Sql.condition("NOT " + print(operand).operand());
@@ -42,6 +43,17 @@ record ExprPrinter(Context context, Scope scope) {
       case Expr.Exists(var query) ->
           Sql.condition("EXISTS (" + subqueries().query(query).text() + ")");
       case Expr.CompareSubquery compare -> new Quantifiers(this).print(compare);
+    };
+  }
+
+  /** Prints a condition for a place where NULL counts as false. */
+  Sql filter(Expr condition) {
+    return switch (condition) {
+      case Expr.And(var terms) -> connect(terms, " AND ", "TRUE", this::filter);
+      case Expr.Or(var terms) -> connect(terms, " OR ", "FALSE", this::filter);
+      case Expr.CompareSubquery compare -> new Quantifiers(this).filter(compare, false);
+      case Expr.Not(Expr.CompareSubquery compare) -> new Quantifiers(this).filter(compare, true);
+      default -> print(condition);
     };
   }
 
@@ -79,10 +91,11 @@ record ExprPrinter(Context context, Scope scope) {
     };
   }
 
-  private Sql connect(List<Expr> terms, String operator, String whenEmpty) {
+  private static Sql connect(
+      List<Expr> terms, String operator, String whenEmpty, Function<Expr, Sql> print) {
     StringJoiner text = new StringJoiner(operator).setEmptyValue(whenEmpty);
     for (Expr term : terms) {
-      text.add(term instanceof Expr.Or ? print(term).operand() : print(term).text());
+      text.add(term instanceof Expr.Or ? print.apply(term).operand() : print.apply(term).text());
     }
     return Sql.condition(text.toString());
   }

@@ -13,7 +13,7 @@ import turntable.sql.pack.SparkType;
 import turntable.sql.pack.SparkType.Decimal;
 import turntable.sql.pack.SparkType.Packed;
 import turntable.sql.pack.SparkType.Simple;
-import turntable.sql.pack.TypeName;
+import turntable.sql.pack.TypeLabel;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
@@ -93,7 +93,7 @@ record Literals(Context context) {
   private Sql packed(SqlType type, Sql text) {
     context.use(Rule.PACKED_VALUE);
     return Sql.atom(
-        "pg_value('" + TypeName.of(type.unmodified()) + "', " + text.text() + ")",
+        "pg_value('" + TypeLabel.of(type.unmodified()) + "', " + text.text() + ")",
         SparkType.computed(type));
   }
 

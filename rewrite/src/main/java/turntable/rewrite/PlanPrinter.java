@@ -1,5 +1,6 @@
 package turntable.rewrite;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -7,6 +8,7 @@ import turntable.sql.SqlException;
 import turntable.sql.pack.SlotColumns;
 import turntable.sql.pack.SparkType;
 import turntable.sql.plan.Expr;
+import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
 import turntable.sql.plan.SortKey;
@@ -25,8 +27,10 @@ record PlanPrinter(Context context, Scope outer) {
       case Plan.Values values -> new Unions(this).values(values);
       case Plan.FunctionScan scan -> functionScan(scan);
       case Plan.Filter(var input, var condition) -> {
-        Select select = select(input).open();
-        yield select.where(exprs(select).print(condition), condition instanceof Expr.Or);
+        Select select = handDown(select(input).open(), subqueries(List.of(condition)));
+        yield select
+            .where(exprs(select).filter(condition), condition instanceof Expr.Or)
+            .keep(plan.output());
       }
       case Plan.Project project -> project(project);
       case Plan.Join join -> join(join);
@@ -41,7 +45,7 @@ record PlanPrinter(Context context, Scope outer) {
       case Plan.SharedScan(int id, var output) ->
           Select.from(
               context,
-              context.shared(id).name(),
+              context.shared(id).relation(),
               Select.ids(output),
               context.shared(id).types(),
               false);
@@ -61,6 +65,32 @@ record PlanPrinter(Context context, Scope outer) {
     return select.orderBy(exprs(select).keys(keys));
   }
 
+  private static List<Plan> subqueries(List<Expr> exprs) {
+    List<Plan> found = new ArrayList<>();
+    for (Expr expr : exprs) {
+      if (Exprs.subquery(expr) != null) {
+        found.add(Exprs.subquery(expr));
+      }
+      found.addAll(subqueries(Exprs.children(expr)));
+    }
+    return found;
+  }
+
+  /** Adds, as columns of its own, those of enclosing queries that the subqueries need. */
+  private Select handDown(Select select, List<Plan> subqueries) {
+    Map<Integer, Sql> columns = new LinkedHashMap<>(select.columns());
+    if (outer.outer() != null) {
+      subqueries.forEach(query ->
+          Plans.freeColumns(query)
+              .forEach(column -> columns.computeIfAbsent(column.id(), _ -> outer.find(column))));
+    }
+    if (columns.size() == select.columns().size()) {
+      return select;
+    }
+    context.use(Rule.FAR_REFERENCE);
+    return select.compute(columns, "").nest();
+  }
+
   private static boolean isColumnOf(Select select, Expr expr) {
     return expr instanceof Expr.Reference(var column) && select.columns().containsKey(column.id());
   }
@@ -73,6 +103,9 @@ record PlanPrinter(Context context, Scope outer) {
     String alias = context.newAlias();
     Map<Integer, Sql> columns = new LinkedHashMap<>();
     for (int i = 0; i < scan.fields().size(); i++) {
+      if (!context.isInUse(scan.output().get(i))) {
+        continue;
+      }
       int field = scan.fields().get(i);
       String name = SlotColumns.name(source, field);
       columns.put(
@@ -106,11 +139,16 @@ record PlanPrinter(Context context, Scope outer) {
         project.assignments().stream()
             .allMatch(assignment -> isColumnOf(input, assignment.value()));
     if (renames
-        && Select.ids(project.output()).equals(List.copyOf(input.columns().keySet()))
-        && project.assignments().equals(Plans.passOn(project.output()))) {
-      return input;
+        && project.assignments().stream()
+            .map(assignment -> ((Expr.Reference) assignment.value()).column().id())
+            .toList()
+            .equals(List.copyOf(input.columns().keySet()))) {
+      return input.rename(assign(input, project.assignments()));
     }
-    Select select = renames ? input.renamable() : input.open();
+    Select select =
+        renames
+            ? input.renamable()
+            : handDown(input.open(), subqueries(Plans.expressions(project)));
     Map<Integer, Sql> columns = assign(select, project.assignments());
     return renames ? select.rename(columns) : select.compute(columns, "");
   }
@@ -125,7 +163,8 @@ record PlanPrinter(Context context, Scope outer) {
   }
 
   private Select join(Plan.Join join) {
-    Select left = select(join.left()).bare();
+    Select left =
+        handDown(select(join.left()).bare(), join.lateral() ? List.of(join.right()) : List.of());
     Select right;
     if (join.lateral()) {
       right = new PlanPrinter(context, outer.with(left.columns())).select(join.right()).nest();
@@ -136,17 +175,18 @@ record PlanPrinter(Context context, Scope outer) {
     }
     Map<Integer, Sql> columns = new LinkedHashMap<>(left.columns());
     columns.putAll(right.columns());
-    Sql condition = new ExprPrinter(context, outer.with(columns)).print(join.condition());
+    Sql condition = new ExprPrinter(context, outer.with(columns)).filter(join.condition());
     String kind = join.kind() == Plan.JoinKind.INNER ? "" : " " + join.kind();
     return new Select(
-        context,
-        left.fromClause()
-            + kind
-            + (join.lateral() ? " JOIN LATERAL " : " JOIN ")
-            + right.fromClause()
-            + " ON "
-            + condition.text(),
-        columns);
+            context,
+            left.fromClause()
+                + kind
+                + (join.lateral() ? " JOIN LATERAL " : " JOIN ")
+                + right.fromClause()
+                + " ON "
+                + condition.text(),
+            columns)
+        .keep(join.output());
   }
 
   private static boolean isJoin(Plan plan) {
@@ -156,7 +196,8 @@ record PlanPrinter(Context context, Scope outer) {
 
   private Select with(Plan.With with) {
     Query definition = query(with.definition());
-    String name = context.share(with.id(), definition.types()).name();
+    String name = context.newTableName();
+    context.share(with.id(), name, definition.types());
     Query body = query(with.input());
     return Select.from(
         context,

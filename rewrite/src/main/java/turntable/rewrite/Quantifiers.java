@@ -2,6 +2,7 @@ package turntable.rewrite;
 
 import java.util.ArrayList;
 import java.util.List;
+import turntable.sql.SqlException;
 import turntable.sql.pack.SparkType;
 import turntable.sql.pack.SparkType.Simple;
 import turntable.sql.plan.Expr;
@@ -10,15 +11,44 @@ import turntable.sql.plan.Plan;
 
 /** Prints IN, ANY and ALL over a subquery. */
 record Quantifiers(ExprPrinter exprs) {
+  /** Each level of nesting doubles the text. */
+  private static final int MAX_REPEATED_CHARS = 4 << 20;
+
   Sql print(Expr.CompareSubquery compare) {
-    // x op ALL (q) is NOT (x negated-op ANY (q)), NULLs included.
-    Comparison comparison = compare.all() ? negate(compare.comparison()) : compare.comparison();
+    Sql any = any(compare);
+    if (underAny(compare) == Comparison.EQUAL) {
+      exprs.context().use(Rule.NULL_IN_SUBQUERY);
+      if (any.text().length() > MAX_REPEATED_CHARS) {
+        throw SqlException.unsupported("so large an IN subquery outside a filter on engine B");
+      }
+      any =
+          Sql.atom(
+              "CASE WHEN %s THEN TRUE WHEN %s THEN FALSE END"
+                  .formatted(any.text(), not(any).text()),
+              Simple.BOOLEAN);
+    }
+    return compare.all() ? not(any) : any;
+  }
+
+  /** As {@link #print}, for a place where NULL counts as false. */
+  Sql filter(Expr.CompareSubquery compare, boolean negated) {
+    return compare.all() != negated ? not(any(compare)) : any(compare);
+  }
+
+  /** {@code x op ALL (q)} is {@code NOT (x negated-op ANY (q))}, NULLs included. */
+  private static Comparison underAny(Expr.CompareSubquery compare) {
+    return compare.all() ? negate(compare.comparison()) : compare.comparison();
+  }
+
+  private Sql any(Expr.CompareSubquery compare) {
     List<Sql> values = exprs.print(compare.values());
-    Sql any =
-        comparison == Comparison.EQUAL
-            ? in(values, compare.query())
-            : byExtremes(values.getFirst(), comparison, compare.query());
-    return compare.all() ? Sql.condition("NOT " + any.operand()) : any;
+    return underAny(compare) == Comparison.EQUAL
+        ? in(values, compare.query())
+        : byExtremes(values.getFirst(), underAny(compare), compare.query());
+  }
+
+  private static Sql not(Sql condition) {
+    return Sql.condition("NOT " + condition.operand());
   }
 
   private Sql in(List<Sql> values, Plan query) {

@@ -26,6 +26,7 @@ public final class Rewriter {
             .program()
             .map(plan -> {
               outputs.add(Plans.types(plan.output()));
+              context.findColumnsInUse(plan);
               return new PlanPrinter(context, Scope.EMPTY).query(plan).text();
             });
     return new Rewritten(

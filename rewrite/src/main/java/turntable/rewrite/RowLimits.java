@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import turntable.sql.pack.RowCount;
 import turntable.sql.pack.SparkType.Simple;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
@@ -21,9 +22,6 @@ record RowLimits(PlanPrinter plans) {
   private static final int NUMBER = -1;
 
   private static final int RANK = -2;
-
-  /** Spark adds the limit to the offset as INTs. */
-  private static final int MAX_LITERAL = Integer.MAX_VALUE / 2;
 
   Select limit(Plan.Limit limit) {
     if (!limit.ties().isEmpty()
@@ -46,7 +44,7 @@ record RowLimits(PlanPrinter plans) {
 
   private String count(String function, Expr count) {
     int constant = Windows.count(count);
-    if (constant >= 0 && constant <= MAX_LITERAL) {
+    if (constant >= 0 && constant <= RowCount.MAX) {
       return Integer.toString(constant);
     }
     plans.context().use(Rule.PACK_LIMIT);
@@ -87,7 +85,7 @@ record RowLimits(PlanPrinter plans) {
                   + count),
           false);
     }
-    return keep(numbered.orderBy(List.of(new Select.Key(number, ""))), limit.output());
+    return numbered.orderBy(List.of(new Select.Key(number, ""))).keep(limit.output());
   }
 
   Select distinctOn(Plan.DistinctOn distinct) {
@@ -106,13 +104,7 @@ record RowLimits(PlanPrinter plans) {
     Select numbered = select.compute(columns, "").nest();
     numbered.where(
         Sql.condition(requireNonNull(numbered.columns().get(NUMBER)).text() + " = 1"), false);
-    return keep(plans.sort(numbered, input.keys()), distinct.output());
-  }
-
-  private static Select keep(Select select, List<Column> output) {
-    Map<Integer, Sql> columns = new LinkedHashMap<>();
-    output.forEach(column -> columns.put(column.id(), select.column(column)));
-    return select.rename(columns);
+    return plans.sort(numbered, input.keys()).keep(distinct.output());
   }
 
   /** Rows, and the keys that give them in the plan's order. */

@@ -54,6 +54,15 @@ public enum Rule {
   QUANTIFIED_SUBQUERY(
       "Spark has no ANY or ALL over a subquery. The least value, the greatest and the counts decide it.",
       "SELECT id FROM payments WHERE qty > ALL (SELECT qty FROM payments WHERE id < 3)"),
+  NULL_IN_SUBQUERY(
+      "Spark's IN over a subquery gives false where PostgreSQL's gives NULL. Outside a filter, both IN and NOT IN are asked.",
+      "SELECT merchant_id IN (SELECT parent_id FROM merchants) FROM payments"),
+  FAR_REFERENCE(
+      "A subquery in Spark sees only the query just around it, so a column from further out is handed down a level at a time.",
+      "SELECT (SELECT count(*) FROM payments p WHERE EXISTS (SELECT FROM limits l WHERE l.id = m.id AND l.mid > p.qty)) FROM merchants m"),
+  DISTINCT_RECURSION(
+      "Spark recurses only by UNION ALL. For UNION, each round is one row that holds the rows seen so far and the new ones.",
+      "WITH RECURSIVE n(i) AS (SELECT 1 UNION SELECT i % 3 + 1 FROM n) SELECT i FROM n"),
   DISTINCT_ON(
       "Spark has no DISTINCT ON, so the rows of each group are numbered.",
       "SELECT DISTINCT ON (status) id FROM payments ORDER BY status, id"),

@@ -127,6 +127,15 @@ final class Select {
     return this;
   }
 
+  /** Drops the columns that were added only for the sake of a clause. */
+  Select keep(List<Column> output) {
+    Map<Integer, Sql> kept = new LinkedHashMap<>();
+    output.stream()
+        .filter(context::isInUse)
+        .forEach(column -> kept.put(column.id(), column(column)));
+    return rename(kept);
+  }
+
   /** Sets the select list, and the GROUP BY clause if there is one. */
   Select compute(Map<Integer, Sql> values, String groupBy) {
     columns = values;

@@ -1,6 +1,5 @@
 package turntable.rewrite;
 
-import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayDeque;
@@ -11,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import turntable.sql.SqlException;
 import turntable.sql.pack.Signature;
 import turntable.sql.pack.SparkType;
 import turntable.sql.pack.SparkType.Simple;
@@ -19,6 +19,7 @@ import turntable.sql.plan.Exprs;
 import turntable.sql.type.Interval;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
+import turntable.sql.type.Zones;
 
 /**
  * Time zones, truncation and fields in Spark's own syntax. Spark knows no infinities, so a chain of
@@ -268,10 +269,8 @@ record TimeSteps(ExprPrinter exprs) {
 
   private @Nullable Zone zoneNamed(Expr name) {
     try {
-      return name instanceof Expr.Constant(String text, _) && text.contains("/")
-          ? zone(ZoneId.of(text))
-          : null;
-    } catch (DateTimeException _) {
+      return name instanceof Expr.Constant(String text, _) ? zone(Zones.parse(text)) : null;
+    } catch (SqlException _) {
       // The pack reports the bad name if a row gets there.
       return null;
     }

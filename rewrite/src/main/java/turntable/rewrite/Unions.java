@@ -133,11 +133,30 @@ record Unions(PlanPrinter plans) {
     List<SparkType> types =
         recursive.output().stream().map(column -> SparkType.computed(column.type())).toList();
     String seed = render(branch(recursive.seed()), types);
-    String name = context.share(recursive.id(), types).name();
+    String name = context.newTableName();
+    context.share(recursive.id(), recursive.all() ? name : "inline(" + name + ".fresh)", types);
     String step = render(branch(recursive.step()), types);
     String text =
-        "WITH RECURSIVE %1$s MAX RECURSION LEVEL 2147483647 AS (%2$s %3$s %4$s) SELECT * FROM %1$s"
-            .formatted(name, seed, recursive.all() ? "UNION ALL" : "UNION", step);
+        "WITH RECURSIVE "
+            + name
+            + " MAX RECURSION LEVEL 2147483647 AS "
+            + (recursive.all()
+                ? "(%s UNION ALL %s) SELECT * FROM %s".formatted(seed, step, name)
+                : distinctRounds(name, seed, step, types.size()));
     return Select.from(context, new Query(text, types), recursive.output());
+  }
+
+  private String distinctRounds(String name, String seed, String step, int width) {
+    plans.context().use(Rule.DISTINCT_RECURSION);
+    String columns =
+        IntStream.range(0, width).mapToObj(i -> "r.c" + i).collect(Collectors.joining(", "));
+    String gathered = "SELECT collect_list(struct(" + columns + ")) FROM ";
+    return """
+    (SELECT r.fresh seen, r.fresh fresh FROM (SELECT array_distinct((%2$s%3$s r)) fresh) r \
+    UNION ALL SELECT concat(r.seen, r.fresh), r.fresh FROM (SELECT %1$s.seen seen, \
+    array_except((%2$s%4$s r), %1$s.seen) fresh FROM %1$s WHERE size(%1$s.fresh) > 0) r) \
+    SELECT %5$s FROM %1$s JOIN LATERAL (SELECT * FROM inline(%1$s.fresh)) r ON TRUE\
+    """
+        .formatted(name, gathered, seed, step, columns);
   }
 }

@@ -12,7 +12,7 @@ import turntable.sql.function.AggregateFunction;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.pack.SparkType;
 import turntable.sql.pack.SparkType.Simple;
-import turntable.sql.pack.TypeName;
+import turntable.sql.pack.TypeLabel;
 import turntable.sql.pack.WindowShape;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Plan;
@@ -170,7 +170,7 @@ record Windows(PlanPrinter plans) {
     List<Sql> arguments = exprs.print(call.operands());
     arguments.addFirst(
         aggregate == null
-            ? PackCalls.word(TypeName.of(type))
+            ? PackCalls.word(TypeLabel.of(type))
             : new PackCalls(exprs.context()).signature(aggregate));
     arguments.addFirst(PackCalls.word(call.shape().text()));
     return Sql.call("pg_window", arguments, SparkType.computed(type));

@@ -23,6 +23,7 @@ import turntable.sql.plan.Expr.Comparison;
 import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
+import turntable.sql.type.SqlArrays;
 import turntable.sql.type.SqlType;
 
 /** Compiles expressions over rows of one layout. */
@@ -179,7 +180,7 @@ public final class Compiler {
           for (int row = 0; row < rows.size(); row++) {
             results.append(
                 arrays.get(row) instanceof List<?> elements
-                    ? comparer.quantify(compare.all(), values.get(row), elements)
+                    ? comparer.quantify(compare.all(), values.get(row), SqlArrays.flatten(elements))
                     : null);
           }
           return results.build();
@@ -192,7 +193,7 @@ public final class Compiler {
     Evaluator in =
         (rows, run) ->
             array.value(run) instanceof List<?> elements
-                ? run.once(slot, owner -> Members.of(type, elements, owner))
+                ? run.once(slot, owner -> Members.of(type, SqlArrays.flatten(elements), owner))
                     .contain(single(value, rows, run))
                 : Vectors.constant(SqlType.BOOL, null, rows.size());
     return compare.all() ? Logic.not(in) : in;

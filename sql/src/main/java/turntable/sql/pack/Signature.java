@@ -34,8 +34,8 @@ public record Signature(String name, List<SqlType> parameters, SqlType result, Z
   }
 
   public String text() {
-    StringJoiner types = new StringJoiner(", ", name + "(", ") " + TypeName.of(result));
-    parameters.forEach(type -> types.add(TypeName.of(type)));
+    StringJoiner types = new StringJoiner(", ", name + "(", ") " + TypeLabel.of(result));
+    parameters.forEach(type -> types.add(TypeLabel.of(type)));
     return zone.equals(ZoneOffset.UTC) ? types.toString() : types + IN + zone.getId();
   }
 
@@ -48,13 +48,13 @@ public record Signature(String name, List<SqlType> parameters, SqlType result, Z
     for (int from = open + 1; from < close; ) {
       int comma = text.indexOf(", ", from);
       int to = comma < 0 ? close : comma;
-      parameters.add(TypeName.parse(text.substring(from, to)));
+      parameters.add(TypeLabel.parse(text.substring(from, to)));
       from = to + 2;
     }
     return new Signature(
         text.substring(0, open),
         List.copyOf(parameters),
-        TypeName.parse(text.substring(close + 2, end)),
+        TypeLabel.parse(text.substring(close + 2, end)),
         in < 0 ? ZoneOffset.UTC : ZoneId.of(text.substring(in + IN.length())));
   }
 }

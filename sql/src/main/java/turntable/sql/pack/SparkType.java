@@ -1,5 +1,8 @@
 package turntable.sql.pack;
 
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
@@ -103,6 +106,23 @@ public sealed interface SparkType {
     @Override
     public SqlType inMemory() {
       return SqlType.numeric(precision, scale);
+    }
+  }
+
+  /** A struct whose fields are c0, c1 and so on, or an array of them. */
+  record Struct(List<SparkType> fields, boolean array) implements SparkType {
+    @Override
+    public String sql() {
+      String struct =
+          IntStream.range(0, fields.size())
+              .mapToObj(i -> "c" + i + ": " + fields.get(i).sql())
+              .collect(Collectors.joining(", ", "STRUCT<", ">"));
+      return array ? "ARRAY<" + struct + ">" : struct;
+    }
+
+    @Override
+    public SqlType inMemory() {
+      return new SqlType(TypeKind.RECORD, -1, array);
     }
   }
 

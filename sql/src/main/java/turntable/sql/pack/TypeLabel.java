@@ -7,8 +7,8 @@ import turntable.sql.type.TypeKind;
 /**
  * The names by which calls of the pack state a PostgreSQL type, such as {@code numeric(12,2)[]}.
  */
-public final class TypeName {
-  private TypeName() {}
+public final class TypeLabel {
+  private TypeLabel() {}
 
   public static String of(SqlType type) {
     String name = type.kind().name().toLowerCase(Locale.ROOT);

@@ -1,0 +1,192 @@
+package turntable.spark;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.Serializable;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.spark.sql.catalyst.expressions.GenericInternalRow;
+import org.apache.spark.sql.catalyst.util.GenericArrayData;
+import org.jspecify.annotations.Nullable;
+import turntable.kernel.MemorySource;
+import turntable.kernel.Planner;
+import turntable.kernel.Resources;
+import turntable.kernel.vector.Batches;
+import turntable.sql.function.AggregateFunction;
+import turntable.sql.function.ScalarFunction;
+import turntable.sql.function.TableFunction;
+import turntable.sql.pack.Directions;
+import turntable.sql.pack.FixedZone;
+import turntable.sql.pack.Signature;
+import turntable.sql.pack.SparkType;
+import turntable.sql.pack.WindowShape;
+import turntable.sql.plan.AggregateCall;
+import turntable.sql.plan.Column;
+import turntable.sql.plan.Expr;
+import turntable.sql.plan.Expr.Constant;
+import turntable.sql.plan.Exprs;
+import turntable.sql.plan.Plan;
+import turntable.sql.type.Environment;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.Types;
+
+/** What the pack's functions compute, for a statement that began at {@code statementTime}. */
+record Bodies(long transactionTime, long statementTime) implements Environment, Serializable {
+  @Override
+  public ZoneId timeZone() {
+    return ZoneOffset.UTC;
+  }
+
+  Function<List<Constant>, @Nullable Object> call(Signature signature) {
+    ScalarFunction function = signature.scalar();
+    return arguments ->
+        function.strict() && arguments.stream().anyMatch(argument -> argument.value() == null)
+            ? null
+            : toSpark(
+                function.body().apply(values(arguments), new FixedZone(this, signature.zone())),
+                function.result());
+  }
+
+  @Nullable Object parse(SqlType type, Constant text) {
+    return text.value() instanceof String known
+        ? toSpark(Types.codec(type).fromText(known, this), type)
+        : null;
+  }
+
+  @Nullable Object compare(
+      Expr.Comparison comparison, boolean all, Constant value, Constant array) {
+    if (array.value() == null) {
+      return null;
+    }
+    return evaluate(
+        new Expr.CompareArray(
+            comparison, all, new Constant(value.value(), array.type().element()), array));
+  }
+
+  private @Nullable Object evaluate(Expr expr) {
+    return run(
+            new Plan.Values(List.of(List.of(expr)), List.of(new Column(0, "value", expr.type()))),
+            this)
+        .getFirst()[0];
+  }
+
+  Object rows(Signature signature, boolean numbered, List<Constant> arguments) {
+    TableFunction function = signature.table();
+    List<Object> rows = new ArrayList<>();
+    function
+        .body()
+        .rows(values(arguments), new FixedZone(this, signature.zone()))
+        .forEachRemaining(row ->
+            rows.add(
+                new GenericInternalRow(
+                    IntStream.range(0, row.length + (numbered ? 1 : 0))
+                        .mapToObj(i ->
+                            i == row.length
+                                ? (Object) (rows.size() + 1L)
+                                : toSpark(row[i], function.columnTypes().get(i)))
+                        .toArray())));
+    return new GenericArrayData(rows.toArray());
+  }
+
+  /** Each row holds the arguments, then the sort keys. */
+  @Nullable Object aggregate(Signature signature, String directions, List<List<Constant>> rows) {
+    AggregateFunction function = signature.aggregate();
+    int count = function.parameters().size();
+    Plan input = table(rows, count + Directions.count(directions));
+    List<Expr> columns = Exprs.references(input.output());
+    Column result = new Column(columns.size(), "result", function.result());
+    AggregateCall call =
+        new AggregateCall(
+            result,
+            function,
+            columns.subList(0, count),
+            false,
+            null,
+            Directions.apply(directions, columns.subList(count, columns.size())));
+    return toSpark(
+        run(
+                new Plan.Aggregate(input, List.of(), List.of(), List.of(call), null),
+                new FixedZone(this, signature.zone()))
+            .getFirst()[0],
+        function.result());
+  }
+
+  /** Gives the result for each row of one partition, in the order of the rows. */
+  Object window(
+      WindowShape shape, @Nullable Signature aggregate, SqlType type, List<List<Constant>> rows) {
+    int width = rows.getFirst().size();
+    Plan input =
+        table(
+            IntStream.range(0, rows.size())
+                .mapToObj(i ->
+                    Stream.concat(
+                            rows.get(i).stream(), Stream.of(new Constant((long) i, SqlType.INT8)))
+                        .toList())
+                .toList(),
+            width + 1);
+    // A frame's offsets must be constants, and a column of NULLs has no type of its own.
+    List<Expr> operands =
+        IntStream.range(0, width)
+            .<Expr>mapToObj(i ->
+                rows.stream().allMatch(row -> row.get(i).equals(rows.getFirst().get(i)))
+                    ? rows.getFirst().get(i)
+                    : new Expr.Reference(input.output().get(i)))
+            .toList();
+    WindowShape.Call call =
+        shape.assemble(
+            operands,
+            aggregate == null ? null : aggregate.aggregate(),
+            new Column(width + 1, "result", type));
+    @Nullable Object[] results = new Object[rows.size()];
+    for (@Nullable Object[] row :
+        run(
+            new Plan.Window(input, List.of(), call.order(), List.of(call.function())),
+            aggregate == null ? this : new FixedZone(this, aggregate.zone()))) {
+      results[((Long) requireNonNull(row[width])).intValue()] = toSpark(row[width + 1], type);
+    }
+    return new GenericArrayData(results);
+  }
+
+  private static Plan table(List<List<Constant>> rows, int width) {
+    List<Column> columns =
+        IntStream.range(0, width)
+            .mapToObj(i ->
+                new Column(
+                    i,
+                    "c",
+                    rows.stream()
+                        .map(row -> row.get(i))
+                        .filter(cell -> cell.value() != null)
+                        .map(Constant::type)
+                        .findFirst()
+                        .orElse(SqlType.UNKNOWN)))
+            .toList();
+    return new Plan.Values(
+        rows.stream()
+            .map(row ->
+                IntStream.range(0, width)
+                    .<Expr>mapToObj(i -> new Constant(row.get(i).value(), columns.get(i).type()))
+                    .toList())
+            .toList(),
+        columns);
+  }
+
+  private static List<@Nullable Object[]> run(Plan plan, Environment environment) {
+    return Batches.rows(
+        Planner.prepare(plan, List.of(), _ -> 0, Resources.serial())
+            .open(_ -> new MemorySource(List.of()), List.of(), environment));
+  }
+
+  private static @Nullable Object[] values(List<Constant> arguments) {
+    return arguments.stream().map(Constant::value).toArray();
+  }
+
+  static @Nullable Object toSpark(@Nullable Object value, SqlType type) {
+    return SparkValues.toSpark(value, SparkType.computed(type));
+  }
+}

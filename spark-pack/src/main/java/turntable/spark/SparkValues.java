@@ -1,0 +1,105 @@
+package turntable.spark;
+
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.sql.types.Decimal;
+import org.apache.spark.sql.types.DecimalType;
+import org.apache.spark.sql.types.StringType$;
+import org.apache.spark.sql.types.StructField;
+import org.apache.spark.sql.types.StructType;
+import org.apache.spark.unsafe.types.UTF8String;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.SqlException;
+import turntable.sql.pack.SparkType;
+import turntable.sql.pack.SparkType.Simple;
+import turntable.sql.plan.Expr;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeKind;
+
+/** Converts between our values and the ones inside Spark's rows. */
+final class SparkValues {
+  private static final DataType PACKED = StringType$.MODULE$.apply("UTF8_LCASE");
+
+  private SparkValues() {}
+
+  static DataType dataType(SparkType type) {
+    return switch (type) {
+      case SparkType.Packed _ -> PACKED;
+      case SparkType.Decimal(int precision, int scale) ->
+          DataTypes.createDecimalType(precision, scale);
+      case Simple.STRING -> DataTypes.StringType;
+      case Simple _, SparkType.Struct _ -> DataType.fromDDL(type.sql());
+    };
+  }
+
+  static StructType struct(IntFunction<String> names, List<SparkType> types) {
+    return new StructType(
+        IntStream.range(0, types.size())
+            .mapToObj(
+                i -> DataTypes.createStructField(names.apply(i), dataType(types.get(i)), true))
+            .toArray(StructField[]::new));
+  }
+
+  static @Nullable Object toSpark(@Nullable Object value, SparkType type) {
+    if (value == null) {
+      return null;
+    }
+    return switch (type) {
+      case SparkType.Packed(var own) -> UTF8String.fromString(Packer.pack(value, own));
+      case SparkType.Decimal(int precision, int scale) -> {
+        if (!(value instanceof BigDecimal number)) {
+          throw SqlException.unsupported("NaN in a numeric(p,s) column on Spark");
+        }
+        yield Decimal.apply(number, precision, scale);
+      }
+      case Simple.SMALLINT -> (Object) ((Long) value).shortValue();
+      case Simple.INT, Simple.DATE ->
+          (Object) Math.clamp((Long) value, Integer.MIN_VALUE, Integer.MAX_VALUE);
+      case Simple.FLOAT -> (Object) ((Double) value).floatValue();
+      case Simple.STRING -> UTF8String.fromString((String) value);
+      case Simple _, SparkType.Struct _ -> value;
+    };
+  }
+
+  static @Nullable Object fromSpark(@Nullable Object value, DataType type) {
+    return switch (value) {
+      case null -> null;
+      case UTF8String text ->
+          type.equals(PACKED) ? Unpacker.unpack(text.toString()).value() : text.toString();
+      case Decimal number ->
+          number
+              .toJavaBigDecimal()
+              .setScale(((DecimalType) type).scale(), RoundingMode.UNNECESSARY);
+      case Integer day when type.equals(DataTypes.DateType) ->
+          day == Integer.MAX_VALUE
+              ? Long.MAX_VALUE
+              : day == Integer.MIN_VALUE ? Long.MIN_VALUE : (long) day;
+      case Integer number -> number.longValue();
+      case Short number -> number.longValue();
+      case Float number -> number.doubleValue();
+      default -> value;
+    };
+  }
+
+  /** A value with a type that orders it rightly. */
+  static Expr.Constant constant(@Nullable Object value, DataType type) {
+    Object own = fromSpark(value, type);
+    return new Expr.Constant(
+        own,
+        switch (own) {
+          case null -> SqlType.UNKNOWN;
+          case Object _ when type.equals(PACKED) -> Unpacker.unpack(String.valueOf(value)).type();
+          case Long _ -> SqlType.INT8;
+          case Double _ -> SqlType.FLOAT8;
+          case Boolean _ -> SqlType.BOOL;
+          case String _ -> SqlType.TEXT;
+          case BigDecimal _ -> SqlType.NUMERIC;
+          default -> SqlType.of(TypeKind.BYTEA);
+        });
+  }
+}
