@@ -17,10 +17,10 @@ record DataFile(FileStore store, FileName name, FileIndex index, byte @Nullable 
         - 1;
   }
 
-  /** The first page that may hold keys of a range. */
-  int firstPage(KeyRange range) {
-    return KeyOrder.countWhile(
-            1, index.pages(), page -> range.isBelow(index.firstKey(page, range.order())))
+  /** The first page from {@code start} that may hold keys of a range. */
+  int firstPage(KeyRange range, int start) {
+    return KeyOrder.countWhileNear(
+            start + 1, index.pages(), page -> range.isBelow(index.firstKey(page, range.order())))
         - 1;
   }
 

@@ -76,4 +76,16 @@ final class KeyOrder {
     }
     return low;
   }
+
+  /**
+   * As countWhile, but quicker when the answer is near the start: steps double until one
+   * overshoots.
+   */
+  static int countWhileNear(int start, int end, IntPredicate test) {
+    int step = 1;
+    while (start + step <= end && test.test(start + step - 1)) {
+      step *= 2;
+    }
+    return countWhile(start + step / 2, Math.min(end, start + step - 1), test);
+  }
 }

@@ -35,25 +35,25 @@ record LayerReader(FileStore store, Projection projection, boolean keep) {
 
   /** Each key's newest row, deletes included. */
   Cursor merge(List<? extends Layer> layers, KeyRange range) {
-    return merge(layers, range, Pruner.none(projection.schema()));
+    return merge(layers, KeyRanges.of(range), Pruner.none(projection.schema()));
   }
 
   /**
    * Only the oldest layer is pruned: skipping a newer row would bring back the one that it hides.
    */
-  Cursor merge(List<? extends Layer> layers, KeyRange range, Pruner pruner) {
+  Cursor merge(List<? extends Layer> layers, KeyRanges ranges, Pruner pruner) {
     List<Cursor> cursors = new ArrayList<>(layers.size());
     for (int i = 0; i < layers.size(); i++) {
       switch (requireKey(layers.get(i), projection.schema())) {
-        case MemoryLayer memory -> cursors.add(memory.scan(range, projection));
+        case MemoryLayer memory -> cursors.add(memory.scan(ranges, projection));
         case Run run -> {
-          if (range.overlaps(run.root())) {
+          if (ranges.hull().overlaps(run.root())) {
             cursors.add(
                 new RunCursor(
                     store,
                     run,
                     projection,
-                    range,
+                    ranges,
                     i == layers.size() - 1 ? pruner : Pruner.none(projection.schema()),
                     keep));
           }

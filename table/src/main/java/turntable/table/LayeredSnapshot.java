@@ -1,7 +1,6 @@
 package turntable.table;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.Restriction;
@@ -14,8 +13,6 @@ import turntable.sql.schema.Definition;
  * files.
  */
 final class LayeredSnapshot implements Snapshot {
-  /** Splitting a scan finer than this costs more in hand-offs than it saves. */
-  private static final int MIN_STREAM_ROWS = RunWriter.FILE_ROWS;
 
   private final FileStore store;
   private final Base base;
@@ -89,43 +86,19 @@ final class LayeredSnapshot implements Snapshot {
   public List<BatchStream> scan(int[] fields, List<Restriction> restrictions, int maxStreams) {
     LayerReader reader = new LayerReader(store, new Projection(schema, fields), true);
     Pruner pruner = new Pruner(schema, restrictions);
-    List<KeyRange> ranges = KeyRange.covering(schema, restrictions);
-    if (maxStreams < 2 || ranges.size() != 1 || ranges.getFirst().isOneKey()) {
+    KeyRanges ranges = KeyRanges.of(KeyRange.covering(schema, restrictions));
+    if (ranges == null) {
+      return List.of(() -> null);
+    }
+    if (maxStreams < 2 || !ranges.isOneRange() || ranges.first().isOneKey()) {
       return List.of(new SnapshotScan(base, staged, reader, ranges, pruner));
     }
     List<BatchStream> streams = new ArrayList<>();
-    KeyRange rest = ranges.getFirst();
-    for (Object[] cut :
-        base.read(contents -> cuts(staged.over(contents), ranges.getFirst(), pruner, maxStreams))) {
-      streams.add(new SnapshotScan(base, staged, reader, List.of(rest.to(cut, false)), pruner));
-      rest = rest.from(cut, true);
+    for (KeyRange part :
+        base.read(contents ->
+            new Splitter(store, pruner).split(staged.over(contents), ranges.first(), maxStreams))) {
+      streams.add(new SnapshotScan(base, staged, reader, KeyRanges.of(part), pruner));
     }
-    streams.add(new SnapshotScan(base, staged, reader, List.of(rest), pruner));
     return streams;
-  }
-
-  /** Keys that divide a range about evenly, at the starts of the largest run's files. */
-  private List<Object[]> cuts(List<Layer> layers, KeyRange range, Pruner pruner, int maxStreams) {
-    if (!(layers.stream().max(Comparator.comparingLong(Layer::rows)).orElse(null)
-            instanceof Run largest)
-        || largest.rows() < 2 * MIN_STREAM_ROWS) {
-      return List.of();
-    }
-    LayerReader.requireKey(largest, schema);
-    List<Segment> level = List.of(largest.root());
-    while (!level.isEmpty() && !level.getFirst().isData() && level.size() < 4L * maxStreams) {
-      level =
-          level.stream()
-              .flatMap(manifest -> range.overlapping(store.entries(manifest)).stream())
-              .filter(pruner::mayMatch)
-              .toList();
-    }
-    // The two ends may lie mostly outside the range, so together they count as one.
-    int streams = Math.min(maxStreams, level.size() - 1);
-    List<Object[]> cuts = new ArrayList<>();
-    for (int i = 1; i < streams; i++) {
-      cuts.add(schema.order().key(level.get((int) ((long) i * level.size() / streams)).firstKey()));
-    }
-    return cuts;
   }
 }

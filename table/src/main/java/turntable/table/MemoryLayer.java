@@ -40,23 +40,35 @@ record MemoryLayer(RowLayout layout, KeyOrder order, RowTree tree) implements La
     return row == null ? null : decode(List.of(row), projection);
   }
 
-  Cursor scan(KeyRange range, Projection projection) {
+  Cursor scan(KeyRanges ranges, Projection projection) {
     return new Cursor() {
-      private @Nullable KeyRange rest = range;
+      private @Nullable KeyRanges rest = ranges;
       private int limit = FIRST_CHUNK_ROWS;
 
       @Override
       public @Nullable Chunk next() {
-        if (rest == null) {
-          return null;
-        }
         List<byte[]> rows = new ArrayList<>();
-        tree.collect(rest, limit, rows);
-        rest = rows.size() < limit ? null : rest.from(layout.key(rows.getLast()), false);
+        while (rest != null && rows.size() < limit) {
+          tree.collect(rest.first(), limit, rows);
+          rest =
+              rows.size() < limit
+                  ? skipToRows(rest.afterFirst())
+                  : rest.from(layout.key(rows.getLast()), false);
+        }
         limit = Batches.ROWS;
         return rows.isEmpty() ? null : decode(rows, projection);
       }
     };
+  }
+
+  /** Jumps over the ranges before the next row, as there may be far more ranges than rows. */
+  private @Nullable KeyRanges skipToRows(@Nullable KeyRanges ranges) {
+    if (ranges == null) {
+      return null;
+    }
+    List<byte[]> next = new ArrayList<>(1);
+    tree.collect(ranges.hull(), 1, next);
+    return next.isEmpty() ? null : ranges.from(layout.key(next.getFirst()), true);
   }
 
   private Chunk decode(List<byte[]> rows, Projection projection) {

@@ -102,19 +102,11 @@ final class Overlay implements Cursor {
     return splice.apply(under, over);
   }
 
-  /**
-   * How many rows from {@code start}, which is one of them, come before the other row. Steps double
-   * until one overshoots.
-   */
+  /** How many rows from {@code start}, which is one of them, come before the other row. */
   private int countBefore(Chunk chunk, int start, int most, Chunk other, int otherRow) {
-    int end = Math.min(chunk.size(), start + most);
-    int step = 1;
-    while (start + step < end && order.compare(chunk, start + step, other, otherRow) < 0) {
-      step *= 2;
-    }
-    return KeyOrder.countWhile(
-            start + step / 2 + 1,
-            Math.min(end, start + step),
+    return KeyOrder.countWhileNear(
+            start + 1,
+            Math.min(chunk.size(), start + most),
             row -> order.compare(chunk, row, other, otherRow) < 0)
         - start;
   }

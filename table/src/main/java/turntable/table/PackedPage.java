@@ -1,6 +1,7 @@
 package turntable.table;
 
 import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.vector.Vector;
 import turntable.kernel.vector.Vectors;
@@ -39,20 +40,32 @@ final class PackedPage implements Page {
 
   @Override
   public Vector slice(int start, int count) {
-    Vector whole = shared;
-    if (whole == null && !varied && 2 * count > starts.length) {
-      whole = share();
+    Vector whole = sharedFor(count);
+    return whole != null ? Vectors.slice(whole, start, count) : decode(count, i -> start + i);
+  }
+
+  @Override
+  public Vector gather(int[] rows, int count) {
+    Vector whole = sharedFor(count);
+    return whole != null ? Vectors.gather(whole, rows, count) : decode(count, i -> rows[i]);
+  }
+
+  private Vector decode(int count, IntUnaryOperator rowAt) {
+    @Nullable Object[] values = new Object[count];
+    for (int i = 0; i < count; i++) {
+      values[i] = get(rowAt.applyAsInt(i));
+    }
+    return new Vector.Boxed(values, count);
+  }
+
+  /** Looking for shared values pays only when most of the page is wanted. */
+  private @Nullable Vector sharedFor(int count) {
+    if (shared == null && !varied && 2 * count > starts.length) {
+      Vector whole = share();
       shared = whole;
       varied = whole == null;
     }
-    if (whole != null) {
-      return Vectors.slice(whole, start, count);
-    }
-    @Nullable Object[] values = new Object[count];
-    for (int i = 0; i < count; i++) {
-      values[i] = get(start + i);
-    }
-    return new Vector.Boxed(values, count);
+    return shared;
   }
 
   private @Nullable Vector share() {

@@ -11,7 +11,14 @@ sealed interface Page extends Weighed permits Page.Plain, Page.Constant, PackedP
   /** A whole page comes without a copy. */
   Vector slice(int start, int count);
 
+  Vector gather(int[] rows, int count);
+
   record Plain(Vector vector) implements Page {
+    @Override
+    public Vector gather(int[] rows, int count) {
+      return Vectors.gather(vector, rows, count);
+    }
+
     @Override
     public @Nullable Object get(int row) {
       return vector.get(row);
@@ -30,6 +37,11 @@ sealed interface Page extends Weighed permits Page.Plain, Page.Constant, PackedP
 
   /** Stands for a column that was added after the file was written. */
   record Constant(Schema.Field field) implements Page {
+    @Override
+    public Vector gather(int[] rows, int count) {
+      return slice(0, count);
+    }
+
     @Override
     public @Nullable Object get(int row) {
       return field.missingValue();

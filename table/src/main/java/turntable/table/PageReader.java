@@ -2,7 +2,9 @@ package turntable.table;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.vector.Batch;
@@ -65,22 +67,42 @@ final class PageReader {
     int row = KeyOrder.countWhile(0, rows, i -> order.compare(keyAt(pages, i), key) < 0);
     return row == rows || order.compare(keyAt(pages, row), key) != 0
         ? null
-        : slice(pages, page, row, 1, page + 1);
+        : chunk(pages, page, page + 1, 1, column -> column.slice(row, 1));
   }
 
   /**
-   * A page's rows in a range, or all if that is null. A fetch may read ahead up to {@code aheadTo}.
+   * A page's rows in some ranges, or all if they are null. A fetch may read ahead up to {@code
+   * aheadTo}.
    */
-  @Nullable Chunk read(int page, @Nullable KeyRange range, int aheadTo) {
+  @Nullable Chunk read(int page, @Nullable KeyRanges ranges, int aheadTo) {
     @Nullable Page[] pages = new Page[columns.length];
-    int start = 0;
-    int end = index.rowsIn(page);
-    if (range != null) {
-      load(pages, keyWidth, columns.length, page, aheadTo);
-      start = KeyOrder.countWhile(0, end, row -> range.isBelow(keyAt(pages, row)));
-      end = KeyOrder.countWhile(start, end, row -> !range.isAbove(keyAt(pages, row)));
+    int rows = index.rowsIn(page);
+    if (ranges == null) {
+      return chunk(pages, page, aheadTo, rows, column -> column.slice(0, rows));
     }
-    return start == end ? null : slice(pages, page, start, end - start, aheadTo);
+    load(pages, keyWidth, columns.length, page, aheadTo);
+    IntArrayList picks = new IntArrayList();
+    int end = 0;
+    for (KeyRanges left = ranges; left != null && end < rows; left = left.afterFirst()) {
+      KeyRange range = left.first();
+      int start = KeyOrder.countWhileNear(end, rows, row -> range.isBelow(keyAt(pages, row)));
+      end = KeyOrder.countWhileNear(start, rows, row -> !range.isAbove(keyAt(pages, row)));
+      for (int row = start; row < end; row++) {
+        picks.add(row);
+      }
+    }
+    int count = picks.size();
+    if (count == 0) {
+      return null;
+    }
+    int first = picks.getInt(0);
+    boolean unbroken = picks.getInt(count - 1) - first < count;
+    return chunk(
+        pages,
+        page,
+        aheadTo,
+        count,
+        column -> unbroken ? column.slice(first, count) : column.gather(picks.elements(), count));
   }
 
   private Object[] keyAt(@Nullable Page[] pages, int row) {
@@ -91,16 +113,17 @@ final class PageReader {
     return key;
   }
 
-  private Chunk slice(@Nullable Page[] pages, int page, int start, int count, int aheadTo) {
+  private Chunk chunk(
+      @Nullable Page[] pages, int page, int aheadTo, int count, Function<Page, Vector> rowsOf) {
     load(pages, columns.length, columns.length, page, aheadTo);
     Vector[] vectors = new Vector[fields.length];
     for (int i = 0; i < vectors.length; i++) {
-      vectors[i] = requireNonNull(pages[i]).slice(start, count);
+      vectors[i] = rowsOf.apply(requireNonNull(pages[i]));
     }
     boolean[] deletes =
         columns[fields.length] < 0
             ? null
-            : ((Vector.Booleans) requireNonNull(pages[fields.length]).slice(start, count)).values();
+            : ((Vector.Booleans) rowsOf.apply(requireNonNull(pages[fields.length]))).values();
     return new Chunk(new Batch(vectors, count), deletes);
   }
 

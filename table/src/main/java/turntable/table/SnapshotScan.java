@@ -5,28 +5,26 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.BatchStream;
-import turntable.kernel.vector.Batches;
 
 /**
  * The live rows of some key ranges. It knows how far it has got, so it can carry on in other files.
  */
 final class SnapshotScan implements BatchStream {
+  /** Many short ranges give many short chunks, which are joined up to this size. */
+  private static final int MIN_BATCH_ROWS = 512;
+
   private final Base base;
   private final Contents staged;
   private final LayerReader reader;
-  private final List<KeyRange> ranges;
+  private final KeyRanges ranges;
   private final Pruner pruner;
 
-  /** The range being read, and the last rows returned from it. */
-  private int range;
-
   private @Nullable Chunk last;
-
+  private boolean ended;
   private Cursor cursor = Cursor.EMPTY;
   private @Nullable Contents cursorContents;
 
-  SnapshotScan(
-      Base base, Contents staged, LayerReader reader, List<KeyRange> ranges, Pruner pruner) {
+  SnapshotScan(Base base, Contents staged, LayerReader reader, KeyRanges ranges, Pruner pruner) {
     this.base = base;
     this.staged = staged;
     this.reader = reader;
@@ -36,47 +34,48 @@ final class SnapshotScan implements BatchStream {
 
   @Override
   public @Nullable Batch next() {
-    while (range < ranges.size()) {
+    List<Chunk> chunks = new ArrayList<>(1);
+    for (int rows = 0; !ended && rows < (ranges.isOneRange() ? 1 : MIN_BATCH_ROWS); ) {
       Chunk chunk =
-          base.<@Nullable Chunk>read(
-              contents -> ranges.get(range).isOneKey() ? lookUp(contents) : advance(contents));
+          base.<@Nullable Chunk>read(contents ->
+              ranges.isOneRange() && ranges.first().isOneKey()
+                  ? lookUp(contents)
+                  : advance(contents));
       if (chunk != null) {
-        return reader.projection().output(chunk);
+        chunks.add(chunk);
+        rows += chunk.size();
       }
     }
-    return null;
+    return chunks.isEmpty()
+        ? null
+        : reader.projection().output(ChunkBuilder.concat(reader.projection(), chunks));
   }
 
-  /** Looks up a batch of single keys. */
   private @Nullable Chunk lookUp(Contents contents) {
-    List<Layer> layers = staged.over(contents);
-    List<Chunk> rows = new ArrayList<>(1);
-    int next = range;
-    while (next < ranges.size() && ranges.get(next).isOneKey() && rows.size() < Batches.ROWS) {
-      Chunk row = reader.find(layers, ranges.get(next++).low());
-      if (row != null && !row.isDelete(0)) {
-        rows.add(row);
-      }
-    }
-    range = next;
-    return rows.isEmpty() ? null : ChunkBuilder.concat(reader.projection(), rows);
+    Chunk row = reader.find(staged.over(contents), ranges.first().low());
+    ended = true;
+    return row == null || row.isDelete(0) ? null : row;
   }
 
   @SuppressWarnings("ReferenceEquality") // Contents are replaced whole, and comparing them is dear.
   private @Nullable Chunk advance(Contents contents) {
     if (cursorContents != contents) {
-      KeyRange whole = ranges.get(range);
-      KeyRange rest =
-          last == null ? whole : whole.from(whole.order().key(last, last.size() - 1), false);
-      cursor = reader.merge(staged.over(contents), rest, pruner).withoutDeletes();
+      KeyRanges rest =
+          last == null
+              ? ranges
+              : ranges.from(reader.projection().order().key(last, last.size() - 1), false);
+      cursor =
+          rest == null
+              ? Cursor.EMPTY
+              : reader.merge(staged.over(contents), rest, pruner).withoutDeletes();
     }
     // A cursor that throws is not used again.
     cursorContents = null;
     last = cursor.next();
-    if (last == null) {
-      range++;
-    } else {
-      cursorContents = contents;
+    cursorContents = contents;
+    ended = last == null;
+    if (ended) {
+      cursor = Cursor.EMPTY;
     }
     return last;
   }

@@ -83,7 +83,8 @@ final class UniqueProbe {
     for (Layer layer : layers) {
       LayerReader.requireKey(layer, projection.schema());
       switch (layer) {
-        case MemoryLayer memory -> memory.scan(all, projection).forEach(chunk -> scan(chunk, keys));
+        case MemoryLayer memory ->
+            memory.scan(KeyRanges.of(all), projection).forEach(chunk -> scan(chunk, keys));
         case Run run -> {
           Supplier<@Nullable Segment> files = store.dataFiles(run.root(), all, pruner);
           for (Segment file = files.get(); file != null; file = files.get()) {

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -81,6 +83,42 @@ class LargeTableTest {
     List<BatchStream> streams = fixture.latest(node).scan(new int[] {0}, List.of(), 3);
     assertThat(streams).hasSize(3);
     assertThat(column(streams)).isEqualTo(upTo(ROWS));
+  }
+
+  @Test
+  void rangesAndListsOfKeysAreExactAtTheEdgesOfPagesAndFiles() {
+    load(LongStream.range(0, ROWS).map(i -> 2 * i), 0);
+    Snapshot snapshot = fixture.latest(fixture.node());
+    Random random = new Random(1);
+    LongSupplier nearAnEdge =
+        () ->
+            2L * (random.nextBoolean() ? 1024 * random.nextInt(70) : 64_500 * random.nextInt(6))
+                + random.nextInt(7)
+                - 3;
+    LongPredicate stored = key -> key >= 0 && key < 2 * ROWS && key % 2 == 0;
+    for (int i = 0; i < 100; i++) {
+      long low = nearAnEdge.getAsLong();
+      long high = nearAnEdge.getAsLong();
+      assertThat(
+              column(
+                  snapshot.scan(
+                      new int[] {0},
+                      List.of(new Restriction.Range(0, low, false, high, true)),
+                      1 << random.nextInt(6))))
+          .isEqualTo(LongStream.rangeClosed(low + 1, high).filter(stored).boxed().toList());
+      List<Long> keys =
+          LongStream.generate(nearAnEdge)
+              .limit(1L << random.nextInt(10))
+              .distinct()
+              .sorted()
+              .boxed()
+              .toList();
+      assertThat(
+              column(
+                  snapshot.scan(
+                      new int[] {0}, List.of(new Restriction.OneOf(0, List.copyOf(keys))), 4)))
+          .isEqualTo(keys.stream().filter(stored::test).toList());
+    }
   }
 
   @Test

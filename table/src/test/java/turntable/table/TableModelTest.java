@@ -10,11 +10,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -257,6 +260,22 @@ class TableModelTest {
                 .flatMap(first ->
                     Stream.of("", "é").map(second -> rows.get(List.<Object>of(first, second))))
                 .filter(Objects::nonNull)
+                .map(asList)
+                .toList());
+    NavigableSet<Long> listed =
+        random
+            .longs(1L << random.nextInt(11), -30, keySpace)
+            .boxed()
+            .collect(Collectors.toCollection(TreeSet::new));
+    assertThat(
+            Fixture.scan(
+                snapshot,
+                2,
+                new Restriction.OneOf(1, List.copyOf(listed)),
+                new Restriction.Range(0, "", included, null, false)))
+        .isEqualTo(
+            rows.values().stream()
+                .filter(row -> listed.contains(row.get(2)) && (included || !row.get(1).equals("")))
                 .map(asList)
                 .toList());
     if (random.nextInt(keySpace / 150) == 0) {
