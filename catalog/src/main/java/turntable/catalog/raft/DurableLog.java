@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.host.Disk;
 import turntable.catalog.state.StateChunk;
 import turntable.catalog.store.LogRecord;
 import turntable.catalog.store.SegmentedLog;
@@ -19,16 +20,18 @@ import turntable.catalog.store.SnapshotFiles;
 final class DurableLog implements RaftStore {
   private final RaftThread thread;
   private final SegmentedLog log;
+  private final Disk disk;
   private final SnapshotFiles snapshots;
   private final Map<Integer, StateChunk> received = new TreeMap<>();
   private long receivingIndex;
   private boolean writingSnapshot;
   private @Nullable Snapshot waitingSnapshot;
 
-  DurableLog(RaftThread thread, SegmentedLog log, SnapshotFiles snapshots) {
+  DurableLog(RaftThread thread, SegmentedLog log, Disk disk) {
+    this.disk = disk;
     this.thread = thread;
     this.log = log;
-    this.snapshots = snapshots;
+    snapshots = new SnapshotFiles(disk);
   }
 
   /**
@@ -47,8 +50,17 @@ final class DurableLog implements RaftStore {
     thread.background(() -> {
       snapshots.write(snapshot);
       snapshots.deleteBefore(snapshot.header().index());
+      thread.post(() -> deleteInBackground(log.releaseThrough(snapshot.header().index())));
+    });
+  }
+
+  /** Deleting a full segment takes milliseconds. */
+  private void deleteInBackground(List<String> segments) {
+    thread.background(() -> {
+      for (String name : segments) {
+        disk.delete(name);
+      }
       thread.post(() -> {
-        log.deleteThrough(snapshot.header().index());
         writingSnapshot = false;
         if (waitingSnapshot != null) {
           saveInBackground(waitingSnapshot);
@@ -80,7 +92,6 @@ final class DurableLog implements RaftStore {
                     received.size()),
                 List.copyOf(received.values())));
         snapshots.deleteBefore(chunk.getIndex());
-        log.deleteThrough(chunk.getIndex());
       });
       received.clear();
     }

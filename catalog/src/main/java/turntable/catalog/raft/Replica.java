@@ -28,7 +28,6 @@ import turntable.catalog.state.CatalogState;
 import turntable.catalog.store.Identity;
 import turntable.catalog.store.Operation;
 import turntable.catalog.store.Snapshot;
-import turntable.catalog.store.SnapshotFiles;
 import turntable.catalog.store.StoredState;
 import turntable.net.Address;
 import turntable.net.Method;
@@ -76,7 +75,7 @@ public final class Replica {
     // This also sizes the library's ring of entries, which must hold whatever was on disk.
     int period = 4 * Math.max(tuning.snapshotEntries(), stored.entries().size());
     TickClock clock = new TickClock();
-    store = new DurableLog(thread, stored.openLog(tuning.segmentBytes()), new SnapshotFiles(disk));
+    store = new DurableLog(thread, stored.openLog(tuning.segmentBytes()), disk);
     applier = new Applier(tuning, period, thread, store, this::raftState, this::rejoined);
     Snapshot snapshot = stored.snapshot();
     node =

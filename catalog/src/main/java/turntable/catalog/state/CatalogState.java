@@ -36,8 +36,8 @@ import turntable.catalog.state.Command.Result;
  * or query.
  */
 public final class CatalogState {
-  /** Sizes at which a snapshot's chunk takes about a millisecond to encode. */
-  private static final int CHUNK_ELEMENTS = 4096;
+  /** Sizes at which sending a snapshot's chunk does not hold up the leader for long. */
+  private static final int CHUNK_ELEMENTS = RunQueue.RUN_LENGTH;
 
   private static final int CHUNK_TAIL_BYTES = 1 << 20;
 
@@ -279,7 +279,7 @@ public final class CatalogState {
         position, horizon, tables.size(), tables.tailBytes(), new EnumMap<>(rejections));
   }
 
-  /** Copies only references, so it takes about a millisecond at 40,000 tables. */
+  /** Copies only references, so the slow work of encoding can go on while commands are applied. */
   public synchronized List<StateChunk> snapshot() {
     List<StateChunk> chunks = new ArrayList<>();
     chunks.add(
@@ -290,8 +290,8 @@ public final class CatalogState {
             new TreeMap<>(counters),
             new EnumMap<>(rejections)));
     split(entries.all(), run -> chunks.add(new StateChunk.EntryRun(run)));
-    split(tables.recentKeys().writes(), run -> chunks.add(new StateChunk.KeyRun(run)));
-    split(ids.inOrder(), run -> chunks.add(new StateChunk.OutcomeRun(run)));
+    tables.recentKeys().runs().forEach(run -> chunks.add(new StateChunk.KeyRun(run)));
+    ids.runs().forEach(run -> chunks.add(new StateChunk.OutcomeRun(run)));
     split(
         tables.all(),
         run -> {

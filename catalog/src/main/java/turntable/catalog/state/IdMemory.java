@@ -15,11 +15,13 @@ final class IdMemory {
   record Remembered(long unique, long position, Outcome outcome) {}
 
   private final int positions;
-  private final Long2ObjectMap<Outcome> byUnique = new Long2ObjectOpenHashMap<>();
-  private AppendList<Remembered> inOrder = AppendList.of(List.of());
+  private final Long2ObjectMap<Outcome> byUnique;
+  private final RunQueue<Remembered> inOrder = new RunQueue<>();
 
   IdMemory(int positions) {
     this.positions = positions;
+    // Growing a map of this size would stall commits for tens of milliseconds.
+    byUnique = new Long2ObjectOpenHashMap<>(positions);
   }
 
   /**
@@ -34,14 +36,13 @@ final class IdMemory {
 
   void add(Remembered remembered) {
     byUnique.put(remembered.unique(), remembered.outcome());
-    inOrder = inOrder.plus(remembered);
-    while (inOrder.getFirst().position() < remembered.position() - positions) {
-      byUnique.remove(inOrder.getFirst().unique());
-      inOrder = inOrder.skip(1);
+    inOrder.add(remembered);
+    while (inOrder.first().position() < remembered.position() - positions) {
+      byUnique.remove(inOrder.removeFirst().unique());
     }
   }
 
-  List<Remembered> inOrder() {
-    return inOrder;
+  List<List<Remembered>> runs() {
+    return inOrder.runs();
   }
 }

@@ -1,9 +1,9 @@
 package turntable.catalog.state;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
-import java.util.Objects;
 
 /**
  * The keys that recent commits wrote. It is bounded by a count, so every member forgets at the same
@@ -13,21 +13,30 @@ final class KeyWindow {
   record Written(long tableId, long version, long chain, long[] keys) {}
 
   /** The last write of a key, and the last one before it by anyone outside that write's chain. */
-  private record LastWrite(long version, long chain, long versionOutsideChain) {
+  private record LastWrite(long tableId, long version, long chain, long versionOutsideChain) {
     long versionOutside(long other) {
       return other != 0 && other == chain ? versionOutsideChain : version;
     }
   }
 
-  private final Long2ObjectMap<Long2ObjectMap<LastWrite>> byTable = new Long2ObjectOpenHashMap<>();
-  private AppendList<Written> writes = AppendList.of(List.of());
+  /**
+   * One map for all tables misses the cache least. Keys of two tables that share a slot count as a
+   * conflict.
+   */
+  private final Long2ObjectMap<LastWrite> bySlot;
+
+  private final RunQueue<Written> writes = new RunQueue<>();
   private long keyCount;
 
+  KeyWindow(int expectedKeys) {
+    bySlot = new Long2ObjectOpenHashMap<>(expectedKeys);
+  }
+
   boolean writtenAfter(long tableId, long version, long outsideChain, long[] keys) {
-    Long2ObjectMap<LastWrite> index = byTable.get(tableId);
-    for (int i = 0; index != null && i < keys.length; i++) {
-      LastWrite last = index.get(keys[i]);
-      if (last != null && last.versionOutside(outsideChain) > version) {
+    for (long key : keys) {
+      LastWrite last = bySlot.get(slot(tableId, key));
+      if (last != null
+          && (last.tableId() != tableId || last.versionOutside(outsideChain) > version)) {
         return true;
       }
     }
@@ -35,18 +44,21 @@ final class KeyWindow {
   }
 
   void add(Written written) {
-    Long2ObjectMap<LastWrite> index =
-        byTable.computeIfAbsent(written.tableId(), _ -> new Long2ObjectOpenHashMap<>(4));
+    LastWrite fresh = new LastWrite(written.tableId(), written.version(), written.chain(), 0);
     for (long key : written.keys()) {
-      LastWrite last = index.get(key);
-      index.put(
-          key,
-          new LastWrite(
-              written.version(),
-              written.chain(),
-              last == null ? 0 : last.versionOutside(written.chain())));
+      long slot = slot(written.tableId(), key);
+      LastWrite last = bySlot.put(slot, fresh);
+      if (last != null) {
+        bySlot.put(
+            slot,
+            new LastWrite(
+                written.tableId(),
+                written.version(),
+                written.chain(),
+                last.versionOutside(written.chain())));
+      }
     }
-    writes = writes.plus(written);
+    writes.add(written);
     keyCount += written.keys().length;
   }
 
@@ -56,23 +68,23 @@ final class KeyWindow {
 
   /** The caller must raise the table's floor to the version returned. */
   Written forgetOldest() {
-    Written oldest = writes.getFirst();
-    writes = writes.skip(1);
+    Written oldest = writes.removeFirst();
     keyCount -= oldest.keys().length;
-    Long2ObjectMap<LastWrite> index = Objects.requireNonNull(byTable.get(oldest.tableId()));
     for (long key : oldest.keys()) {
-      LastWrite last = index.get(key);
+      long slot = slot(oldest.tableId(), key);
+      LastWrite last = bySlot.get(slot);
       if (last != null && last.version() == oldest.version()) {
-        index.remove(key);
+        bySlot.remove(slot);
       }
-    }
-    if (index.isEmpty()) {
-      byTable.remove(oldest.tableId());
     }
     return oldest;
   }
 
-  List<Written> writes() {
-    return writes;
+  List<List<Written>> runs() {
+    return writes.runs();
+  }
+
+  private static long slot(long tableId, long key) {
+    return HashCommon.murmurHash3(tableId) ^ key;
   }
 }

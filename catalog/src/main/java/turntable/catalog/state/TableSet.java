@@ -15,11 +15,12 @@ final class TableSet {
   private final Limits limits;
   private final Long2ObjectLinkedOpenHashMap<TableState> byId =
       new Long2ObjectLinkedOpenHashMap<>();
-  private final KeyWindow recentKeys = new KeyWindow();
+  private final KeyWindow recentKeys;
   private long tailBytes;
 
   TableSet(Limits limits) {
     this.limits = limits;
+    recentKeys = new KeyWindow(limits.recentKeys());
   }
 
   @Nullable TableState get(long id) {

@@ -77,13 +77,18 @@ public final class SegmentedLog implements Closeable {
     return output;
   }
 
-  /** Deletes the oldest files, as far as a durable snapshot at this index covers them. */
-  public void deleteThrough(long index) throws IOException {
+  /**
+   * Gives up the oldest files, as far as a durable snapshot at this index covers them. They must be
+   * deleted in order.
+   */
+  public List<String> releaseThrough(long index) {
+    List<String> released = new ArrayList<>();
     while (output != null
         && highestIndexes.size() > 1
         && highestIndexes.firstEntry().getValue() <= index) {
-      disk.delete(highestIndexes.pollFirstEntry().getKey());
+      released.add(highestIndexes.pollFirstEntry().getKey());
     }
+    return released;
   }
 
   static long numberOf(String name) {

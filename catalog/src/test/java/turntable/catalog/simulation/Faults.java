@@ -133,8 +133,7 @@ final class Faults {
     for (Address inside : side) {
       for (Address outside : all) {
         if (!side.contains(outside)) {
-          network.cut(inside, outside);
-          network.cut(outside, inside);
+          network.separate(inside, outside);
         }
       }
     }

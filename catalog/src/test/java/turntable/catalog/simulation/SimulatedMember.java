@@ -109,8 +109,14 @@ final class SimulatedMember {
     return lostData;
   }
 
-  void backUp() {
+  SimulatedDisk backUp() {
     backups.add(disk.copy());
+    return backups.getLast().copy();
+  }
+
+  void replaceDisk(SimulatedDisk other) {
+    process.kill();
+    disk = other;
   }
 
   void losePower() {

@@ -48,6 +48,11 @@ final class SimulatedNetwork {
     cuts.add(new Link(from, to));
   }
 
+  void separate(Address one, Address other) {
+    cut(one, other);
+    cut(other, one);
+  }
+
   void heal() {
     cuts.clear();
   }

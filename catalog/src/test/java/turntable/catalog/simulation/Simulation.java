@@ -31,7 +31,7 @@ final class Simulation {
    * Small enough that ids and keys are forgotten, tails fill, and snapshots and new files are
    * frequent.
    */
-  private static final Limits LIMITS = new Limits(60, 6, 4_000, 7_000);
+  static final Limits LIMITS = new Limits(60, 6, 4_000, 7_000);
 
   private static final Codec<StateChunk> CHUNK = Codec.of(StateChunk.class);
 
@@ -149,7 +149,7 @@ final class Simulation {
     return new Deadline(world.now() + STORM.toNanos());
   }
 
-  private static List<Address> addresses(String host, int count) {
+  static List<Address> addresses(String host, int count) {
     return IntStream.rangeClosed(1, count).mapToObj(port -> new Address(host, port)).toList();
   }
 }

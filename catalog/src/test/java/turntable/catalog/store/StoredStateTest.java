@@ -79,7 +79,9 @@ class StoredStateTest {
     List<StateChunk> chunks = new CatalogState(Limits.DEFAULT).snapshot();
     new SnapshotFiles(disk)
         .write(new Snapshot(new Snapshot.Header(11, 3, 0, List.of(), chunks.size()), chunks));
-    log.deleteThrough(11);
+    for (String name : log.releaseThrough(11)) {
+      disk.delete(name);
+    }
     StoredState stored = new StoredState(disk);
     assertThat(disk.list("log-")).hasSizeLessThan(before);
     assertThat(stored.entries()).isEqualTo(items(12, 14));

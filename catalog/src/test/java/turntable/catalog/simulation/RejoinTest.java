@@ -1,0 +1,210 @@
+package turntable.catalog.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import turntable.catalog.CatalogClient;
+import turntable.catalog.Commits;
+import turntable.catalog.api.Catalog;
+import turntable.catalog.api.CommitId;
+import turntable.catalog.api.Outcome;
+import turntable.catalog.api.Outcome.Committed;
+import turntable.catalog.api.ReadPoint;
+import turntable.catalog.protocol.Standing.Trust;
+import turntable.catalog.raft.Tuning;
+import turntable.net.Address;
+import turntable.net.Deadline;
+
+/**
+ * Sequences of faults that random runs seldom reach, each of which loses a write if one rule is
+ * missing.
+ */
+class RejoinTest {
+  private static final Duration LONG = Duration.ofSeconds(5);
+
+  private final World world = new World(1);
+  private final SimulatedNetwork network = new SimulatedNetwork(world);
+  private final List<String> crashes = new ArrayList<>();
+  private final List<Address> seeds = Simulation.addresses("member", 3);
+  private final List<SimulatedMember> members =
+      seeds.stream()
+          .map(address ->
+              new SimulatedMember(
+                  address,
+                  world,
+                  network,
+                  seeds,
+                  new Tuning(Simulation.LIMITS, 1000, 1 << 20, 1 << 20),
+                  crashes))
+          .toList();
+  private final Address bystanderAddress = new Address("bystander", 1);
+  private final CatalogClient writer = client(new Address("writer", 1));
+  private final CatalogClient bystander = client(bystanderAddress);
+  private SimulatedMember leader;
+  private SimulatedMember forgetful;
+  private SimulatedMember other;
+  private long tables;
+
+  private CatalogClient client(Address address) {
+    SimulatedProcess process = new SimulatedProcess(world);
+    return CatalogClient.connect(network.attach(address, process), seeds, process);
+  }
+
+  @BeforeEach
+  void start() {
+    network.calm();
+    members.forEach(SimulatedMember::startIfDown);
+    world.runFor(LONG);
+    leader = members.stream().filter(SimulatedMember::leads).findFirst().orElseThrow();
+    forgetful = members.get((members.indexOf(leader) + 1) % 3);
+    other = members.get((members.indexOf(leader) + 2) % 3);
+    // The log then holds a rejoin entry of an earlier incarnation.
+    restart(forgetful);
+    assertThat(write(writer)).isInstanceOf(Committed.class);
+  }
+
+  private Deadline deadline() {
+    return new Deadline(world.now() + LONG.toNanos());
+  }
+
+  private <T> T finish(CompletableFuture<T> call) {
+    world.runFor(LONG.multipliedBy(2));
+    assertThat(call).isDone();
+    return call.exceptionally(_ -> null).join();
+  }
+
+  private void runUntil(BooleanSupplier condition) {
+    for (Deadline deadline = deadline();
+        !condition.getAsBoolean();
+        world.runFor(Duration.ofNanos(10_000))) {
+      assertThat(world.now()).isLessThan(deadline.nanoTime());
+    }
+  }
+
+  private Outcome write(Catalog client) {
+    tables++;
+    return finish(client.commit(Commits.createTable(new CommitId(0, tables), tables), deadline()));
+  }
+
+  private ReadPoint read(Catalog client) {
+    return finish(client.readPoint(new long[] {tables}, deadline()));
+  }
+
+  private void restart(SimulatedMember member) {
+    member.process().kill();
+    member.startIfDown();
+  }
+
+  private void isolate(Address address) {
+    seeds.forEach(member -> network.separate(address, member));
+  }
+
+  /**
+   * The others elect a leader and commit, while the old leader and the bystander hear nothing of
+   * it.
+   */
+  private void deposeLeaderUnawares() {
+
+    leader.process().freeze();
+    isolate(leader.address);
+    isolate(bystanderAddress);
+    assertThat(write(writer)).isInstanceOf(Committed.class);
+    network.heal();
+  }
+
+  private void reuniteOldLeaderWithOldDisk() {
+    SimulatedDisk oldDisk = forgetful.backUp();
+    deposeLeaderUnawares();
+    isolate(other.address);
+    network.separate(bystanderAddress, other.address);
+    forgetful.replaceDisk(oldDisk);
+    forgetful.startIfDown();
+    leader.process().thaw();
+    world.runFor(Duration.ofMillis(500));
+    assertThat(leader.leads()).isTrue();
+  }
+
+  @Test
+  void aDeposedLeaderGivesNoReadPoint() {
+    deposeLeaderUnawares();
+    isolate(leader.address);
+    leader.process().thaw();
+    assertThat(read(bystander).tables()).containsKey(tables);
+  }
+
+  @Test
+  void anOldDiskDoesNotConfirmADeposedLeader() {
+    reuniteOldLeaderWithOldDisk();
+    assertThat(read(bystander)).isNull();
+    network.heal();
+    assertThat(read(bystander).tables()).containsKey(tables);
+  }
+
+  @Test
+  void anOldDiskDoesNotCommitForADeposedLeader() {
+    reuniteOldLeaderWithOldDisk();
+    assertThat(write(bystander)).isEqualTo(new Outcome.Unknown());
+    assertThat(forgetful.replica().standing().trust()).isEqualTo(Trust.SUSPECT);
+  }
+
+  private void commitWithoutTheOther() {
+    isolate(other.address);
+    assertThat(write(writer)).isInstanceOf(Committed.class);
+  }
+
+  @Test
+  void anEmptyDiskDoesNotElectAMemberThatMissedACommit() {
+    commitWithoutTheOther();
+    leader.process().kill();
+    forgetful.replaceDisk(new SimulatedDisk());
+    forgetful.startIfDown();
+    network.heal();
+    assertThat(read(writer)).isNull();
+    leader.startIfDown();
+    assertThat(read(writer).tables()).containsKey(tables);
+  }
+
+  @Test
+  void takingPartInARecoveryIsNotEnoughToVoteAgain() {
+    commitWithoutTheOther();
+    restart(leader);
+    forgetful.replaceDisk(new SimulatedDisk());
+    forgetful.startIfDown();
+    network.heal();
+    runUntil(leader::leads);
+    leader.process().kill();
+    assertThat(read(writer)).isNull();
+  }
+
+  @Test
+  void aMemberLeftOutOfAForcedRecoveryCannotBringBackWhatWasGivenUp() {
+    commitWithoutTheOther();
+    leader.process().freeze();
+    forgetful.replaceDisk(new SimulatedDisk());
+    forgetful.startIfDown();
+    network.heal();
+    isolate(leader.address);
+    world.runFor(LONG);
+    assertThat(finish(writer.administration().recoverWithout(List.of(leader.address), deadline())))
+        .isNotNull();
+    assertThat(read(writer).tables()).isEmpty();
+    network.heal();
+    leader.process().thaw();
+    assertThat(read(bystander).tables()).isEmpty();
+    assertThat(crashes).singleElement().asString().contains("forced recovery");
+  }
+
+  @Test
+  void aMemberWhoseDiskFailsStopsAndAcknowledgesNothing() {
+    isolate(other.address);
+    forgetful.failDiskAfter(1);
+    assertThat(write(writer)).isEqualTo(new Outcome.Unknown());
+    assertThat(forgetful.process().isDead()).isTrue();
+  }
+}
