@@ -66,6 +66,7 @@ final class BulkDraft implements AutoCloseable {
   static boolean suits(Program.Write<PlannedQuery> program) {
     return program.onConflict() == null
         && program.returning() == null
+        && program.claim() == null
         && switch (program.command()) {
           case INSERT, UPDATE, DELETE -> true;
           case MERGE, LOCK, LOCK_NOWAIT, LOCK_SKIP_LOCKED -> false;

@@ -44,7 +44,9 @@ final class RowWrite {
   List<@Nullable Object[]> apply(List<Proposal> atReadPoint) {
     boolean merges = run.program().command() == Program.Command.MERGE;
     List<Proposal> proposals =
-        run.locksOnly() || merges ? lockWhole(atReadPoint) : lockEach(atReadPoint);
+        run.locksOnly() || merges || run.program().claim() != null
+            ? lockWhole(atReadPoint)
+            : lockEach(atReadPoint);
     Constraints.check(run, proposals);
     Set<Long> done = new HashSet<>();
     for (Proposal proposal : proposals) {
@@ -102,7 +104,8 @@ final class RowWrite {
    * over a corrected table.
    */
   private List<Proposal> lockWhole(List<Proposal> atReadPoint) {
-    Program.Command command = run.program().command();
+    Program.Command command =
+        Objects.requireNonNullElse(run.program().claim(), run.program().command());
     boolean patient =
         command != Program.Command.LOCK_NOWAIT && command != Program.Command.LOCK_SKIP_LOCKED;
     Snapshot table = run.view().own();

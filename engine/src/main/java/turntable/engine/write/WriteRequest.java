@@ -172,7 +172,7 @@ final class WriteRequest {
   /** Every row is computed now, so that an error in any of them fails the write. */
   private Reply.Rows returning(List<@Nullable Object[]> changed) {
     PlannedQuery query = run.program().returning();
-    if (query == null || changed.isEmpty()) {
+    if (query == null || (changed.isEmpty() && !run.program().enclosed())) {
       return Reply.Rows.NONE;
     }
     try (BatchStream rows = run.over(query, Source.Role.CHANGED, changed)) {

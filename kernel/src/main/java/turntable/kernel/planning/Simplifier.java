@@ -20,6 +20,14 @@ final class Simplifier {
   static Expr simplify(Expr expr) {
     return switch (expr) {
       case Expr.Call call when isTransparent(call.function()) -> call.arguments().getFirst();
+      // PostgreSQL folds these too, so their other operands must raise no error.
+      case Expr.Call call when call.function().strict() && hasNullOperand(call) ->
+          new Expr.Constant(null, call.type());
+      case Expr.Compare compare
+          when compare.comparison() != Comparison.DISTINCT
+              && compare.comparison() != Comparison.NOT_DISTINCT
+              && hasNullOperand(compare) ->
+          new Expr.Constant(null, SqlType.BOOL);
       case Expr.And and -> Exprs.and(Exprs.conjuncts(and));
       case Expr.Or or -> factor(or);
       case Expr.Not(Expr.Not(var operand)) -> operand;
@@ -27,6 +35,11 @@ final class Simplifier {
           new Expr.Compare(Comparison.EQUAL, value, candidates.getFirst());
       default -> expr;
     };
+  }
+
+  private static boolean hasNullOperand(Expr expr) {
+    return Exprs.children(expr).stream()
+        .anyMatch(operand -> operand instanceof Expr.Constant constant && constant.value() == null);
   }
 
   /** Whether a cast changes neither the value nor how it compares. */

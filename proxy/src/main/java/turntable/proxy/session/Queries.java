@@ -159,7 +159,7 @@ final class Queries {
         session
             .transaction()
             .requireWritable(
-                tag(write).equals(SELECT) ? "SELECT FOR UPDATE" : write.command().name());
+                write.command().locksOnly() ? "SELECT FOR UPDATE" : write.command().name());
       }
     }
   }
@@ -168,6 +168,7 @@ final class Queries {
   private static String tag(Program<Plan> program) {
     return switch (program) {
       case Program.Read<Plan> _ -> SELECT;
+      case Program.Write<Plan> write when write.enclosed() -> SELECT;
       case Program.Write<Plan> write ->
           switch (write.command()) {
             case INSERT -> "INSERT 0 ";

@@ -6,6 +6,8 @@ import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Program;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Namespace;
 import turntable.sql.schema.Relation;
@@ -31,12 +33,19 @@ public final class Binder {
    */
   public static BoundStatement bind(
       Statement.Plannable statement, Namespace namespace, List<SqlType> declared) {
-    Scope scope = Scope.root(new Binding(namespace, declared));
+    Binding binding = new Binding(namespace, declared);
+    Scope scope = Scope.root(binding);
     return switch (statement) {
       case Query query ->
           query.locking().isEmpty()
-              ? scope.binding().read(QueryBinder.bind(query, scope))
+              ? QueryBinder.outermost(query, scope)
               : LockBinder.bind(query, scope);
+      case Modification modification -> binding.write(write(modification, scope));
+    };
+  }
+
+  static Program.Write<Plan> write(Modification modification, Scope scope) {
+    return switch (modification) {
       case Modification.Insert insert -> InsertBinder.bind(insert, scope);
       case Modification.Update update -> UpdateBinder.update(update, scope);
       case Modification.Delete delete -> UpdateBinder.delete(delete, scope);
@@ -49,7 +58,8 @@ public final class Binder {
    * columns if none is named.
    */
   public static BoundStatement bindCopy(Relation table, List<String> columns, Namespace namespace) {
-    return InsertBinder.supplied(table, columns, Scope.root(new Binding(namespace, List.of())));
+    Binding binding = new Binding(namespace, List.of());
+    return binding.write(InsertBinder.supplied(table, columns, Scope.root(binding)));
   }
 
   /**
@@ -58,7 +68,8 @@ public final class Binder {
    */
   public static BoundStatement bindInsertInto(
       Relation table, Query query, Namespace namespace, List<SqlType> declared) {
-    return InsertBinder.fill(table, query, Scope.root(new Binding(namespace, declared)));
+    Binding binding = new Binding(namespace, declared);
+    return binding.write(InsertBinder.fill(table, query, Scope.root(binding)));
   }
 
   /**

@@ -31,6 +31,7 @@ final class Binding {
   private final Map<Integer, Origin> origins = new HashMap<>();
   private final Map<Expr, List<Column>> recordFields = new HashMap<>();
   private Volatility volatility = Volatility.IMMUTABLE;
+  private @Nullable Claim claim;
   private int nextId;
   private int depth;
   private int expressions;
@@ -49,6 +50,18 @@ final class Binding {
 
   Parameters parameters() {
     return parameters;
+  }
+
+  @Nullable Claim claim() {
+    return claim;
+  }
+
+  void allow(Claim subquery) {
+    claim = subquery;
+  }
+
+  boolean sameOrigin(Column one, Column other) {
+    return origins.containsKey(one.id()) && origins.get(one.id()).equals(origins.get(other.id()));
   }
 
   int newId() {
@@ -163,7 +176,11 @@ final class Binding {
     return finish(new Program.Read<>(query), query.output());
   }
 
-  BoundStatement finish(Program<Plan> program, List<Column> output) {
+  BoundStatement write(Program.Write<Plan> write) {
+    return finish(write, write.returning() == null ? List.of() : write.returning().output());
+  }
+
+  private BoundStatement finish(Program<Plan> program, List<Column> output) {
     List<ResultColumn> results = new ArrayList<>(output.size());
     for (Column column : output) {
       Origin origin = origins.getOrDefault(column.id(), new Origin(-1, 0));

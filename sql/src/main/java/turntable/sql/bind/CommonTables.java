@@ -16,6 +16,8 @@ import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
+import turntable.sql.plan.Program;
+import turntable.sql.syntax.Modification;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.Query;
 import turntable.sql.type.SqlType;
@@ -28,12 +30,15 @@ import turntable.sql.type.Types;
 final class CommonTables {
   private final Scope outer;
   private final boolean recursive;
+  private final boolean allowsWrite;
   private final Map<String, Table> tables = new HashMap<>();
 
   /** Each comes after those that it reads. */
   private final List<Table> defined = new ArrayList<>();
 
   private final Deque<Table> open = new ArrayDeque<>();
+
+  private Program.@Nullable Write<Plan> write;
 
   private static final class Table {
     final Query.CommonTable written;
@@ -53,6 +58,15 @@ final class CommonTables {
   }
 
   CommonTables(Query.@Nullable With with, Scope outer) {
+    this(with, outer, false);
+  }
+
+  static CommonTables allowingWrite(Query.@Nullable With with, Scope outer) {
+    return new CommonTables(with, outer, true);
+  }
+
+  private CommonTables(Query.@Nullable With with, Scope outer, boolean allowsWrite) {
+    this.allowsWrite = allowsWrite;
     this.outer = outer;
     this.recursive = with != null && with.recursive();
     List<Query.CommonTable> written = with == null ? List.of() : with.tables();
@@ -88,13 +102,16 @@ final class CommonTables {
   private Plan define(Table table) {
     if (table.plan == null) {
       open.addLast(table);
-      Query query = table.written.query();
       table.plan =
-          recursive
-                  && query.body() instanceof Query.Combination union
-                  && union.kind() == Plan.SetKind.UNION
-              ? recursiveUnion(table, union)
-              : QueryBinder.bind(query, scope());
+          switch (table.written.query()) {
+            case Query query
+                when recursive
+                    && query.body() instanceof Query.Combination union
+                    && union.kind() == Plan.SetKind.UNION ->
+                recursiveUnion(table, query, union);
+            case Query query -> QueryBinder.bind(query, scope());
+            case Modification modification -> returned(modification);
+          };
       open.removeLast();
       defined.add(table);
       scan(table, table.id, table.plan);
@@ -102,8 +119,40 @@ final class CommonTables {
     return table.plan;
   }
 
-  private Plan recursiveUnion(Table table, Query.Combination union) {
-    Query query = table.written.query();
+  /** Binds the one write, and gives the rows that it returns. */
+  private Plan returned(Modification modification) {
+    if (!allowsWrite || write != null || modification instanceof Modification.Merge) {
+      throw SqlException.unsupported(
+          "a write inside WITH, other than one INSERT, UPDATE or DELETE in the outermost SELECT,");
+    }
+    // The write and the query run apart, so each would compute a shared table for itself.
+    if (defined.stream()
+        .anyMatch(table -> outer.binding().isVolatile(requireNonNull(table.plan)))) {
+      throw SqlException.unsupported("a volatile WITH query before a write inside WITH");
+    }
+    write = Binder.write(modification, scope());
+    return write.returning() != null ? write.returning() : FromBinder.ONE_ROW;
+  }
+
+  /** The write in this clause, if any, with the whole query in place of its RETURNING. */
+  Program.@Nullable Write<Plan> writeUnder(Plan query) {
+    if (write == null) {
+      return null;
+    }
+    Program.Write<Plan> whole = (Program.Write<Plan>) write.map(this::around);
+    return new Program.Write<>(
+        whole.command(),
+        whole.target(),
+        whole.changes(),
+        whole.onConflict(),
+        whole.violations(),
+        query,
+        whole.saved(),
+        whole.claim(),
+        true);
+  }
+
+  private Plan recursiveUnion(Table table, Query query, Query.Combination union) {
     CommonTables inner = new CommonTables(query.with(), scope());
     Plan seed = QueryBinder.bind(union.left(), inner.scope());
     table.seed = seed;
@@ -205,7 +254,13 @@ final class CommonTables {
 
   private Plan read(Table table) {
     if (!open.contains(table)) {
-      return scan(table, table.id, define(table));
+      Plan definition = define(table);
+      if (table.written.query() instanceof Modification && definition.output().isEmpty()) {
+        throw new SqlException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "WITH query \"" + table.written.name() + "\" does not have a RETURNING clause");
+      }
+      return scan(table, table.id, definition);
     }
     if (!open.getLast().equals(table)) {
       throw SqlException.unsupported("mutual recursion between WITH items");

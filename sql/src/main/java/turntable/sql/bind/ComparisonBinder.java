@@ -294,7 +294,8 @@ final class ComparisonBinder {
     if (comparison == Comparison.EQUAL
         && !quantified.all()
         && array instanceof Expr.Call(var function, var elements)
-        && function.name().equals("array")) {
+        && function.name().equals("array")
+        && !elements.getFirst().type().array()) {
       return inList(binding, value, elements, element);
     }
     SqlType type = meetingType(comparison, value.type(), element);

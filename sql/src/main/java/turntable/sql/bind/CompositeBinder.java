@@ -1,6 +1,8 @@
 package turntable.sql.bind;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
@@ -28,10 +30,14 @@ final class CompositeBinder {
    * element.
    */
   static Expr array(ArrayOf array, @Nullable SqlType target, Scope scope) {
-    List<Expr> elements = scope.bind(array.elements());
-    if (elements.stream().anyMatch(element -> element.type().array())) {
-      throw SqlException.unsupported("an array of several dimensions");
-    }
+    List<Expr> elements =
+        array.elements().stream()
+            .map(element ->
+                target != null && element instanceof ArrayOf inner
+                    ? array(inner, target, scope)
+                    : scope.bind(element))
+            .toList();
+    boolean nested = elements.stream().anyMatch(element -> element.type().array());
     if (elements.isEmpty()) {
       if (target != null) {
         return new Expr.Constant(List.of(), target);
@@ -49,17 +55,20 @@ final class CompositeBinder {
                 elements,
                 element ->
                     Coercions.convert(
-                        scope.binding(), element, target.element(), Casts.Context.EXPLICIT)));
+                        scope.binding(),
+                        element,
+                        nested ? target : target.element(),
+                        Casts.Context.EXPLICIT)));
   }
 
   static Expr subscript(Subscript subscript, Scope scope) {
-    if (subscript.array() instanceof Subscript || subscript.array() instanceof Slice) {
-      throw SqlException.unsupported("more than one subscript");
+    Deque<Expr> arguments = new ArrayDeque<>();
+    Expression base = subscript;
+    for (; base instanceof Subscript inner; base = inner.array()) {
+      arguments.addFirst(index(inner.index(), scope));
     }
-    return CallBinder.scalar(
-        scope.binding(),
-        "[]",
-        List.of(subscripted(subscript.array(), scope), index(subscript.index(), scope)));
+    arguments.addFirst(subscripted(base, scope));
+    return CallBinder.scalar(scope.binding(), "[]", List.copyOf(arguments));
   }
 
   static Expr slice(Slice slice, Scope scope) {
@@ -75,6 +84,9 @@ final class CompositeBinder {
   }
 
   private static Expr subscripted(Expression expression, Scope scope) {
+    if (expression instanceof Subscript || expression instanceof Slice) {
+      throw SqlException.unsupported("a slice of several dimensions");
+    }
     Expr array = scope.bind(expression);
     if (array.type().array()) {
       return array;

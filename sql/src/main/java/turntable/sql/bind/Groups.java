@@ -133,7 +133,7 @@ final class Groups {
       throw Clause.GROUP_BY.forbids(
           "window functions", SqlState.WINDOWING_ERROR, written.position());
     }
-    scope.block().rejectSetFunctions(List.of(value), "GROUP BY", written.position());
+
     return key(value);
   }
 
@@ -153,6 +153,10 @@ final class Groups {
                       value instanceof Expr.Reference(var column) ? column.name() : "key", value));
           return keys.size() - 1;
         });
+  }
+
+  List<Expr> keyValues() {
+    return keys.stream().map(Plan.Assignment::value).toList();
   }
 
   /** A whole item of the select list is a key even if it is a constant. */

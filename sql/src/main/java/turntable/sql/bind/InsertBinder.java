@@ -10,7 +10,6 @@ import java.util.stream.IntStream;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.function.Functions;
-import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
@@ -31,7 +30,7 @@ import turntable.sql.syntax.Query;
 final class InsertBinder {
   private InsertBinder() {}
 
-  static BoundStatement bind(Insert insert, Scope root) {
+  static Program.Write<Plan> bind(Insert insert, Scope root) {
     CommonTables tables = new CommonTables(insert.with(), root);
     Scope scope = tables.scope();
     WriteTarget target = WriteTarget.named(insert.target(), scope.binding());
@@ -46,7 +45,7 @@ final class InsertBinder {
     return target.finish(Program.Command.INSERT, changes, onConflict, changed);
   }
 
-  static BoundStatement supplied(Relation table, List<String> names, Scope scope) {
+  static Program.Write<Plan> supplied(Relation table, List<String> names, Scope scope) {
     Binding binding = scope.binding();
     WriteTarget target = new WriteTarget(table, null, binding);
     binding.slots().dependOn(table);
@@ -64,7 +63,7 @@ final class InsertBinder {
         new ChangedRows(target));
   }
 
-  static BoundStatement fill(Relation table, Query query, Scope scope) {
+  static Program.Write<Plan> fill(Relation table, Query query, Scope scope) {
     WriteTarget target = new WriteTarget(table, null, scope.binding());
     return target.finish(
         Program.Command.INSERT,

@@ -58,8 +58,9 @@ final class LockBinder {
               + unmatched.iterator().next()
               + "\" in FOR UPDATE clause not found in FROM clause");
     }
-    Plan plan =
-        QueryBinder.typed(new SelectBinder(query, select, from, scope).bind(changes), binding);
+    SelectBinder binder = new SelectBinder(query, select, from, scope);
+    Plan plan = QueryBinder.typed(binder.bind(changes), binding);
+    binder.requireLockable();
     if (target == null) {
       return binding.read(tables.around(plan));
     }
@@ -72,10 +73,10 @@ final class LockBinder {
             plan,
             Plans.passOn(
                 Stream.concat(output.stream().skip(results.size()), results.stream()).toList()));
-    return target.finish(command(), tables.around(reordered), null, changed);
+    return binding.write(target.finish(command(query), tables.around(reordered), null, changed));
   }
 
-  private Program.Command command() {
+  static Program.Command command(Query query) {
     Set<Program.Command> commands =
         query.locking().stream().map(Query.Locking::command).collect(Collectors.toSet());
     return Stream.of(Program.Command.LOCK_NOWAIT, Program.Command.LOCK_SKIP_LOCKED)

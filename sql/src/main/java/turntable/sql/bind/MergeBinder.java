@@ -9,7 +9,6 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
-import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
@@ -34,7 +33,7 @@ final class MergeBinder {
 
   private MergeBinder() {}
 
-  static BoundStatement bind(Merge merge, Scope root) {
+  static Program.Write<Plan> bind(Merge merge, Scope root) {
     Binding binding = root.binding();
     if (merge.with() != null && merge.with().recursive()) {
       throw new SqlException(

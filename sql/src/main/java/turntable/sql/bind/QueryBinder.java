@@ -7,9 +7,11 @@ import java.util.Set;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.function.Casts;
+import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Plan;
+import turntable.sql.plan.Program;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.Query;
 import turntable.sql.type.SqlType;
@@ -36,23 +38,36 @@ final class QueryBinder {
    * to give it one.
    */
   static Plan untyped(Query query, Scope outer) {
-    if (!query.locking().isEmpty()) {
-      throw SqlException.unsupported("FOR UPDATE inside another statement");
+    Claim claim = query.locking().isEmpty() ? null : outer.binding().claim();
+    if (!query.locking().isEmpty() && (claim == null || !claim.query().equals(query))) {
+      throw Claim.unsupported();
     }
     outer.binding().descend(LEVELS);
     CommonTables tables = query.with() == null ? null : new CommonTables(query.with(), outer);
     Scope scope = (tables == null ? outer : tables.scope()).nested();
-    Plan plan =
-        switch (query.body()) {
-          case Query.Select select ->
-              new SelectBinder(query, select, new FromBinder(scope).list(select.from()), scope)
-                  .bind(List.of());
-          case Query.ValueRows values -> sortAndLimit(values(values.rows(), scope), query, scope);
-          case Query.Combination combination ->
-              sortAndLimit(SetOperations.bind(combination, scope), query, scope);
-        };
+    Plan plan = claim != null ? claim.bind(scope) : body(query, scope);
     outer.binding().ascend(LEVELS);
     return tables == null ? plan : tables.around(plan);
+  }
+
+  /** Binds a whole statement, the only query whose WITH clause may hold a write. */
+  static BoundStatement outermost(Query query, Scope root) {
+    Binding binding = root.binding();
+    CommonTables tables = CommonTables.allowingWrite(query.with(), root);
+    Plan plan = typed(tables.around(body(query, tables.scope().nested())), binding);
+    Program.Write<Plan> write = tables.writeUnder(plan);
+    return write == null ? binding.read(plan) : binding.write(write);
+  }
+
+  private static Plan body(Query query, Scope scope) {
+    return switch (query.body()) {
+      case Query.Select select ->
+          new SelectBinder(query, select, new FromBinder(scope).list(select.from()), scope)
+              .bind(List.of());
+      case Query.ValueRows values -> sortAndLimit(values(values.rows(), scope), query, scope);
+      case Query.Combination combination ->
+          sortAndLimit(SetOperations.bind(combination, scope), query, scope);
+    };
   }
 
   static boolean isBare(Query query) {

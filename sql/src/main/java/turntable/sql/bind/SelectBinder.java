@@ -6,7 +6,6 @@ import java.util.function.UnaryOperator;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.plan.Expr;
-import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
 import turntable.sql.syntax.Query;
@@ -38,21 +37,11 @@ final class SelectBinder {
     Expr having =
         select.having() == null ? null : scope.in(Clause.HAVING).condition(select.having());
     Ordering ordering = new Ordering(query, select.distinct(), select.distinctOn(), list, scope);
-    boolean grouped =
-        !select.groupBy().isEmpty()
-            || having != null
-            || !block.aggregates.isEmpty()
-            || !block.groupingUses.isEmpty();
-    if (!carried.isEmpty()
-        && (grouped
-            || select.distinct()
-            || !block.windows.isEmpty()
-            || !block.setFunctions.isEmpty())) {
-      throw new SqlException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "FOR UPDATE is not allowed with DISTINCT, GROUP BY, or aggregate, window or set-returning functions");
-    }
-    Groups groups = grouped ? new Groups(select, list, scope) : null;
+    Groups groups = isGrouped() ? new Groups(select, list, scope) : null;
+    // A set-returning function in a key runs before the grouping, and any other after the windows.
+    List<Plan.FunctionScan> early =
+        groups == null ? List.of() : SetFunctions.readBy(groups.keyValues(), block);
+    early.forEach(scan -> block.addInputs(scan.function().name(), scan.output()));
     UnaryOperator<Expr> regroup = groups == null ? UnaryOperator.identity() : groups::over;
     if (groups != null) {
       list.replaceValues(groups::item);
@@ -64,11 +53,14 @@ final class SelectBinder {
             (Plan.Window)
                 Plans.mapExpressions(
                     new Plan.Window(from, key.partition(), key.order(), calls), regroup)));
-    List<Plan> sets =
-        block.setFunctions.stream().map(scan -> Plans.mapExpressions(scan, regroup)).toList();
+    List<Plan> late =
+        block.setFunctions.stream()
+            .filter(scan -> !early.contains(scan))
+            .map(scan -> Plans.mapExpressions(scan, regroup))
+            .toList();
 
     if (groups != null) {
-      plan = groups.aggregate(plan);
+      plan = groups.aggregate(SetFunctions.expand(plan, early, scope.binding()));
     }
     if (groupFilter != null) {
       plan = new Plan.Filter(plan, groupFilter);
@@ -78,18 +70,25 @@ final class SelectBinder {
     for (Plan.Window window : windows) {
       plan = new Plan.Window(plan, window.partition(), window.order(), window.calls());
     }
-    return ordering.finish(
-        sets.isEmpty() ? plan : expand(plan, SetFunctions.sideBySide(sets, false, scope.binding())),
-        carried);
+    return ordering.finish(SetFunctions.expand(plan, late, scope.binding()), carried);
   }
 
-  private static Plan expand(Plan input, Plan sets) {
-    return input.equals(FromBinder.ONE_ROW)
-        ? sets
-        : JoinBinder.join(
-            Plan.JoinKind.INNER,
-            new Rows(input, List.of(), false),
-            new Rows(sets, List.of(), true),
-            Exprs.TRUE);
+  private boolean isGrouped() {
+    return !select.groupBy().isEmpty()
+        || select.having() != null
+        || !scope.block().aggregates.isEmpty()
+        || !scope.block().groupingUses.isEmpty();
+  }
+
+  /** Checks, once the query is bound, that each of its rows stands for one stored row. */
+  void requireLockable() {
+    if (isGrouped()
+        || select.distinct()
+        || !scope.block().windows.isEmpty()
+        || !scope.block().setFunctions.isEmpty()) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "FOR UPDATE is not allowed with DISTINCT, GROUP BY, or aggregate, window or set-returning functions");
+    }
   }
 }

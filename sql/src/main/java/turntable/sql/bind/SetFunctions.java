@@ -1,7 +1,11 @@
 package turntable.sql.bind;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import turntable.sql.SqlException;
@@ -10,6 +14,7 @@ import turntable.sql.function.Functions;
 import turntable.sql.function.TableFunction;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
+import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
 import turntable.sql.plan.SortKey;
@@ -27,12 +32,12 @@ final class SetFunctions {
    * rows.
    */
   static Expr inSelectList(FunctionCall call, Scope scope) {
-    if (scope.clause() != Clause.SELECT) {
+    if (scope.clause() != Clause.SELECT && scope.clause() != Clause.GROUP_BY) {
       throw scope.clause().forbids("set-returning functions", SqlState.FEATURE_NOT_SUPPORTED, 0);
     }
     Plan.FunctionScan made =
         scan(CallBinder.name(call), scope.bind(call.arguments()), scope.binding());
-    scope.block().rejectSetFunctions(made.arguments(), "the arguments of another", 0);
+
     List<Plan.FunctionScan> scans = scope.block().setFunctions;
     Plan.FunctionScan scan =
         scans.stream()
@@ -47,6 +52,53 @@ final class SetFunctions {
     return scan.output().size() == 1
         ? new Expr.Reference(scan.output().getFirst())
         : scope.binding().row(Field.of(scan.output()));
+  }
+
+  /** The calls whose rows these values need, directly or through other calls' arguments. */
+  static List<Plan.FunctionScan> readBy(List<Expr> values, Block block) {
+    Set<Column> needed = new HashSet<>();
+    values.forEach(value -> needed.addAll(Exprs.freeColumns(value)));
+    List<Plan.FunctionScan> read = new ArrayList<>();
+    for (Plan.FunctionScan scan : block.setFunctions.reversed()) {
+      if (!Collections.disjoint(needed, scan.output())) {
+        read.addFirst(scan);
+        needed.addAll(Plans.freeColumns(scan));
+      }
+    }
+    return read;
+  }
+
+  /**
+   * Repeats each input row for the calls' rows. Calls advance together, but after those in their
+   * own arguments.
+   */
+  static Plan expand(Plan input, List<? extends Plan> calls, Binding binding) {
+    if (calls.isEmpty()) {
+      return input;
+    }
+    Set<Column> pending =
+        calls.stream().flatMap(call -> call.output().stream()).collect(Collectors.toSet());
+    Plan ready =
+        sideBySide(
+            calls.stream()
+                .filter(call -> Collections.disjoint(Plans.freeColumns(call), pending))
+                .toList(),
+            false,
+            binding);
+    Plan expanded =
+        input.equals(FromBinder.ONE_ROW)
+            ? ready
+            : JoinBinder.join(
+                Plan.JoinKind.INNER,
+                new Rows(input, List.of(), false),
+                new Rows(ready, List.of(), true),
+                Exprs.TRUE);
+    return expand(
+        expanded,
+        calls.stream()
+            .filter(call -> !Collections.disjoint(Plans.freeColumns(call), pending))
+            .toList(),
+        binding);
   }
 
   private static Plan.FunctionScan scan(String name, List<Expr> arguments, Binding binding) {
@@ -107,7 +159,8 @@ final class SetFunctions {
    * Puts the sources' nth rows beside each other, until the longest ends. The row number comes
    * last, if it is wanted.
    */
-  static Plan sideBySide(List<? extends Plan> sources, boolean ordinality, Binding binding) {
+  private static Plan sideBySide(
+      List<? extends Plan> sources, boolean ordinality, Binding binding) {
     if (sources.size() == 1) {
       return ordinality ? numbered(sources.getFirst(), binding) : sources.getFirst();
     }

@@ -6,7 +6,6 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
-import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
@@ -37,9 +36,13 @@ final class UpdateBinder {
       @Nullable Expression where,
       List<Query.Item> returning,
       Scope root) {
+    target = WriteTarget.named(statement.target(), root.binding());
+    Claim claim = Claim.find(statement, from, where, target);
+    if (claim != null) {
+      root.binding().allow(claim);
+    }
     tables = new CommonTables(statement.with(), root);
     Scope level = tables.scope().nested();
-    target = WriteTarget.named(statement.target(), root.binding());
     old = target.newOldRow();
     Rows rows = target.scan(old, level);
     List<Range> others = List.of();
@@ -50,11 +53,15 @@ final class UpdateBinder {
     }
     scope = level.with(rows.ranges());
     matches = scope.filter(rows.plan(), where);
+    if (claim != null) {
+      claim.requireJoinByKey(
+          matches instanceof Plan.Filter filter ? filter.condition() : Exprs.FALSE, old);
+    }
     changed = new ChangedRows(target);
     extras = changed.bindReturning(returning, others, tables, level);
   }
 
-  static BoundStatement update(Update update, Scope root) {
+  static Program.Write<Plan> update(Update update, Scope root) {
     UpdateBinder binder =
         new UpdateBinder(update, update.from(), update.where(), update.returning(), root);
     binder.target.need(Access.Privilege.UPDATE);
@@ -64,7 +71,7 @@ final class UpdateBinder {
         newRow(binder.target, binder.old, update.updates(), binder.scope));
   }
 
-  static BoundStatement delete(Delete delete, Scope root) {
+  static Program.Write<Plan> delete(Delete delete, Scope root) {
     UpdateBinder binder =
         new UpdateBinder(delete, delete.using(), delete.where(), delete.returning(), root);
     binder.target.need(Access.Privilege.DELETE);
@@ -72,7 +79,8 @@ final class UpdateBinder {
         Program.Command.DELETE, Program.Action.DELETE, Exprs.references(binder.old.columns()));
   }
 
-  private BoundStatement finish(Program.Command command, Program.Action action, List<Expr> newRow) {
+  private Program.Write<Plan> finish(
+      Program.Command command, Program.Action action, List<Expr> newRow) {
     List<Field> changes = target.changes(WriteTarget.action(action), old, newRow);
     changes.addAll(extras);
     return target.finish(

@@ -235,8 +235,8 @@ final class WindowBinder {
   }
 
   /**
-   * Checks the order against the frame. A date that is moved by an interval becomes a timestamp, so
-   * it is sorted as one.
+   * Checks the order against the frame. The key is sorted as a type that still holds it once it is
+   * moved by an offset.
    */
   private static List<SortKey> order(List<SortKey> order, WindowSpec.Frame frame, Binding binding) {
     if (frame.unit() == Unit.GROUPS && order.isEmpty()) {
@@ -254,7 +254,9 @@ final class WindowBinder {
         key ->
             key.type().equals(SqlType.DATE)
                 ? Coercions.exact(binding, key, SqlType.TIMESTAMP)
-                : key);
+                : key.type().equals(SqlType.INT8)
+                    ? Coercions.exact(binding, key, SqlType.NUMERIC)
+                    : key);
   }
 
   private static WindowCall.Bound bound(

@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.parse.Parser;
-import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Plan;
@@ -117,12 +116,21 @@ final class WriteTarget {
   }
 
   Rows scan(OldRow row, Scope scope) {
-    return FromBinder.rows(Slots.scan(slot, row.all()), range(row.columns(), scope), false, scope);
+    return scan(row, alias, scope);
+  }
+
+  Rows scan(OldRow row, FromItem.@Nullable Alias name, Scope scope) {
+    return FromBinder.rows(
+        Slots.scan(slot, row.all()), range(row.columns(), name, scope), false, scope);
+  }
+
+  Range range(List<Column> columns, Scope scope) {
+    return range(columns, alias, scope);
   }
 
   /** Reading the target's columns takes the SELECT privilege, which a blind write does not. */
-  Range range(List<Column> columns, Scope scope) {
-    return FromBinder.storedRange(relation, alias, columns, scope.block())
+  private Range range(List<Column> columns, FromItem.@Nullable Alias name, Scope scope) {
+    return FromBinder.storedRange(relation, name, columns, scope.block())
         .whenRead(() -> need(Privilege.SELECT));
   }
 
@@ -186,7 +194,7 @@ final class WriteTarget {
     return fields;
   }
 
-  BoundStatement finish(
+  Program.Write<Plan> finish(
       Program.Command command,
       Plan changes,
       Program.@Nullable OnConflict<Plan> onConflict,
@@ -195,15 +203,16 @@ final class WriteTarget {
         command == Program.Command.INSERT
             || command == Program.Command.UPDATE
             || command == Program.Command.MERGE;
-    Plan returning = changed.returning();
-    return binding.finish(
-        new Program.Write<>(
-            command,
-            slot,
-            changes,
-            onConflict,
-            writesRows ? changed.violations() : null,
-            returning),
-        returning == null ? List.of() : returning.output());
+    Claim claim = binding.claim();
+    return new Program.Write<>(
+        command,
+        slot,
+        changes,
+        onConflict,
+        writesRows ? changed.violations() : null,
+        changed.returning(),
+        List.of(),
+        claim == null ? null : LockBinder.command(claim.query()),
+        false);
   }
 }

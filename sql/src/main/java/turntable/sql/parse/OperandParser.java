@@ -160,8 +160,12 @@ final class OperandParser {
   private static Expression array(Tokens in) {
     int position = in.position();
     in.expect("[");
-    in.refuse("an array of several dimensions", "[");
-    List<Expression> elements = in.at("]") ? List.of() : ExpressionParser.expressions(in);
+    in.descend();
+    List<Expression> elements =
+        in.at("]")
+            ? List.of()
+            : in.at("[") ? in.list(OperandParser::array) : ExpressionParser.expressions(in);
+    in.ascend();
     in.expect("]");
     return new ArrayOf(elements, position);
   }

@@ -26,6 +26,7 @@ import turntable.sql.syntax.Query.Rollup;
 import turntable.sql.syntax.Query.Select;
 import turntable.sql.syntax.Query.ValueRows;
 import turntable.sql.syntax.Query.With;
+import turntable.sql.syntax.Statement;
 
 /** SELECT, VALUES, TABLE, set operations and the clauses around them. */
 final class QueryParser {
@@ -97,9 +98,8 @@ final class QueryParser {
       in.accept("materialized");
     }
     in.expect("(");
-    in.refuse("a write inside WITH", "insert", "update", "delete");
     in.descend();
-    Query query = query(in);
+    Statement.Plannable query = ModificationParser.plannable(in);
     in.ascend();
     in.expect(")");
     in.refuse("SEARCH or CYCLE in WITH", "search", "cycle");

@@ -20,7 +20,9 @@ public sealed interface Program<Q> {
               var onConflict,
               var violations,
               var returning,
-              var saved) ->
+              var saved,
+              var claim,
+              var enclosed) ->
           new Write<R>(
               command,
               target,
@@ -31,7 +33,9 @@ public sealed interface Program<Q> {
                       onConflict.arbiter(), mapIfPresent(onConflict.update(), convert)),
               mapIfPresent(violations, convert),
               mapIfPresent(returning, convert),
-              saved.stream().map(convert).toList());
+              saved.stream().map(convert).toList(),
+              claim,
+              enclosed);
     };
   }
 
@@ -73,6 +77,9 @@ public sealed interface Program<Q> {
    * @param violations over CHANGED: the name of a CHECK constraint for each row that breaks one
    * @param returning over CHANGED: what the client gets
    * @param saved the queries that fill the SAVED slots, which are the last ones
+   * @param claim for an UPDATE or DELETE whose rows a locking subquery picks, the kind of that lock
+   * @param enclosed whether the write is in the WITH clause of a query, which is then {@code
+   *     returning} and runs even if no row changed
    */
   record Write<Q>(
       Command command,
@@ -81,18 +88,10 @@ public sealed interface Program<Q> {
       @Nullable OnConflict<Q> onConflict,
       @Nullable Q violations,
       @Nullable Q returning,
-      List<Q> saved)
-      implements Program<Q> {
-    public Write(
-        Command command,
-        int target,
-        Q changes,
-        @Nullable OnConflict<Q> onConflict,
-        @Nullable Q violations,
-        @Nullable Q returning) {
-      this(command, target, changes, onConflict, violations, returning, List.of());
-    }
-  }
+      List<Q> saved,
+      @Nullable Command claim,
+      boolean enclosed)
+      implements Program<Q> {}
 
   /**
    * What to do with an inserted row whose key is taken.

@@ -87,7 +87,6 @@ class ParserTest {
         "CREATE TABLE t (a int) PARTITION BY RANGE (a)",
         "ALTER TABLE t ENABLE ROW LEVEL SECURITY",
         "COPY t FROM '/tmp/f'",
-        "WITH d AS (DELETE FROM t RETURNING *) SELECT * FROM d",
         "SELECT * FROM t TABLESAMPLE system (1)",
         "PREPARE TRANSACTION 'x'"
       })

@@ -1,0 +1,138 @@
+package turntable.sql.bind;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.SqlException;
+import turntable.sql.plan.Column;
+import turntable.sql.plan.Expr;
+import turntable.sql.plan.Exprs;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Plans;
+import turntable.sql.schema.Access;
+import turntable.sql.syntax.Expression;
+import turntable.sql.syntax.Expression.*;
+import turntable.sql.syntax.FromItem;
+import turntable.sql.syntax.Modification;
+import turntable.sql.syntax.Query;
+
+/**
+ * The locking subquery by which an UPDATE or DELETE picks its rows, as a worker on a queue does:
+ * {@code WHERE id IN (SELECT id FROM jobs LIMIT 1 FOR UPDATE SKIP LOCKED)}. The subquery reads the
+ * target's own slot. That is exact only if the statement changes just the rows that the subquery
+ * locks, so the two must be joined by the primary key and nothing else.
+ */
+record Claim(Query query, WriteTarget target) {
+  /**
+   * Null unless the statement has a locking query as its only CTE, its only FROM item, or the right
+   * side of its only condition.
+   */
+  static @Nullable Claim find(
+      Modification statement, List<FromItem> from, @Nullable Expression where, WriteTarget target) {
+    Query inCondition =
+        where instanceof QuantifiedQuery in
+            ? in.query()
+            : where instanceof Infix(var _, var _, Subquery right, var _) ? right.query() : null;
+    Query query =
+        from.isEmpty()
+            ? inCondition
+            : from.size() == 1 && from.getFirst() instanceof FromItem.Derived derived
+                ? derived.query()
+                : null;
+    Query.With with = statement.with();
+    if (with != null
+        && with.tables().size() == 1
+        && with.tables().getFirst().query() instanceof Query common
+        && readsWhole(query, from, with.tables().getFirst().name())) {
+      query = common;
+    }
+    return query == null || query.locking().isEmpty() ? null : new Claim(query, target);
+  }
+
+  private static boolean readsWhole(@Nullable Query query, List<FromItem> from, String table) {
+    List<FromItem> items =
+        query == null
+            ? from
+            : QueryBinder.isBare(query)
+                    && query.body() instanceof Query.Select select
+                    && select.where() == null
+                ? select.from()
+                : List.of();
+    return items.size() == 1
+        && items.getFirst() instanceof FromItem.Named named
+        && named.name().toString().equals(table);
+  }
+
+  static SqlException unsupported() {
+    return SqlException.unsupported("FOR UPDATE inside another statement")
+        .with(
+            'H',
+            "It can pick the rows of an UPDATE or DELETE on the same table, if the only condition joins the two by the primary key.");
+  }
+
+  /** Binds the subquery's body. */
+  Plan bind(Scope scope) {
+    if (!(query.body() instanceof Query.Select select)
+        || select.from().size() != 1
+        || !(select.from().getFirst() instanceof FromItem.Named table)
+        || CommonTables.read(table.name(), scope) != null
+        || scope.binding().slots().find(table.name()).id() != target.relation().id()) {
+      throw unsupported();
+    }
+    target.need(Access.Privilege.SELECT);
+    target.need(Access.Privilege.UPDATE);
+    SelectBinder binder =
+        new SelectBinder(
+            query, select, target.scan(target.newOldRow(), table.alias(), scope), scope);
+    Plan plan = binder.bind(List.of());
+    binder.requireLockable();
+    if (!Plans.freeColumns(plan).isEmpty() || scope.binding().isVolatile(plan)) {
+      throw unsupported();
+    }
+    return plan;
+  }
+
+  /** Checks that the statement's condition equates the two sides' primary keys. */
+  void requireJoinByKey(Expr condition, WriteTarget.OldRow old) {
+    Set<Column> joined = new HashSet<>();
+    for (Expr term : Exprs.conjuncts(condition)) {
+      switch (term) {
+        case Expr.CompareSubquery(var how, var all, var values, var rows)
+            when how == Expr.Comparison.EQUAL && !all ->
+            IntStream.range(0, values.size())
+                .forEach(i ->
+                    joined.add(
+                        ownSide(values.get(i), new Expr.Reference(rows.output().get(i)), old)));
+        case Expr.Compare(var how, var left, var right) when how == Expr.Comparison.EQUAL ->
+            joined.add(
+                ownSide(
+                    left,
+                    right instanceof Expr.ScalarSubquery scalar
+                        ? new Expr.Reference(scalar.query().output().getFirst())
+                        : right,
+                    old));
+        default -> throw unsupported();
+      }
+    }
+    if (!joined.equals(
+        Slots.primaryKey(target.table()).stream()
+            .map(old.columns()::get)
+            .collect(Collectors.toSet()))) {
+      throw unsupported();
+    }
+  }
+
+  /** Of two copies of one stored column, the target's. */
+  private Column ownSide(Expr left, Expr right, WriteTarget.OldRow old) {
+    if (left instanceof Expr.Reference(var one)
+        && right instanceof Expr.Reference(var other)
+        && target.binding().sameOrigin(one, other)
+        && old.columns().contains(one) != old.columns().contains(other)) {
+      return old.columns().contains(one) ? one : other;
+    }
+    throw unsupported();
+  }
+}
