@@ -12,8 +12,8 @@ import turntable.net.Transport;
 public record Retention(long minutes) {
   private static final RecordType<Retention> TYPE = new RecordType<>("retention", Retention.class);
   private static final String KEY = "fleet";
-  private static final Retention DEFAULT = new Retention(60);
   private static final long MAX_MINUTES = Duration.ofDays(3650).toMinutes();
+  private static final Retention DEFAULT = new Retention(60);
 
   public Retention {
     if (minutes < 1 || minutes > MAX_MINUTES) {

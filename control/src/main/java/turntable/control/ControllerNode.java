@@ -1,6 +1,7 @@
 package turntable.control;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -62,7 +63,7 @@ public final class ControllerNode implements AutoCloseable {
     every(StorageChores.FLUSH_PAUSE, "flushing tails", storage::flush);
     every(StorageChores.REPAIR_PAUSE, "blob repair", storage::repair);
     every(StorageChores.SCRUB_PAUSE, "scrubbing", storage::scrub);
-    every(StorageChores.CLEAN_UP_PAUSE, "clean-up", storage::cleanUp);
+    every(StorageChores.CLEAN_UP_PAUSE, "clean-up", () -> storage.cleanUp(Instant.now()));
   }
 
   /**

@@ -69,9 +69,9 @@ final class StorageChores implements AutoCloseable {
     nextGroup = (nextGroup + 1) % BlobRepair.GROUPS;
   }
 
-  void cleanUp() {
+  void cleanUp(Instant now) {
     Duration retention = Retention.of(catalog).duration();
-    Instant now = Instant.now();
+
     if (lastSweep.plus(retention.dividedBy(SWEEPS_PER_RETENTION)).isAfter(now)) {
       return;
     }

@@ -1,0 +1,36 @@
+package turntable.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+import turntable.blob.MemoryStore;
+import turntable.catalog.LocalCatalog;
+import turntable.controlapi.Retention;
+import turntable.net.Network;
+
+class StorageChoresTest {
+  @Test
+  void cleanUpFollowsTheStoredRetention() {
+    LocalCatalog catalog = new LocalCatalog();
+    MemoryStore store = new MemoryStore();
+    store.put("tables/0000000000000009/0000000000000000-0000000000000001.parquet", new byte[1]);
+    store.put("unrelated", new byte[1]);
+    assertThat(Retention.of(catalog).duration()).isEqualTo(Duration.ofHours(1));
+    assertThatThrownBy(() -> new Retention(0)).isInstanceOf(IllegalArgumentException.class);
+    assertThat(new Retention(5).save(catalog)).isTrue();
+    assertThat(new Retention(120).save(catalog)).isTrue();
+    try (Network network = Network.client(new byte[32]);
+        StorageChores chores = new StorageChores(network, catalog, store)) {
+      Instant start = Instant.parse("2030-01-01T00:00:00Z");
+      for (int hours = 0; hours <= 4; hours++) {
+        assertThat(store.list("", 10)).hasSize(2);
+        chores.cleanUp(start.plus(Duration.ofHours(hours)));
+      }
+
+      assertThat(store.list("", 10)).containsExactly("unrelated");
+    }
+  }
+}
