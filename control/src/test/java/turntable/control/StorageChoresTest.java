@@ -25,7 +25,9 @@ class StorageChoresTest {
     try (Network network = Network.client(new byte[32]);
         StorageChores chores = new StorageChores(network, catalog, store)) {
       Instant start = Instant.parse("2030-01-01T00:00:00Z");
-      for (int hours = 0; hours <= 4; hours++) {
+      // A table that is gone waits one retention to be noticed, one sweep to be sampled, and
+      // another retention.
+      for (int hours = 0; hours <= 5; hours++) {
         assertThat(store.list("", 10)).hasSize(2);
         chores.cleanUp(start.plus(Duration.ofHours(hours)));
       }
