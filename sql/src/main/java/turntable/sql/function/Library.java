@@ -20,6 +20,9 @@ final class Library {
     Aggregates.register(registry);
     Statistics.register(registry);
     ListAggregates.register(registry);
+    Quoting.register(registry);
+    CatalogFunctions.register(registry);
+    SessionFunction.register(registry);
     return registry;
   }
 

@@ -1,5 +1,8 @@
 package turntable.sql.parse;
 
+import java.util.List;
+import java.util.stream.Stream;
+
 import java.util.Set;
 
 /** The places in which PostgreSQL 15's keywords cannot serve as names. */
@@ -50,6 +53,9 @@ public final class Keywords {
   public static boolean needsQuotes(String word) {
     return !canNameColumn(word) || COLUMN_ONLY.contains(word);
   }
+
+  /** The words that need quotes, in order. */
+  public static List<String> quoted() { return Stream.of(RESERVED, FUNCTION_OR_TYPE_ONLY, COLUMN_ONLY).flatMap(Set::stream).sorted().toList(); }
 
   static boolean canNameColumn(String word) {
     return !RESERVED.contains(word) && !FUNCTION_OR_TYPE_ONLY.contains(word);

@@ -1,0 +1,59 @@
+package turntable.sql.function;
+
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+
+/** The functions that read the session or the system catalogs. A proxy gives their meaning, as the service {@link Evaluator}. */
+public enum SessionFunction {
+  VERSION("version(): text"),
+  CURRENT_DATABASE("current_database or current_catalog(): name"),
+  CURRENT_SCHEMA("current_schema(): name"),
+  CURRENT_SCHEMAS("current_schemas(bool): name[]"),
+  CURRENT_USER("current_user or current_role or user(): name"),
+  SESSION_USER("session_user(): name"),
+  CURRENT_SETTING("current_setting(text; bool): text"),
+  SET_CONFIG("set_config(text, text, bool): text"),
+  BACKEND_PID("pg_backend_pid(): int4"),
+  CANCEL_BACKEND("pg_cancel_backend(int4): bool"),
+  TERMINATE_BACKEND("pg_terminate_backend(int4): bool"),
+  START_TIME("pg_postmaster_start_time(): timestamptz"),
+  TEMP_SCHEMA("pg_my_temp_schema(): oid"),
+  IS_OTHER_TEMP_SCHEMA("pg_is_other_temp_schema(oid): bool"),
+  ROLE_NAME("pg_get_userbyid(oid): name"),
+  TABLE_IS_VISIBLE("pg_table_is_visible(oid): bool"),
+  CONSTRAINT_DEFINITION("pg_get_constraintdef(oid; bool): text"),
+  INDEX_DEFINITION("pg_get_indexdef(oid): text", "pg_get_indexdef(oid, int4, bool): text"),
+  VIEW_DEFINITION("pg_get_viewdef(oid; bool): text", "pg_get_viewdef(text; bool): text", "pg_get_viewdef(oid, int4): text"),
+  SERIAL_SEQUENCE("pg_get_serial_sequence(text, text): text"),
+  OBJECT_DESCRIPTION("obj_description(oid; name): text"),
+  COLUMN_DESCRIPTION("col_description(oid, int4): text"),
+  TO_REGCLASS("to_regclass(text): regclass"),
+  TO_REGTYPE("to_regtype(text): regtype"),
+  TO_REGNAMESPACE("to_regnamespace(text): regnamespace"),
+  TABLE_PRIVILEGE(withRoles("has_table_privilege or has_sequence_privilege or has_any_column_privilege", "text", "oid")),
+  COLUMN_PRIVILEGE(withRoles("has_column_privilege", "text, text", "text, int2", "oid, text", "oid, int2")),
+  SCHEMA_PRIVILEGE(withRoles("has_schema_privilege", "text", "oid")),
+  DATABASE_PRIVILEGE(withRoles("has_database_privilege", "text", "oid")),
+  HAS_ROLE(withRoles("pg_has_role", "name", "oid")),
+  SET_VALUE("setval(regclass, int8; bool): int8"),
+  CURRENT_VALUE("currval(regclass): int8"),
+  LAST_VALUE("lastval(): int8");
+
+  /** No argument is NULL. */
+  public interface Evaluator { @Nullable Object call(SessionFunction function, Arguments arguments); }
+
+  private final String signatures;
+
+  SessionFunction(String... signatures) { this.signatures = String.join("\n", signatures); }
+
+  /** A privilege inquiry names a role or not, then an object, then the privileges. */
+  private static String[] withRoles(String name, String... objects) {
+    return Stream.of("", "name, ", "oid, ").flatMap(role -> Stream.of(objects).map(object -> name + "(" + role + object + ", text): bool")).toArray(String[]::new);
+  }
+
+  static void register(Registry r) {
+    for (SessionFunction function : values()) {
+      function.signatures.lines().forEach(signature -> r.add(signature, ScalarFunction.Volatility.SESSION, a -> a.environment().service(Evaluator.class).call(function, a)));
+    }
+  }
+}
