@@ -7,10 +7,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.SSLException;
-import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.IdSource;
-import turntable.kernel.DataSource;
 import turntable.kernel.Resources;
 import turntable.net.Deadline;
 import turntable.net.Transport;
@@ -25,10 +23,8 @@ import turntable.proxy.session.Services;
 import turntable.proxy.session.Sessions;
 import turntable.proxy.session.TemporarySchema;
 import turntable.proxy.spi.Procedure;
-import turntable.proxy.spi.SessionInfo;
-import turntable.proxy.spi.SystemCatalog;
+import turntable.proxy.system.SystemViews;
 import turntable.proxy.wire.Listener;
-import turntable.sql.schema.Relation;
 
 /** One proxy. It answers clients from when its constructor returns until it is closed. */
 public final class ProxyNode implements AutoCloseable {
@@ -53,23 +49,7 @@ public final class ProxyNode implements AutoCloseable {
         new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("statement-timeouts").daemon().factory());
     timer.setRemoveOnCancelPolicy(true);
-    SystemCatalog system =
-        new SystemCatalog() {
-          @Override
-          public @Nullable Relation find(String schema, String name) {
-            return null;
-          }
-
-          @Override
-          public DataSource open(Relation relation, SessionInfo session) {
-            throw new IllegalArgumentException(relation.name());
-          }
-
-          @Override
-          public <T> @Nullable T service(Class<T> type, SessionInfo session) {
-            return null;
-          }
-        };
+    SystemViews system = new SystemViews(catalog, dispatcher);
     services =
         new Services(
             settings,

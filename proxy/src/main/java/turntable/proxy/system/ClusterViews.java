@@ -1,21 +1,20 @@
 package turntable.proxy.system;
 
-import java.util.function.BiConsumer;
-import turntable.catalog.api.Catalog;
-import turntable.net.Deadline;
-import turntable.proxy.dispatch.Dispatcher;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import turntable.catalog.api.ReadPoint;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
-import turntable.catalog.api.TableHead;
-import turntable.catalog.api.TableLog;
-import turntable.sql.type.Texts;
-import turntable.net.Transport;
-
+import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.Member;
+import turntable.catalog.api.ReadPoint;
+import turntable.catalog.api.TableHead;
+import turntable.catalog.api.TableLog;
+import turntable.net.Deadline;
+import turntable.net.Transport;
+import turntable.proxy.dispatch.Dispatcher;
+import turntable.sql.type.Texts;
 
 /** The turntable schema: routes, history and the fleet. */
 record ClusterViews(Catalog catalog, Dispatcher dispatcher) {
@@ -24,37 +23,76 @@ record ClusterViews(Catalog catalog, Dispatcher dispatcher) {
   private record Committed(RelationInfo table, TableLog.Version version) {}
 
   /** As long as any statement waits during a failure. */
-  static Deadline deadline() { return Deadline.after(Duration.ofSeconds(10)); }
+  static Deadline deadline() {
+    return Deadline.after(Duration.ofSeconds(10));
+  }
 
   void register(BiConsumer<String, Contents<?>> add) {
-    add.accept("routes", new Contents<>(Contents.PER_RELATION, this::routes).named("table_schema", "table_name", Routed::table)
-        .with("engine", r -> label(r.head().route().engine())).with("epoch", r -> r.head().route().epoch()).with("version", r -> r.head().version()).with("estimated_rows", r -> r.head().rows()));
-    add.accept("commits", new Contents<>(Contents.PER_COLUMN, this::commits).named("table_schema", "table_name", Committed::table)
-        .with("version", c -> c.version().version()).with("operation", c -> c.version().operation()).with("engine", c -> label(c.version().engine()))
-        .with("epoch", c -> c.version().epoch()).with("computed_epoch", c -> c.version().computedEpoch()).with("position", c -> c.version().position())
-        .with("committed_at", c -> c.version().timeMillis() * 1000));
-    add.accept("engines", new Contents<>(Engine.values().length, _ -> statementCounts()).with("engine", count -> label(count.getKey())).with("statements", Map.Entry::getValue));
-    add.accept("nodes", new Contents<>(Contents.FEW, _ -> catalog.fleet().members().stream())
-        .with("name", Member::name).with("role", member -> label(member.role())).with("host", member -> member.address().host()).with("port", member -> member.address().port())
-        .with("zone", Member::zone).with("incarnation", Member::incarnation));
+    add.accept(
+        "routes",
+        new Contents<>(Contents.PER_RELATION, this::routes)
+            .named("table_schema", "table_name", Routed::table)
+            .with("engine", r -> label(r.head().route().engine()))
+            .with("epoch", r -> r.head().route().epoch())
+            .with("version", r -> r.head().version())
+            .with("estimated_rows", r -> r.head().rows()));
+    add.accept(
+        "commits",
+        new Contents<>(Contents.PER_COLUMN, this::commits)
+            .named("table_schema", "table_name", Committed::table)
+            .with("version", c -> c.version().version())
+            .with("operation", c -> c.version().operation())
+            .with("engine", c -> label(c.version().engine()))
+            .with("epoch", c -> c.version().epoch())
+            .with("computed_epoch", c -> c.version().computedEpoch())
+            .with("position", c -> c.version().position())
+            .with("committed_at", c -> c.version().timeMillis() * 1000));
+    add.accept(
+        "engines",
+        new Contents<>(Engine.values().length, _ -> statementCounts())
+            .with("engine", count -> label(count.getKey()))
+            .with("statements", Map.Entry::getValue));
+    add.accept(
+        "nodes",
+        new Contents<>(Contents.FEW, _ -> catalog.fleet().members().stream())
+            .with("name", Member::name)
+            .with("role", member -> label(member.role()))
+            .with("host", member -> member.address().host())
+            .with("port", member -> member.address().port())
+            .with("zone", Member::zone)
+            .with("incarnation", Member::incarnation));
   }
 
   private Stream<Routed> routes(Seek seek) {
     List<RelationInfo> tables = seek.relations().filter(RelationInfo::isStoredTable).toList();
-    ReadPoint point = Transport.await(seek.isNarrow() ? catalog.readPoint(tables.stream().mapToLong(RelationInfo::id).toArray(), deadline()) : catalog.allTables(deadline()));
-    return tables.stream().flatMap(table -> Stream.ofNullable(point.tables().get(table.id())).map(head -> new Routed(table, head)));
+    ReadPoint point =
+        Transport.await(
+            seek.isNarrow()
+                ? catalog.readPoint(
+                    tables.stream().mapToLong(RelationInfo::id).toArray(), deadline())
+                : catalog.allTables(deadline()));
+    return tables.stream()
+        .flatMap(table ->
+            Stream.ofNullable(point.tables().get(table.id())).map(head -> new Routed(table, head)));
   }
 
   /** Tables are listed first, so that only one table's history is held at a time. */
   private Stream<Committed> commits(Seek seek) {
-    return routes(seek).filter(routed -> routed.head().version() > 0 && seek.directory().isDisclosed(routed.table()))
-        .flatMap(routed -> dispatcher.history(routed.table().id()).stream().map(version -> new Committed(routed.table(), version)));
+    return routes(seek)
+        .filter(
+            routed -> routed.head().version() > 0 && seek.directory().isDisclosed(routed.table()))
+        .flatMap(routed ->
+            dispatcher.history(routed.table().id()).stream()
+                .map(version -> new Committed(routed.table(), version)));
   }
 
   private Stream<Map.Entry<Engine, Long>> statementCounts() {
     Map<Engine, Long> counts = dispatcher.statementCounts();
-    return Stream.of(Engine.values()).map(engine -> Map.entry(engine, counts.getOrDefault(engine, 0L)));
+    return Stream.of(Engine.values())
+        .map(engine -> Map.entry(engine, counts.getOrDefault(engine, 0L)));
   }
 
-  private static String label(Enum<?> value) { return Texts.lower(value.name()).replace('_', '-'); }
+  private static String label(Enum<?> value) {
+    return Texts.lower(value.name()).replace('_', '-');
+  }
 }

@@ -1,37 +1,54 @@
 package turntable.proxy.system;
 
-import org.jspecify.annotations.Nullable;
-import turntable.sql.parse.Parser;
-import turntable.sql.syntax.QualifiedName;
-import turntable.sql.function.Quoting;
-import turntable.sql.type.SqlType;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.parse.Identifiers;
+import turntable.sql.parse.Parser;
+import turntable.sql.schema.Definition.Identity;
+import turntable.sql.schema.Definition.TableColumn;
+import turntable.sql.syntax.Expression;
+import turntable.sql.syntax.QualifiedName;
+import turntable.sql.type.SqlType;
 import turntable.sql.type.Texts;
 import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
 
-import turntable.sql.schema.Definition.Identity;
-import turntable.sql.schema.Definition.TableColumn;
-import turntable.sql.syntax.Expression;
-
 /** A row of pg_attribute. */
 record ColumnInfo(RelationInfo relation, TableColumn column) {
-  static Stream<ColumnInfo> of(RelationInfo relation) { return relation.columns().stream().map(column -> new ColumnInfo(relation, column)); }
+  static Stream<ColumnInfo> of(RelationInfo relation) {
+    return relation.columns().stream().map(column -> new ColumnInfo(relation, column));
+  }
 
-  SqlType type() { return column.type(); }
+  SqlType type() {
+    return column.type();
+  }
 
   /** An identity column's sequence is not shown as a default. */
-  boolean hasDefault() { return column.defaultExpression() != null && column.identity() == Identity.NONE; }
+  boolean hasDefault() {
+    return column.defaultExpression() != null && column.identity() == Identity.NONE;
+  }
 
-  /** The default as written, except that strings get their type and sequences their shortest name, which clients look for. */
+  /**
+   * The default as written, except that strings get their type and sequences their shortest name,
+   * which clients look for.
+   */
   @Nullable String defaultText(Directory directory) {
     String text = column.defaultExpression();
-    if (text == null || !hasDefault()) { return null; }
+    if (text == null || !hasDefault()) {
+      return null;
+    }
     RelationInfo sequence = sequence(directory);
-    if (sequence != null) { return "nextval(" + Quoting.literal(directory.shortestName(sequence)) + "::regclass)"; }
+    if (sequence != null) {
+      return "nextval(" + Identifiers.literal(directory.shortestName(sequence)) + "::regclass)";
+    }
     if (Parser.parseExpression(text) instanceof Expression.Literal literal) {
       return switch (literal.kind()) {
-        case STRING -> "'" + literal.text().replace("'", "''") + "'::" + (type().kind() == TypeKind.BPCHAR ? "bpchar" : Types.displayName(type().unmodified()));
+        case STRING ->
+            Identifiers.literal(literal.text())
+                + "::"
+                + (type().kind() == TypeKind.BPCHAR
+                    ? "bpchar"
+                    : Types.displayName(type().unmodified()));
         case BOOLEAN -> Texts.lower(text);
         case NULL, NUMBER -> text;
       };
@@ -42,9 +59,13 @@ record ColumnInfo(RelationInfo relation, TableColumn column) {
   /** The sequence whose next value is the whole default. */
   @Nullable RelationInfo sequence(Directory directory) {
     String text = column.defaultExpression();
-    if (text != null && Parser.parseExpression(text) instanceof Expression.FunctionCall call && call.name().name().equals("nextval") && call.arguments().size() == 1) {
+    if (text != null
+        && Parser.parseExpression(text) instanceof Expression.FunctionCall call
+        && call.name().name().equals("nextval")
+        && call.arguments().size() == 1) {
       Expression argument = call.arguments().getFirst();
-      if ((argument instanceof Expression.Cast cast ? cast.operand() : argument) instanceof Expression.Literal literal) {
+      if ((argument instanceof Expression.Cast cast ? cast.operand() : argument)
+          instanceof Expression.Literal literal) {
         QualifiedName name = Parser.parseRelationName(literal.text());
         return directory.resolve(name.schema(), name.name());
       }

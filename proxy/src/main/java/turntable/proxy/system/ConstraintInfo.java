@@ -1,14 +1,15 @@
 package turntable.proxy.system;
 
-import java.util.stream.Collectors;
-import turntable.sql.schema.Definition;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import turntable.sql.function.Quoting;
-import turntable.sql.schema.StoredObject;
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.parse.Identifiers;
+import turntable.sql.schema.Definition;
+import turntable.sql.schema.StoredObject;
 
 /**
  * A row of pg_constraint. A key shares its id with its index.
@@ -16,24 +17,47 @@ import static java.util.Objects.requireNonNull;
  * @param kind PostgreSQL's contype: p, u or c
  * @param body a CHECK's expression, or a key's column names
  */
-record ConstraintInfo(long id, RelationInfo table, String name, char kind, List<Integer> columnIds, String body) {
+record ConstraintInfo(
+    long id, RelationInfo table, String name, char kind, List<Integer> columnIds, String body) {
   static Stream<ConstraintInfo> of(RelationInfo table, Directory directory) {
-    Stream<ConstraintInfo> keys = directory.dependents(table, 'i').flatMap(index -> Stream.ofNullable(key(table, index)));
+    Stream<ConstraintInfo> keys =
+        directory.dependents(table, 'i').flatMap(index -> Stream.ofNullable(key(table, index)));
     List<Definition.Check> checks = table.checks();
-    return Stream.concat(keys, IntStream.range(0, checks.size()).mapToObj(i -> new ConstraintInfo(ObjectIds.part(table.id(), i), table, checks.get(i).name(), 'c', List.of(), checks.get(i).expression())));
+    return Stream.concat(
+        keys,
+        IntStream.range(0, checks.size())
+            .mapToObj(i ->
+                new ConstraintInfo(
+                    ObjectIds.part(table.id(), i),
+                    table,
+                    checks.get(i).name(),
+                    'c',
+                    List.of(),
+                    checks.get(i).expression())));
   }
 
   private static @Nullable ConstraintInfo key(RelationInfo table, RelationInfo indexRelation) {
     StoredObject.Index index = requireNonNull(indexRelation.index());
-    String names = indexRelation.columns().stream().map(column -> Quoting.identifier(column.name())).collect(Collectors.joining(", "));
+    String names =
+        indexRelation.columns().stream()
+            .map(column -> Identifiers.quote(column.name()))
+            .collect(Collectors.joining(", "));
     return switch (index.kind()) {
-      case PRIMARY_KEY -> new ConstraintInfo(indexRelation.id(), table, indexRelation.name(), 'p', index.columnIds(), names);
-      case UNIQUE_CONSTRAINT -> new ConstraintInfo(indexRelation.id(), table, indexRelation.name(), 'u', index.columnIds(), names);
+      case PRIMARY_KEY ->
+          new ConstraintInfo(
+              indexRelation.id(), table, indexRelation.name(), 'p', index.columnIds(), names);
+      case UNIQUE_CONSTRAINT ->
+          new ConstraintInfo(
+              indexRelation.id(), table, indexRelation.name(), 'u', index.columnIds(), names);
       case UNIQUE, PLAIN -> null;
     };
   }
 
-  String typeName() { return kind == 'p' ? "PRIMARY KEY" : kind == 'u' ? "UNIQUE" : "CHECK"; }
+  String typeName() {
+    return kind == 'p' ? "PRIMARY KEY" : kind == 'u' ? "UNIQUE" : "CHECK";
+  }
 
-  String definition(boolean pretty) { return typeName() + (kind == 'c' && !pretty ? " ((" + body + "))" : " (" + body + ")"); }
+  String definition(boolean pretty) {
+    return typeName() + (kind == 'c' && !pretty ? " ((" + body + "))" : " (" + body + ")");
+  }
 }

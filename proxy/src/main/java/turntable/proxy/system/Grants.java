@@ -1,21 +1,31 @@
 package turntable.proxy.system;
 
-import turntable.sql.schema.Access;
 import java.util.ArrayList;
-import java.util.stream.Collectors;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-
+import org.jspecify.annotations.Nullable;
+import turntable.sql.schema.Access;
 import turntable.sql.schema.Access.Grant;
 import turntable.sql.schema.Access.Privilege;
 
 /** Rights as the catalogs show them. */
 final class Grants {
   /** In the order of their letters in an access list. */
-  private static final List<Privilege> ORDER = List.of(Privilege.INSERT, Privilege.SELECT, Privilege.UPDATE, Privilege.DELETE, Privilege.TRUNCATE, Privilege.REFERENCES, Privilege.TRIGGER, Privilege.USAGE, Privilege.CREATE);
+  private static final List<Privilege> ORDER =
+      List.of(
+          Privilege.INSERT,
+          Privilege.SELECT,
+          Privilege.UPDATE,
+          Privilege.DELETE,
+          Privilege.TRUNCATE,
+          Privilege.REFERENCES,
+          Privilege.TRIGGER,
+          Privilege.USAGE,
+          Privilege.CREATE);
+
   private static final String LETTERS = "arwdDxtUC";
 
   private Grants() {}
@@ -23,17 +33,36 @@ final class Grants {
   /** The owner's rights, then those granted. {@code kind} is a relkind, or n for a schema. */
   static Stream<Grant> all(Access access, char kind) {
     String owned = kind == 'n' ? "UC" : kind == 'S' ? "rwU" : "arwdDxt";
-    return Stream.concat(owned.chars().mapToObj(letter -> new Grant(Directory.ownerId(access), ORDER.get(LETTERS.indexOf(letter)))), access.grants().stream()).distinct();
+    return Stream.concat(
+            owned
+                .chars()
+                .mapToObj(letter ->
+                    new Grant(Directory.ownerId(access), ORDER.get(LETTERS.indexOf(letter)))),
+            access.grants().stream())
+        .distinct();
   }
 
   /** Items such as {@code alice=r/bob}; null while nothing has been granted. */
   static @Nullable List<String> acl(Access access, char kind, Directory directory) {
-    if (access.grants().isEmpty()) { return null; }
-    Map<Long, List<Privilege>> byGrantee = all(access, kind).collect(Collectors.groupingBy(Grant::grantee, LinkedHashMap::new, Collectors.mapping(Grant::privilege, Collectors.toList())));
+    if (access.grants().isEmpty()) {
+      return null;
+    }
+    Map<Long, List<Privilege>> byGrantee =
+        all(access, kind)
+            .collect(
+                Collectors.groupingBy(
+                    Grant::grantee,
+                    LinkedHashMap::new,
+                    Collectors.mapping(Grant::privilege, Collectors.toList())));
     List<String> items = new ArrayList<>();
     byGrantee.forEach((grantee, privileges) -> {
-      StringBuilder item = new StringBuilder(grantee == Access.PUBLIC ? "" : directory.roleName(grantee)).append('=');
-      privileges.stream().map(ORDER::indexOf).sorted().forEach(index -> item.append(LETTERS.charAt(index)));
+      StringBuilder item =
+          new StringBuilder(grantee == Access.PUBLIC ? "" : directory.roleName(grantee))
+              .append('=');
+      privileges.stream()
+          .map(ORDER::indexOf)
+          .sorted()
+          .forEach(index -> item.append(LETTERS.charAt(index)));
       items.add(item.append('/').append(directory.roleName(Directory.ownerId(access))).toString());
     });
     return items;

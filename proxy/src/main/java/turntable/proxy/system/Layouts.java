@@ -1,32 +1,37 @@
 package turntable.proxy.system;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListMap;
-import turntable.sql.schema.Definition;
-import java.io.IOException;
-import java.io.InputStream;
-import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
-import turntable.sql.type.Types;
-import java.io.UncheckedIOException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.schema.Definition;
 import turntable.sql.schema.Definition.Identity;
 import turntable.sql.schema.Definition.TableColumn;
+import turntable.sql.type.Types;
 
-/** The names, ids and columns of the system relations. PostgreSQL's own are listed in relations.txt. */
+/**
+ * The names, ids and columns of the system relations. PostgreSQL's own are listed in relations.txt.
+ */
 final class Layouts {
   private final Map<String, Map<String, RelationInfo>> bySchema = new ConcurrentHashMap<>();
   private final NavigableMap<Long, RelationInfo> byId = new ConcurrentSkipListMap<>();
 
   Layouts() {
-    String text = Stream.of(read().split("\n", -1)).filter(line -> !line.startsWith("#")).collect(Collectors.joining("\n"));
+    String text =
+        Stream.of(read().split("\n", -1))
+            .filter(line -> !line.startsWith("#"))
+            .collect(Collectors.joining("\n"));
     for (String entry : text.strip().split("\n(?! )", -1)) {
       String[] words = entry.split("[ .\n]+", 5);
       add(Long.parseLong(words[0]), words[1].charAt(0), words[2], words[3], words[4]);
@@ -44,20 +49,45 @@ final class Layouts {
     List<TableColumn> columns = new ArrayList<>();
     for (String column : columnList.split(",", -1)) {
       String[] words = column.strip().split("[ !]", -1);
-      columns.add(new TableColumn(columns.size() + 1, words[0], Types.named(words[1], List.of()), words.length > 2, null, Identity.NONE, null));
+      columns.add(
+          new TableColumn(
+              columns.size() + 1,
+              words[0],
+              Types.named(words[1], List.of()),
+              words.length > 2,
+              null,
+              Identity.NONE,
+              null));
     }
-    RelationInfo relation = new RelationInfo(id, requireNonNull(SchemaInfo.system(schema)), name, kind, new Definition.SystemView(List.copyOf(columns)), null);
+    RelationInfo relation =
+        new RelationInfo(
+            id,
+            requireNonNull(SchemaInfo.system(schema)),
+            name,
+            kind,
+            new Definition.SystemView(List.copyOf(columns)),
+            null);
     byId.put(id, relation);
     bySchema.computeIfAbsent(schema, _ -> new ConcurrentHashMap<>()).put(name, relation);
   }
 
-  @Nullable RelationInfo find(String schema, String name) { return bySchema.getOrDefault(schema, Map.of()).get(name); }
+  @Nullable RelationInfo find(String schema, String name) {
+    return bySchema.getOrDefault(schema, Map.of()).get(name);
+  }
 
-  @Nullable RelationInfo find(long id) { return byId.get(id); }
+  @Nullable RelationInfo find(long id) {
+    return byId.get(id);
+  }
 
-  Stream<RelationInfo> in(SchemaInfo schema) { return byId.values().stream().filter(relation -> relation.schema().equals(schema)); }
+  Stream<RelationInfo> in(SchemaInfo schema) {
+    return byId.values().stream().filter(relation -> relation.schema().equals(schema));
+  }
 
   private static String read() {
-    try (InputStream in = Layouts.class.getResourceAsStream("relations.txt")) { return new String(in.readAllBytes(), UTF_8); } catch (IOException e) { throw new UncheckedIOException(e); }
+    try (InputStream in = Layouts.class.getResourceAsStream("relations.txt")) {
+      return new String(in.readAllBytes(), UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

@@ -1,6 +1,9 @@
 package turntable.proxy.system;
 
-/** Ids for the parts of a table that are not entries, such as CHECK constraints: the table's id and a number, in one oid. */
+/**
+ * Ids for the parts of a table that are not entries, such as CHECK constraints: the table's id and
+ * a number, in one oid.
+ */
 final class ObjectIds {
   static final long CLASS_CATALOG = 1259;
   static final long NAMESPACE_CATALOG = 2615;
@@ -11,7 +14,13 @@ final class ObjectIds {
   private ObjectIds() {}
 
   /** Zero, which names nothing, when the two do not fit. */
-  static long part(long relationId, int number) { return number > NUMBER_MASK || relationId >= (PART >> NUMBER_BITS) ? 0 : PART | (relationId << NUMBER_BITS) | number; }
+  static long part(long relationId, int number) {
+    return number > NUMBER_MASK || relationId >= (PART >> NUMBER_BITS)
+        ? 0
+        : PART | (relationId << NUMBER_BITS) | number;
+  }
 
-  static long relationOf(long oid) { return (oid & PART) == 0 ? oid : (oid - PART) >> NUMBER_BITS; }
+  static long relationOf(long oid) {
+    return (oid & PART) == 0 ? oid : (oid - PART) >> NUMBER_BITS;
+  }
 }

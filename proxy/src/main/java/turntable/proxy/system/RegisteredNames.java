@@ -1,37 +1,53 @@
 package turntable.proxy.system;
 
-import turntable.sql.bind.Binder;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import turntable.sql.type.ObjectNames;
-import turntable.sql.parse.Parser;
-import turntable.sql.syntax.QualifiedName;
-import turntable.sql.function.Quoting;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.bind.Binder;
+import turntable.sql.parse.Identifiers;
+import turntable.sql.parse.Parser;
+import turntable.sql.syntax.QualifiedName;
+import turntable.sql.type.ObjectNames;
 import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
 
 /** The names of regclass, regtype, regnamespace and regproc values. */
+@SuppressWarnings("BadInstanceof") // A pattern names a value that may be null.
 record RegisteredNames(Directory directory) implements ObjectNames {
-  @Override public @Nullable String nameOf(TypeKind kind, long oid) {
+  @Override
+  public @Nullable String nameOf(TypeKind kind, long oid) {
     return switch (kind) {
-      case REGCLASS -> directory.relation(oid) instanceof RelationInfo relation ? directory.shortestName(relation) : null;
-      case REGNAMESPACE -> directory.schema(oid) instanceof SchemaInfo schema ? Quoting.identifier(schema.name()) : null;
-      case REGPROC -> TypeCatalogs.ARRAY_FUNCTIONS.entrySet().stream().filter(function -> function.getValue() == oid).map(Map.Entry::getKey).findFirst().orElse(null);
+      case REGCLASS ->
+          directory.relation(oid) instanceof RelationInfo relation
+              ? directory.shortestName(relation)
+              : null;
+      case REGNAMESPACE ->
+          directory.schema(oid) instanceof SchemaInfo schema
+              ? Identifiers.quote(schema.name())
+              : null;
+      case REGPROC ->
+          TypeCatalogs.ARRAY_FUNCTIONS.entrySet().stream()
+              .filter(function -> function.getValue() == oid)
+              .map(Map.Entry::getKey)
+              .findFirst()
+              .orElse(null);
       default -> null;
     };
   }
 
-  @Override public long oidOf(TypeKind kind, String name) {
+  @Override
+  public long oidOf(TypeKind kind, String name) {
     return switch (kind) {
       case REGCLASS -> relation(name).id();
       case REGTYPE -> Types.oid(Binder.resolveType(Parser.parseTypeName(name)));
       case REGNAMESPACE -> schema(Parser.parseRelationName(name).toString()).id();
       default -> {
         Long oid = TypeCatalogs.ARRAY_FUNCTIONS.get(Parser.parseRelationName(name).name());
-        if (oid == null) { throw SqlException.unsupported("the object id of function \"" + name + "\""); }
+        if (oid == null) {
+          throw SqlException.unsupported("the object id of function \"" + name + "\"");
+        }
         yield oid;
       }
     };
@@ -39,8 +55,17 @@ record RegisteredNames(Directory directory) implements ObjectNames {
 
   /** Null where {@link #oidOf} would say that there is no such object. */
   @Nullable Long oidOrNull(TypeKind kind, String name) {
-    try { return oidOf(kind, name); } catch (SqlException e) {
-      if (Set.of(SqlState.UNDEFINED_TABLE, SqlState.UNDEFINED_OBJECT, SqlState.INVALID_SCHEMA_NAME, SqlState.FEATURE_NOT_SUPPORTED).contains(e.state())) { return null; }
+    try {
+      return oidOf(kind, name);
+    } catch (SqlException e) {
+      if (Set.of(
+              SqlState.UNDEFINED_TABLE,
+              SqlState.UNDEFINED_OBJECT,
+              SqlState.INVALID_SCHEMA_NAME,
+              SqlState.FEATURE_NOT_SUPPORTED)
+          .contains(e.state())) {
+        return null;
+      }
       throw e;
     }
   }
@@ -49,23 +74,37 @@ record RegisteredNames(Directory directory) implements ObjectNames {
     QualifiedName name = Parser.parseRelationName(text);
     RelationInfo relation = directory.resolve(name.schema(), name.name());
     if (relation == null) {
-      if (name.schema() != null) { schema(name.schema()); }
+      if (name.schema() != null) {
+        schema(name.schema());
+      }
       throw new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist");
     }
     return relation;
   }
 
   /** An argument that is a relation's name, or an id that may name nothing. */
-  @Nullable RelationInfo relation(Object nameOrId) { return nameOrId instanceof String name ? relation(name) : directory.relation((long) (Long) nameOrId); }
+  @Nullable RelationInfo relation(Object nameOrId) {
+    return nameOrId instanceof String name
+        ? relation(name)
+        : directory.relation((long) (Long) nameOrId);
+  }
 
   SchemaInfo schema(String name) {
     SchemaInfo schema = directory.schema(name);
-    if (schema == null) { throw new SqlException(SqlState.INVALID_SCHEMA_NAME, "schema \"" + name + "\" does not exist"); }
+    if (schema == null) {
+      throw new SqlException(
+          SqlState.INVALID_SCHEMA_NAME, "schema \"" + name + "\" does not exist");
+    }
     return schema;
   }
 
   static ColumnInfo column(RelationInfo relation, String name) {
-    return ColumnInfo.of(relation).filter(c -> c.column().name().equals(name)).findFirst()
-        .orElseThrow(() -> new SqlException(SqlState.UNDEFINED_COLUMN, "column \"" + name + "\" of relation \"" + relation.name() + "\" does not exist"));
+    return ColumnInfo.of(relation)
+        .filter(c -> c.column().name().equals(name))
+        .findFirst()
+        .orElseThrow(() ->
+            new SqlException(
+                SqlState.UNDEFINED_COLUMN,
+                "column \"" + name + "\" of relation \"" + relation.name() + "\" does not exist"));
   }
 }

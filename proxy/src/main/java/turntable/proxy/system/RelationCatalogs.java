@@ -1,23 +1,22 @@
 package turntable.proxy.system;
 
-import java.util.function.BiConsumer;
-import java.util.Collections;
-import turntable.sql.schema.Definition;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import turntable.sql.function.Quoting;
-import turntable.sql.type.SqlArrays;
-import turntable.sql.type.SqlType;
-import turntable.sql.schema.StoredObject;
-import java.util.stream.Stream;
-import turntable.sql.type.Types;
 import static java.util.Objects.requireNonNull;
-
 import static turntable.proxy.system.Contents.PER_COLUMN;
 import static turntable.proxy.system.Contents.PER_RELATION;
 
-import turntable.proxy.system.Seek.Key;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.parse.Identifiers;
+import turntable.sql.schema.Definition;
+import turntable.sql.schema.StoredObject;
 import turntable.sql.schema.StoredObject.IndexKind;
+import turntable.sql.type.SqlArrays;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.Types;
 
 /** The tables and views of pg_catalog that describe schemas, relations and their parts. */
 final class RelationCatalogs {
@@ -31,113 +30,249 @@ final class RelationCatalogs {
   private RelationCatalogs() {}
 
   static void register(BiConsumer<String, Contents<?>> add) {
-    add.accept("pg_namespace", new Contents<>(Contents.PER_SCHEMA, Seek::schemas)
-        .key("oid", Key.SCHEMA_ID, SchemaInfo::id).key("nspname", Key.SCHEMA_NAME, SchemaInfo::name)
-        .with("nspowner", schema -> Directory.ownerId(schema.access())).with("nspacl", (schema, directory) -> Grants.acl(schema.access(), 'n', directory)));
+    add.accept(
+        "pg_namespace",
+        new Contents<>(Contents.PER_SCHEMA, Seek::schemas)
+            .key("oid", Seek.Key.SCHEMA_ID, SchemaInfo::id)
+            .key("nspname", Seek.Key.SCHEMA_NAME, SchemaInfo::name)
+            .with("nspowner", schema -> Directory.ownerId(schema.access()))
+            .with("nspacl", (schema, directory) -> Grants.acl(schema.access(), 'n', directory)));
     add.accept("pg_class", classes());
     add.accept("pg_attribute", attributes());
-    add.accept("pg_attrdef", new Contents<>(PER_RELATION, seek -> columns(seek).filter(ColumnInfo::hasDefault))
-        .with("oid", c -> ObjectIds.part(c.relation().id(), c.column().id())).key("adrelid", Key.ID, c -> c.relation().id())
-        .with("adnum", c -> c.column().id()).with("adbin", ColumnInfo::defaultText));
+    add.accept(
+        "pg_attrdef",
+        new Contents<>(PER_RELATION, seek -> columns(seek).filter(ColumnInfo::hasDefault))
+            .with("oid", c -> ObjectIds.part(c.relation().id(), c.column().id()))
+            .key("adrelid", Seek.Key.ID, c -> c.relation().id())
+            .with("adnum", c -> c.column().id())
+            .with("adbin", ColumnInfo::defaultText));
     add.accept("pg_index", indexes());
     add.accept("pg_constraint", constraints());
-    add.accept("pg_description", new Contents<>(PER_RELATION, RelationCatalogs::comments)
-        .key("objoid", Key.ID, Comment::objectId).with("classoid", Comment::catalogId).with("objsubid", Comment::columnId).with("description", Comment::text));
-    add.accept("pg_depend", new Contents<>(PER_RELATION, RelationCatalogs::ownerships)
-        .constant("classid refclassid", ObjectIds.CLASS_CATALOG).key("objid", Key.ID, o -> o.sequence().id()).with("refobjid", o -> o.column().relation().id())
-        .with("refobjsubid", o -> o.column().column().id()).with("deptype", o -> o.column().hasDefault() ? 'a' : 'i'));
-    add.accept("pg_sequence", ofKind('S').key("seqrelid", Key.ID, RelationInfo::id).constant("seqtypid", Types.oid(SqlType.INT8)).constant("seqcache", 1)
-        .with("seqstart", r -> sequence(r).start()).with("seqincrement", r -> sequence(r).increment()).with("seqmin", r -> sequence(r).min()).with("seqmax", r -> sequence(r).max()));
+    add.accept(
+        "pg_description",
+        new Contents<>(PER_RELATION, RelationCatalogs::comments)
+            .key("objoid", Seek.Key.ID, Comment::objectId)
+            .with("classoid", Comment::catalogId)
+            .with("objsubid", Comment::columnId)
+            .with("description", Comment::text));
+    add.accept(
+        "pg_depend",
+        new Contents<>(PER_RELATION, RelationCatalogs::ownerships)
+            .constant("classid refclassid", ObjectIds.CLASS_CATALOG)
+            .key("objid", Seek.Key.ID, o -> o.sequence().id())
+            .with("refobjid", o -> o.column().relation().id())
+            .with("refobjsubid", o -> o.column().column().id())
+            .with("deptype", o -> o.column().hasDefault() ? 'a' : 'i'));
+    add.accept(
+        "pg_sequence",
+        ofKind('S')
+            .key("seqrelid", Seek.Key.ID, RelationInfo::id)
+            .constant("seqtypid", Types.oid(SqlType.INT8))
+            .constant("seqcache", 1)
+            .with("seqstart", r -> sequence(r).start())
+            .with("seqincrement", r -> sequence(r).increment())
+            .with("seqmin", r -> sequence(r).min())
+            .with("seqmax", r -> sequence(r).max()));
     registerViews(add);
   }
 
   private static void registerViews(BiConsumer<String, Contents<?>> add) {
-    add.accept("pg_tables", ofKind('r').named("schemaname", "tablename", r -> r).with("tableowner", (r, directory) -> directory.ownerName(r))
-        .with("hasindexes", RelationCatalogs::hasIndex).constant("hasrules hastriggers rowsecurity", false));
-    add.accept("pg_views", ofKind('v').named("schemaname", "viewname", r -> r).with("viewowner", (r, directory) -> directory.ownerName(r)).with("definition", RelationCatalogs::viewText));
-    add.accept("pg_indexes", new Contents<>(PER_RELATION, RelationCatalogs::indexesOf).named("schemaname", "indexname", r -> r)
-        .with("tablename", (r, directory) -> directory.tableOf(r).name()).seeking("tablename", Key.NAME).with("indexdef", (r, directory) -> indexText(r, directory.tableOf(r).qualifiedName())));
-    add.accept("pg_sequences", ofKind('S').named("schemaname", "sequencename", r -> r).with("sequenceowner", (r, directory) -> directory.ownerName(r))
-        .constant("data_type", Types.oid(SqlType.INT8)).constant("cycle", false).constant("cache_size", 1)
-        .with("start_value", r -> sequence(r).start()).with("increment_by", r -> sequence(r).increment()).with("min_value", r -> sequence(r).min()).with("max_value", r -> sequence(r).max()));
+    add.accept(
+        "pg_tables",
+        ofKind('r')
+            .named("schemaname", "tablename", r -> r)
+            .with("tableowner", (r, directory) -> directory.ownerName(r))
+            .with("hasindexes", RelationCatalogs::hasIndex)
+            .constant("hasrules hastriggers rowsecurity", false));
+    add.accept(
+        "pg_views",
+        ofKind('v')
+            .named("schemaname", "viewname", r -> r)
+            .with("viewowner", (r, directory) -> directory.ownerName(r))
+            .with("definition", RelationCatalogs::viewText));
+    add.accept(
+        "pg_indexes",
+        new Contents<>(PER_RELATION, RelationCatalogs::indexesOf)
+            .named("schemaname", "indexname", r -> r)
+            .with("tablename", (r, directory) -> directory.tableOf(r).name())
+            .seeking("tablename", Seek.Key.NAME)
+            .with(
+                "indexdef", (r, directory) -> indexText(r, directory.tableOf(r).qualifiedName())));
+    add.accept(
+        "pg_sequences",
+        ofKind('S')
+            .named("schemaname", "sequencename", r -> r)
+            .with("sequenceowner", (r, directory) -> directory.ownerName(r))
+            .constant("data_type", Types.oid(SqlType.INT8))
+            .constant("cycle", false)
+            .constant("cache_size", 1)
+            .with("start_value", r -> sequence(r).start())
+            .with("increment_by", r -> sequence(r).increment())
+            .with("min_value", r -> sequence(r).min())
+            .with("max_value", r -> sequence(r).max()));
   }
 
   private static Contents<RelationInfo> classes() {
     return new Contents<>(PER_RELATION, Seek::relations)
-        .key("oid", Key.ID, RelationInfo::id).key("relname", Key.NAME, RelationInfo::name).key("relnamespace", Key.SCHEMA_ID, r -> r.schema().id())
+        .key("oid", Seek.Key.ID, RelationInfo::id)
+        .key("relname", Seek.Key.NAME, RelationInfo::name)
+        .key("relnamespace", Seek.Key.SCHEMA_ID, r -> r.schema().id())
         .with("relowner", (r, directory) -> Directory.ownerId(directory.access(r)))
         .with("relam", r -> r.kind() == 'r' ? HEAP : r.kind() == 'i' ? BTREE : 0)
-        .constant("reltuples", -1.0).constant("relispopulated", true)
-        .with("relhasindex", RelationCatalogs::hasIndex).with("relpersistence", r -> r.schema().temporary() ? 't' : 'p')
-        .with("relkind", RelationInfo::kind).with("relnatts", r -> r.columns().size()).with("relchecks", r -> r.checks().size())
-        .with("relhasrules", r -> r.kind() == 'v').with("relreplident", r -> r.isStoredTable() ? 'd' : 'n')
-        .with("relacl", (r, directory) -> r.kind() == 'i' ? null : Grants.acl(directory.access(r), r.kind(), directory))
+        .constant("reltuples", -1.0)
+        .constant("relispopulated", true)
+        .with("relhasindex", RelationCatalogs::hasIndex)
+        .with("relpersistence", r -> r.schema().temporary() ? 't' : 'p')
+        .with("relkind", RelationInfo::kind)
+        .with("relnatts", r -> r.columns().size())
+        .with("relchecks", r -> r.checks().size())
+        .with("relhasrules", r -> r.kind() == 'v')
+        .with("relreplident", r -> r.isStoredTable() ? 'd' : 'n')
+        .with(
+            "relacl",
+            (r, directory) ->
+                r.kind() == 'i' ? null : Grants.acl(directory.access(r), r.kind(), directory))
         .with("reloptions", r -> r.options().isEmpty() ? null : r.options());
   }
 
   private static Contents<ColumnInfo> attributes() {
     return new Contents<>(PER_COLUMN, RelationCatalogs::columns)
-        .key("attrelid", Key.ID, c -> c.relation().id()).with("attname", c -> c.column().name()).with("attnum", c -> c.column().id())
-        .with("atttypid", c -> Types.oid(c.type())).with("atttypmod", c -> Math.max(-1, c.type().typmod())).with("attlen", c -> Types.length(c.type()))
-        .with("attndims", c -> c.type().array() ? 1 : 0).with("attbyval", c -> TypeCatalogs.isByValue(c.type())).with("attalign", c -> TypeCatalogs.alignment(c.type()))
-        .with("attstorage", c -> TypeCatalogs.storage(c.type())).with("attcollation", c -> TypeCatalogs.collation(c.type()))
-        .with("attnotnull", c -> c.column().notNull()).with("atthasdef", ColumnInfo::hasDefault).with("atthasmissing", c -> c.column().missingValue() != null)
-        .with("attidentity", c -> switch (c.column().identity()) { case NONE -> ""; case BY_DEFAULT -> "d"; case ALWAYS -> "a"; })
-        .constant("attstattarget attcacheoff", -1).constant("attislocal", true);
+        .key("attrelid", Seek.Key.ID, c -> c.relation().id())
+        .with("attname", c -> c.column().name())
+        .with("attnum", c -> c.column().id())
+        .with("atttypid", c -> Types.oid(c.type()))
+        .with("atttypmod", c -> Math.max(-1, c.type().typmod()))
+        .with("attlen", c -> Types.length(c.type()))
+        .with("attndims", c -> c.type().array() ? 1 : 0)
+        .with("attbyval", c -> TypeCatalogs.isByValue(c.type()))
+        .with("attalign", c -> TypeCatalogs.alignment(c.type()))
+        .with("attstorage", c -> TypeCatalogs.storage(c.type()))
+        .with("attcollation", c -> TypeCatalogs.collation(c.type()))
+        .with("attnotnull", c -> c.column().notNull())
+        .with("atthasdef", ColumnInfo::hasDefault)
+        .with("atthasmissing", c -> c.column().missingValue() != null)
+        .with(
+            "attidentity",
+            c ->
+                switch (c.column().identity()) {
+                  case NONE -> "";
+                  case BY_DEFAULT -> "d";
+                  case ALWAYS -> "a";
+                })
+        .constant("attstattarget attcacheoff", -1)
+        .constant("attislocal", true);
   }
 
   private static Contents<RelationInfo> indexes() {
     return new Contents<>(PER_RELATION, RelationCatalogs::indexesOf)
-        .key("indexrelid", Key.ID, RelationInfo::id).key("indrelid", Key.ID, r -> index(r).tableId())
+        .key("indexrelid", Seek.Key.ID, RelationInfo::id)
+        .key("indrelid", Seek.Key.ID, r -> index(r).tableId())
         .with("indnatts indnkeyatts", r -> index(r).columnIds().size())
-        .with("indisunique", r -> index(r).kind() != IndexKind.PLAIN).with("indisprimary", r -> index(r).kind() == IndexKind.PRIMARY_KEY)
+        .with("indisunique", r -> index(r).kind() != IndexKind.PLAIN)
+        .with("indisprimary", r -> index(r).kind() == IndexKind.PRIMARY_KEY)
         .constant("indimmediate indisvalid indisready indislive", true)
         .with("indkey", r -> SqlArrays.vector(longs(index(r).columnIds())))
-        .with("indcollation", r -> SqlArrays.vector(r.columns().stream().map(column -> TypeCatalogs.collation(column.type())).toList()))
-        .with("indclass indoption", r -> SqlArrays.vector(Collections.nCopies(index(r).columnIds().size(), 0L)))
+        .with(
+            "indcollation",
+            r ->
+                SqlArrays.vector(
+                    r.columns().stream()
+                        .map(column -> TypeCatalogs.collation(column.type()))
+                        .toList()))
+        .with(
+            "indclass indoption",
+            r -> SqlArrays.vector(Collections.nCopies(index(r).columnIds().size(), 0L)))
         .with("indexprs", r -> index(r).columnIds().contains(0) ? index(r).text() : null);
   }
 
   private static Contents<ConstraintInfo> constraints() {
     return new Contents<>(PER_RELATION, RelationCatalogs::constraintsOf)
-        .key("oid", Key.ID, ConstraintInfo::id).key("conrelid", Key.ID, c -> c.table().id()).key("connamespace", Key.SCHEMA_ID, c -> c.table().schema().id())
-        .with("conname", ConstraintInfo::name).with("contype", ConstraintInfo::kind).with("conindid", c -> c.kind() == 'c' ? 0 : c.id())
-        .constant("convalidated conislocal", true).constant("confupdtype confdeltype confmatchtype", ' ').with("connoinherit", c -> c.kind() != 'c')
-        .with("conkey", c -> c.kind() == 'c' ? null : longs(c.columnIds())).with("conbin", c -> c.kind() == 'c' ? "(" + c.body() + ")" : null);
+        .key("oid", Seek.Key.ID, ConstraintInfo::id)
+        .key("conrelid", Seek.Key.ID, c -> c.table().id())
+        .key("connamespace", Seek.Key.SCHEMA_ID, c -> c.table().schema().id())
+        .with("conname", ConstraintInfo::name)
+        .with("contype", ConstraintInfo::kind)
+        .with("conindid", c -> c.kind() == 'c' ? 0 : c.id())
+        .constant("convalidated conislocal", true)
+        .constant("confupdtype confdeltype confmatchtype", ' ')
+        .with("connoinherit", c -> c.kind() != 'c')
+        .with("conkey", c -> c.kind() == 'c' ? null : longs(c.columnIds()))
+        .with("conbin", c -> c.kind() == 'c' ? "(" + c.body() + ")" : null);
   }
 
-  private static Contents<RelationInfo> ofKind(char kind) { return new Contents<>(PER_RELATION, seek -> seek.relations().filter(r -> r.kind() == kind)); }
+  private static Contents<RelationInfo> ofKind(char kind) {
+    return new Contents<>(PER_RELATION, seek -> seek.relations().filter(r -> r.kind() == kind));
+  }
 
-  private static Stream<ColumnInfo> columns(Seek seek) { return seek.relations().flatMap(ColumnInfo::of); }
+  private static Stream<ColumnInfo> columns(Seek seek) {
+    return seek.relations().flatMap(ColumnInfo::of);
+  }
 
-  private static Stream<RelationInfo> indexesOf(Seek seek) { return seek.relations().flatMap(table -> seek.directory().dependents(table, 'i')); }
+  private static Stream<RelationInfo> indexesOf(Seek seek) {
+    return seek.relations().flatMap(table -> seek.directory().dependents(table, 'i'));
+  }
 
-  static Stream<ConstraintInfo> constraintsOf(Seek seek) { return seek.relations().flatMap(table -> ConstraintInfo.of(table, seek.directory())); }
+  static Stream<ConstraintInfo> constraintsOf(Seek seek) {
+    return seek.relations().flatMap(table -> ConstraintInfo.of(table, seek.directory()));
+  }
 
   private static Stream<Comment> comments(Seek seek) {
     return Stream.concat(
-        seek.schemasById().flatMap(schema -> Stream.ofNullable(schema.comment()).map(text -> new Comment(schema.id(), ObjectIds.NAMESPACE_CATALOG, 0, text))),
-        seek.relations().flatMap(r -> r.comments().entrySet().stream().map(comment -> new Comment(r.id(), ObjectIds.CLASS_CATALOG, comment.getKey(), comment.getValue()))));
+        seek.schemasById()
+            .flatMap(schema ->
+                Stream.ofNullable(schema.comment())
+                    .map(text -> new Comment(schema.id(), ObjectIds.NAMESPACE_CATALOG, 0, text))),
+        seek.relations()
+            .flatMap(r ->
+                r.comments().entrySet().stream()
+                    .map(comment ->
+                        new Comment(
+                            r.id(),
+                            ObjectIds.CLASS_CATALOG,
+                            comment.getKey(),
+                            comment.getValue()))));
   }
 
   /** The only dependencies shown are those of sequences on the columns that they fill. */
   private static Stream<Ownership> ownerships(Seek seek) {
     Directory directory = seek.directory();
-    return seek.relations().filter(r -> r.kind() == 'S').flatMap(sequence -> Stream.ofNullable(directory.relation(sequence(sequence).ownerTableId()))
-        .flatMap(ColumnInfo::of).filter(column -> sequence.equals(column.sequence(directory))).map(column -> new Ownership(sequence, column)));
+    return seek.relations()
+        .filter(r -> r.kind() == 'S')
+        .flatMap(sequence ->
+            Optional.ofNullable(directory.relation(sequence(sequence).ownerTableId())).stream()
+                .flatMap(ColumnInfo::of)
+                .filter(column -> sequence.equals(column.sequence(directory)))
+                .map(column -> new Ownership(sequence, column)));
   }
 
-  private static boolean hasIndex(RelationInfo relation, Directory directory) { return directory.dependents(relation, 'i').findAny().isPresent(); }
+  private static boolean hasIndex(RelationInfo relation, Directory directory) {
+    return directory.dependents(relation, 'i').findAny().isPresent();
+  }
 
   static String indexText(RelationInfo relation, String tableName) {
-    return "CREATE " + (index(relation).kind() == IndexKind.PLAIN ? "" : "UNIQUE ") + "INDEX " + Quoting.identifier(relation.name()) + " ON " + tableName + " " + index(relation).text();
+    return "CREATE "
+        + (index(relation).kind() == IndexKind.PLAIN ? "" : "UNIQUE ")
+        + "INDEX "
+        + Identifiers.quote(relation.name())
+        + " ON "
+        + tableName
+        + " "
+        + index(relation).text();
   }
 
-  static @Nullable String viewText(RelationInfo relation) { return relation.definition() instanceof Definition.View view ? " " + view.query() + ";" : null; }
+  static @Nullable String viewText(RelationInfo relation) {
+    return relation.definition() instanceof Definition.View view ? " " + view.query() + ";" : null;
+  }
 
-  static Definition.Sequence sequence(RelationInfo relation) { return (Definition.Sequence) relation.definition(); }
+  static Definition.Sequence sequence(RelationInfo relation) {
+    return (Definition.Sequence) relation.definition();
+  }
 
-  private static StoredObject.Index index(RelationInfo relation) { return requireNonNull(relation.index()); }
+  private static StoredObject.Index index(RelationInfo relation) {
+    return requireNonNull(relation.index());
+  }
 
-  private static List<Long> longs(List<Integer> numbers) { return numbers.stream().map(Integer::longValue).toList(); }
+  private static List<Long> longs(List<Integer> numbers) {
+    return numbers.stream().map(Integer::longValue).toList();
+  }
 }

@@ -1,16 +1,15 @@
 package turntable.proxy.system;
 
 import java.util.ArrayList;
-import turntable.sql.schema.Definition;
-import turntable.proxy.mirror.Item;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import turntable.sql.function.Quoting;
-import turntable.sql.type.SqlType;
-import turntable.sql.schema.StoredObject;
-
+import turntable.proxy.mirror.Item;
+import turntable.sql.parse.Identifiers;
+import turntable.sql.schema.Definition;
 import turntable.sql.schema.Definition.TableColumn;
+import turntable.sql.schema.StoredObject;
+import turntable.sql.type.SqlType;
 
 /**
  * A row of pg_class.
@@ -19,21 +18,44 @@ import turntable.sql.schema.Definition.TableColumn;
  * @param definition for an index, that of its table
  * @param item null for a system relation
  */
-record RelationInfo(long id, SchemaInfo schema, String name, char kind, Definition definition, @Nullable Item item) {
-  StoredObject.@Nullable Index index() { return item != null && item.object() instanceof StoredObject.Index index ? index : null; }
+@SuppressWarnings("BadInstanceof") // A pattern names a value that may be null.
+record RelationInfo(
+    long id,
+    SchemaInfo schema,
+    String name,
+    char kind,
+    Definition definition,
+    @Nullable Item item) {
+  StoredObject.@Nullable Index index() {
+    return item != null && item.object() instanceof StoredObject.Index index ? index : null;
+  }
 
-  private StoredObject.@Nullable Rel stored() { return item != null && item.object() instanceof StoredObject.Rel rel ? rel : null; }
+  private StoredObject.@Nullable Rel stored() {
+    return item != null && item.object() instanceof StoredObject.Rel rel ? rel : null;
+  }
 
-  boolean isStoredTable() { return kind == 'r' && item != null; }
+  boolean isStoredTable() {
+    return kind == 'r' && item != null;
+  }
 
   /** An index's columns are its keys, numbered afresh. */
   List<TableColumn> columns() {
     StoredObject.Index index = index();
-    if (index == null) { return ownColumns(); }
+    if (index == null) {
+      return ownColumns();
+    }
     List<TableColumn> keys = new ArrayList<>();
     for (int columnId : index.columnIds()) {
       TableColumn key = column(columnId);
-      keys.add(new TableColumn(keys.size() + 1, key == null ? "expr" : key.name(), key == null ? SqlType.TEXT : key.type(), false, null, Definition.Identity.NONE, null));
+      keys.add(
+          new TableColumn(
+              keys.size() + 1,
+              key == null ? "expr" : key.name(),
+              key == null ? SqlType.TEXT : key.type(),
+              false,
+              null,
+              Definition.Identity.NONE,
+              null));
     }
     return keys;
   }
@@ -48,14 +70,24 @@ record RelationInfo(long id, SchemaInfo schema, String name, char kind, Definiti
   }
 
   /** The column of this relation, or of this index's table, with an id. */
-  @Nullable TableColumn column(long columnId) { return ownColumns().stream().filter(column -> column.id() == columnId).findFirst().orElse(null); }
+  @Nullable TableColumn column(long columnId) {
+    return ownColumns().stream().filter(column -> column.id() == columnId).findFirst().orElse(null);
+  }
 
-  List<Definition.Check> checks() { return kind == 'r' && definition instanceof Definition.Table table ? table.checks() : List.of(); }
+  List<Definition.Check> checks() {
+    return kind == 'r' && definition instanceof Definition.Table table ? table.checks() : List.of();
+  }
 
   /** By column id; 0 is the relation's own. */
-  Map<Integer, String> comments() { return stored() instanceof StoredObject.Rel rel ? rel.comments() : Map.of(); }
+  Map<Integer, String> comments() {
+    return stored() instanceof StoredObject.Rel rel ? rel.comments() : Map.of();
+  }
 
-  List<String> options() { return stored() instanceof StoredObject.Rel rel ? rel.options() : List.of(); }
+  List<String> options() {
+    return stored() instanceof StoredObject.Rel rel ? rel.options() : List.of();
+  }
 
-  String qualifiedName() { return Quoting.identifier(schema.name()) + "." + Quoting.identifier(name); }
+  String qualifiedName() {
+    return Identifiers.quote(schema.name(), name);
+  }
 }

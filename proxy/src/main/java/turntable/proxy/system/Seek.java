@@ -3,61 +3,100 @@ package turntable.proxy.system;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.Map;
-import turntable.kernel.Restriction;
 import java.util.Set;
-import turntable.sql.type.SqlType;
 import java.util.stream.Stream;
+import turntable.kernel.Restriction;
+import turntable.sql.type.SqlType;
 import turntable.sql.type.Texts;
 import turntable.sql.type.TypeCodec;
 import turntable.sql.type.Types;
 
-/** What a scan's restrictions say about which relations it needs. It may find more than those, but never fewer. */
+/**
+ * What a scan's restrictions say about which relations it needs. It may find more than those, but
+ * never fewer.
+ */
 final class Seek {
   /** What a column holds. An index's id or name also finds its table. */
-  enum Key { ID, NAME, SCHEMA_ID, SCHEMA_NAME }
+  enum Key {
+    ID,
+    NAME,
+    SCHEMA_ID,
+    SCHEMA_NAME
+  }
 
   private final Directory directory;
   private final Map<Key, Restriction> restrictions;
 
-  Seek(Directory directory, Map<Key, Restriction> restrictions) { this.directory = directory; this.restrictions = restrictions; }
+  Seek(Directory directory, Map<Key, Restriction> restrictions) {
+    this.directory = directory;
+    this.restrictions = restrictions;
+  }
 
-  Directory directory() { return directory; }
+  Directory directory() {
+    return directory;
+  }
 
   /** Whether the scan names its relations, so that they are few. */
-  boolean isNarrow() { return restrictions.get(Key.ID) instanceof Restriction.OneOf || restrictions.get(Key.NAME) instanceof Restriction.OneOf; }
+  boolean isNarrow() {
+    return restrictions.get(Key.ID) instanceof Restriction.OneOf
+        || restrictions.get(Key.NAME) instanceof Restriction.OneOf;
+  }
 
   Stream<SchemaInfo> schemas() {
-    if (restrictions.get(Key.SCHEMA_ID) instanceof Restriction.OneOf ids) { return ids.values().stream().flatMap(id -> Stream.ofNullable(directory.schema((Long) id))); }
+    if (restrictions.get(Key.SCHEMA_ID) instanceof Restriction.OneOf ids) {
+      return ids.values().stream().flatMap(id -> Stream.ofNullable(directory.schema((Long) id)));
+    }
     Restriction name = restrictions.get(Key.SCHEMA_NAME);
-    if (name instanceof Restriction.OneOf names) { return names.values().stream().flatMap(value -> Stream.ofNullable(directory.schema((String) value))); }
-    return directory.schemas().filter(schema -> name == null || admits(name, schema.name(), Types.codec(SqlType.TEXT)));
+    if (name instanceof Restriction.OneOf names) {
+      return names.values().stream()
+          .flatMap(value -> Stream.ofNullable(directory.schema((String) value)));
+    }
+    return directory
+        .schemas()
+        .filter(schema -> name == null || admits(name, schema.name(), Types.codec(SqlType.TEXT)));
   }
 
   /** For a table that describes schemas as well as relations under one id column. */
   Stream<SchemaInfo> schemasById() {
-    return restrictions.get(Key.ID) instanceof Restriction.OneOf ids ? ids.values().stream().flatMap(id -> Stream.ofNullable(directory.schema((Long) id))) : directory.schemas();
+    return restrictions.get(Key.ID) instanceof Restriction.OneOf ids
+        ? ids.values().stream().flatMap(id -> Stream.ofNullable(directory.schema((Long) id)))
+        : directory.schemas();
   }
 
   Stream<RelationInfo> relations() {
-    Stream<RelationInfo> found = restrictions.get(Key.ID) instanceof Restriction.OneOf ids
-        ? ids.values().stream().flatMap(id -> Stream.ofNullable(directory.relation(ObjectIds.relationOf((Long) id))))
-        : schemas().flatMap(this::byName);
+    Stream<RelationInfo> found =
+        restrictions.get(Key.ID) instanceof Restriction.OneOf ids
+            ? ids.values().stream()
+                .flatMap(
+                    id -> Stream.ofNullable(directory.relation(ObjectIds.relationOf((Long) id))))
+            : schemas().flatMap(this::byName);
     Set<Long> seen = new HashSet<>();
-    return found.flatMap(relation -> Stream.of(directory.tableOf(relation), relation)).filter(relation -> seen.add(relation.id()));
+    return found
+        .flatMap(relation -> Stream.of(directory.tableOf(relation), relation))
+        .filter(relation -> seen.add(relation.id()));
   }
 
   private Stream<RelationInfo> byName(SchemaInfo schema) {
     return switch (restrictions.get(Key.NAME)) {
-      case Restriction.OneOf names -> names.values().stream().flatMap(name -> Stream.ofNullable(directory.relation(schema, (String) name)));
-      case Restriction.Range range -> directory.relationsFrom(schema, range.low() instanceof String low ? low : "", name -> !(range.high() instanceof String high) || Texts.compare(name, high) <= 0);
+      case Restriction.OneOf names ->
+          names.values().stream()
+              .flatMap(name -> Stream.ofNullable(directory.relation(schema, (String) name)));
+      case Restriction.Range range ->
+          directory.relationsFrom(
+              schema,
+              range.low() instanceof String low ? low : "",
+              name -> !(range.high() instanceof String high) || Texts.compare(name, high) <= 0);
       case null -> directory.relationsFrom(schema, "", _ -> true);
     };
   }
 
   static boolean admits(Restriction restriction, Object value, TypeCodec order) {
     return switch (restriction) {
-      case Restriction.OneOf oneOf -> Collections.binarySearch(oneOf.values(), value, order::compare) >= 0;
-      case Restriction.Range range -> (range.low() == null || order.compare(value, range.low()) >= 0) && (range.high() == null || order.compare(value, range.high()) <= 0);
+      case Restriction.OneOf oneOf ->
+          Collections.binarySearch(oneOf.values(), value, order::compare) >= 0;
+      case Restriction.Range range ->
+          (range.low() == null || order.compare(value, range.low()) >= 0)
+              && (range.high() == null || order.compare(value, range.high()) <= 0);
     };
   }
 }

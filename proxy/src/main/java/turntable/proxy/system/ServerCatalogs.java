@@ -1,15 +1,14 @@
 package turntable.proxy.system;
 
-import turntable.proxy.spi.Activity;
-import java.util.function.BiConsumer;
-import turntable.proxy.mirror.Item;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import turntable.proxy.spi.SessionInfo;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
-
+import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
+import turntable.proxy.mirror.Item;
+import turntable.proxy.spi.Activity;
+import turntable.proxy.spi.SessionInfo;
 
 /** The catalogs of roles, the database, settings and sessions. */
 final class ServerCatalogs {
@@ -20,34 +19,93 @@ final class ServerCatalogs {
   private ServerCatalogs() {}
 
   static void register(BiConsumer<String, Contents<?>> add) {
-    add.accept("pg_roles", new Contents<>(Contents.FEW, ServerCatalogs::roles)
-        .with("oid", Item::id).with("rolname", Item::name).with("rolsuper rolcreaterole rolbypassrls", r -> r.role().administrator())
-        .with("rolcanlogin", r -> r.role().login()).with("rolconnlimit", r -> r.role().connectionLimit()).with("rolconfig", ServerCatalogs::configuration)
-        .constant("rolinherit", true).constant("rolcreatedb rolreplication", false).constant("rolpassword", "********"));
-    add.accept("pg_user", new Contents<>(Contents.FEW, seek -> roles(seek).filter(r -> r.role().login()))
-        .with("usesysid", Item::id).with("usename", Item::name).with("usesuper usebypassrls", r -> r.role().administrator()).with("useconfig", ServerCatalogs::configuration)
-        .constant("usecreatedb userepl", false).constant("passwd", "********"));
-    add.accept("pg_auth_members", new Contents<>(Contents.FEW, seek -> roles(seek).flatMap(r -> r.role().memberOf().stream().map(group -> new Membership(group, r.id()))))
-        .with("roleid", Membership::group).with("member", Membership::member).constant("grantor", Directory.SYSTEM_ROLE));
-    add.accept("pg_database", new Contents<>(1, _ -> Stream.of(Directory.DATABASE_ID)).with("oid", id -> id).database("datname")
-        .constant("datdba", Directory.SYSTEM_ROLE).constant("encoding", UTF8_ENCODING).constant("datlocprovider", 'c').constant("datallowconn", true)
-        .constant("datconnlimit", -1).constant("dattablespace", TypeCatalogs.TABLESPACE).constant("datcollate datctype", "C"));
-    add.accept("pg_settings", new Contents<>(Contents.FEW, seek -> seek.directory().session().settings().stream())
-        .with("name", SessionInfo.Setting::name).with("setting", SessionInfo.Setting::value).with("short_desc", SessionInfo.Setting::description)
-        .with("source", SessionInfo.Setting::source).constant("pending_restart", false));
-    add.accept("pg_stat_activity", new Contents<>(Contents.PER_SCHEMA, seek -> seek.directory().session().activity().stream())
-        .constant("datid", Directory.DATABASE_ID).database("datname").with("pid", Activity::processId).with("usesysid", Activity::userId).with("usename", Activity::user)
-        .with("application_name", Activity::application).with("client_addr", Activity::clientAddress).with("client_port", Activity::clientPort)
-        .with("backend_start", a -> timeOrNull(a.sessionStart())).with("xact_start", a -> timeOrNull(a.transactionStart())).with("query_start", a -> timeOrNull(a.statementStart()))
-        .with("state", Activity::state).with("query", Activity::query).constant("backend_type", "client backend"));
+    add.accept(
+        "pg_roles",
+        new Contents<>(Contents.FEW, ServerCatalogs::roles)
+            .with("oid", Item::id)
+            .with("rolname", Item::name)
+            .with("rolsuper rolcreaterole rolbypassrls", r -> r.role().administrator())
+            .with("rolcanlogin", r -> r.role().login())
+            .with("rolconnlimit", r -> r.role().connectionLimit())
+            .with("rolconfig", ServerCatalogs::configuration)
+            .constant("rolinherit", true)
+            .constant("rolcreatedb rolreplication", false)
+            .constant("rolpassword", "********"));
+    add.accept(
+        "pg_user",
+        new Contents<>(Contents.FEW, seek -> roles(seek).filter(r -> r.role().login()))
+            .with("usesysid", Item::id)
+            .with("usename", Item::name)
+            .with("usesuper usebypassrls", r -> r.role().administrator())
+            .with("useconfig", ServerCatalogs::configuration)
+            .constant("usecreatedb userepl", false)
+            .constant("passwd", "********"));
+    add.accept(
+        "pg_auth_members",
+        new Contents<>(
+                Contents.FEW,
+                seek ->
+                    roles(seek)
+                        .flatMap(r ->
+                            r.role().memberOf().stream()
+                                .map(group -> new Membership(group, r.id()))))
+            .with("roleid", Membership::group)
+            .with("member", Membership::member)
+            .constant("grantor", Directory.SYSTEM_ROLE));
+    add.accept(
+        "pg_database",
+        new Contents<>(1, _ -> Stream.of(Directory.DATABASE_ID))
+            .with("oid", id -> id)
+            .database("datname")
+            .constant("datdba", Directory.SYSTEM_ROLE)
+            .constant("encoding", UTF8_ENCODING)
+            .constant("datlocprovider", 'c')
+            .constant("datallowconn", true)
+            .constant("datconnlimit", -1)
+            .constant("dattablespace", TypeCatalogs.TABLESPACE)
+            .constant("datcollate datctype", "C"));
+    add.accept(
+        "pg_settings",
+        new Contents<>(Contents.FEW, seek -> seek.directory().session().settings().stream())
+            .with("name", SessionInfo.Setting::name)
+            .with("setting", SessionInfo.Setting::value)
+            .with("short_desc", SessionInfo.Setting::description)
+            .with("source", SessionInfo.Setting::source)
+            .constant("pending_restart", false));
+    add.accept(
+        "pg_stat_activity",
+        new Contents<>(Contents.PER_SCHEMA, seek -> seek.directory().session().activity().stream())
+            .constant("datid", Directory.DATABASE_ID)
+            .database("datname")
+            .with("pid", Activity::processId)
+            .with("usesysid", Activity::userId)
+            .with("usename", Activity::user)
+            .with("application_name", Activity::application)
+            .with("client_addr", Activity::clientAddress)
+            .with("client_port", Activity::clientPort)
+            .with("backend_start", a -> timeOrNull(a.sessionStart()))
+            .with("xact_start", a -> timeOrNull(a.transactionStart()))
+            .with("query_start", a -> timeOrNull(a.statementStart()))
+            .with("state", Activity::state)
+            .with("query", Activity::query)
+            .constant("backend_type", "client backend"));
   }
 
-  private static Stream<Item> roles(Seek seek) { return seek.directory().entries().ofKind(Entry.Kind.ROLE); }
+  private static Stream<Item> roles(Seek seek) {
+    return seek.directory().entries().ofKind(Entry.Kind.ROLE);
+  }
 
   private static @Nullable List<String> configuration(Item role) {
     Map<String, String> settings = role.role().settings();
-    return settings.isEmpty() ? null : settings.entrySet().stream().map(setting -> setting.getKey() + "=" + setting.getValue()).sorted().toList();
+    return settings.isEmpty()
+        ? null
+        : settings.entrySet().stream()
+            .map(setting -> setting.getKey() + "=" + setting.getValue())
+            .sorted()
+            .toList();
   }
 
-  private static @Nullable Long timeOrNull(long micros) { return micros == 0 ? null : Long.valueOf(micros); }
+  private static @Nullable Long timeOrNull(long micros) {
+    return micros == 0 ? null : Long.valueOf(micros);
+  }
 }

@@ -1,29 +1,37 @@
 package turntable.proxy.system;
 
-import turntable.sql.schema.Access;
-import turntable.sql.function.Arguments;
-import turntable.catalog.api.Catalog;
-import turntable.sql.schema.Definition;
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import turntable.sql.function.Quoting;
+import turntable.catalog.api.Catalog;
+import turntable.net.Transport;
 import turntable.proxy.auth.Rights;
-import turntable.sql.function.SessionFunction;
 import turntable.proxy.spi.SessionInfo;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
-import java.util.stream.Stream;
-import turntable.net.Transport;
+import turntable.sql.function.Arguments;
+import turntable.sql.function.SessionFunction;
+import turntable.sql.parse.Identifiers;
+import turntable.sql.schema.Access;
+import turntable.sql.schema.Definition;
 import turntable.sql.type.TypeKind;
-import static java.util.Objects.requireNonNull;
 
 /** The meaning of each {@link SessionFunction} in one statement. */
-record SessionFunctions(Directory directory, Catalog catalog, long startTime) implements SessionFunction.Evaluator {
-  @Override public @Nullable Object call(SessionFunction function, Arguments a) {
+@SuppressWarnings("BadInstanceof") // A pattern names a value that may be null.
+record SessionFunctions(Directory directory, Catalog catalog, long startTime)
+    implements SessionFunction.Evaluator {
+  @Override
+  public @Nullable Object call(SessionFunction function, Arguments a) {
     SessionInfo session = directory.session();
     RegisteredNames names = new RegisteredNames(directory);
     return switch (function) {
-      case VERSION -> "PostgreSQL " + requireNonNull(session.setting("server_version")).split(" ", 2)[0] + " on Turntable, 64-bit";
+      case VERSION ->
+          "PostgreSQL "
+              + requireNonNull(session.setting("server_version")).split(" ", 2)[0]
+              + " on Turntable, 64-bit";
       case CURRENT_DATABASE -> session.database();
       case CURRENT_SCHEMA -> session.schemas().isEmpty() ? null : session.schemas().getFirst();
       case CURRENT_SCHEMAS -> a.bool(0) ? wholeSearchPath() : session.schemas();
@@ -39,13 +47,21 @@ record SessionFunctions(Directory directory, Catalog catalog, long startTime) im
       case TERMINATE_BACKEND -> session.signal(a.int4(0), true);
       case START_TIME -> startTime;
       case TEMP_SCHEMA -> directory.tempSchema() instanceof SchemaInfo schema ? schema.id() : 0L;
-      case IS_OTHER_TEMP_SCHEMA -> directory.schema(a.int8(0)) instanceof SchemaInfo schema && directory.isOtherTemp(schema);
+      case IS_OTHER_TEMP_SCHEMA ->
+          directory.schema(a.int8(0)) instanceof SchemaInfo schema && directory.isOtherTemp(schema);
       case ROLE_NAME -> directory.roleName(a.int8(0));
-      case TABLE_IS_VISIBLE -> directory.relation(a.int8(0)) instanceof RelationInfo relation ? Boolean.valueOf(directory.isOnSearchPath(relation)) : null;
+      case TABLE_IS_VISIBLE ->
+          directory.relation(a.int8(0)) instanceof RelationInfo relation
+              ? Boolean.valueOf(directory.isOnSearchPath(relation))
+              : null;
       case CONSTRAINT_DEFINITION -> constraintDefinition(a.int8(0), a.count() > 1 && a.bool(1));
       case INDEX_DEFINITION -> indexDefinition(a);
-      case VIEW_DEFINITION -> names.relation(a.get(0)) instanceof RelationInfo view ? RelationCatalogs.viewText(view) : null;
-      case SERIAL_SEQUENCE -> serialSequence(RegisteredNames.column(names.relation(a.text(0)), a.text(1)));
+      case VIEW_DEFINITION ->
+          names.relation(a.get(0)) instanceof RelationInfo view
+              ? RelationCatalogs.viewText(view)
+              : null;
+      case SERIAL_SEQUENCE ->
+          serialSequence(RegisteredNames.column(names.relation(a.text(0)), a.text(1)));
       case OBJECT_DESCRIPTION -> description(a);
       case COLUMN_DESCRIPTION -> comment(a.int8(0), a.int4(1));
       case TO_REGCLASS -> names.oidOrNull(TypeKind.REGCLASS, a.text(0));
@@ -56,66 +72,121 @@ record SessionFunctions(Directory directory, Catalog catalog, long startTime) im
       case SCHEMA_PRIVILEGE -> new PrivilegeInquiry(directory, a, 1).onSchema();
       case DATABASE_PRIVILEGE -> new PrivilegeInquiry(directory, a, 1).onDatabase();
       case HAS_ROLE -> new PrivilegeInquiry(directory, a, 1).onRole();
-      case SET_VALUE -> setValue(sequence(a.int8(0), Access.Privilege.UPDATE), a.int8(1), a.count() < 3 || a.bool(2));
-      case CURRENT_VALUE, LAST_VALUE -> throw SqlException.unsupported("currval or lastval").with('H', "Use INSERT ... RETURNING.");
+      case SET_VALUE ->
+          setValue(
+              sequence(a.int8(0), Access.Privilege.UPDATE), a.int8(1), a.count() < 3 || a.bool(2));
+      case CURRENT_VALUE, LAST_VALUE ->
+          throw SqlException.unsupported("currval or lastval")
+              .with('H', "Use INSERT ... RETURNING.");
     };
   }
 
   private List<String> wholeSearchPath() {
     return directory.session().namespace().searchPath().stream()
-        .flatMap(name -> Stream.ofNullable(name.equals("pg_temp") ? directory.tempSchema() : directory.schema(name))).map(SchemaInfo::name).toList();
+        .flatMap(name ->
+            Stream.ofNullable(
+                name.equals("pg_temp") ? directory.tempSchema() : directory.schema(name)))
+        .map(SchemaInfo::name)
+        .toList();
   }
 
   private @Nullable String setting(String name, boolean missingIsNull) {
     String value = directory.session().setting(name);
-    if (value == null && !missingIsNull) { throw new SqlException(SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"" + name + "\""); }
+    if (value == null && !missingIsNull) {
+      throw new SqlException(
+          SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"" + name + "\"");
+    }
     return value;
   }
 
   private @Nullable String constraintDefinition(long oid, boolean pretty) {
-    return Stream.ofNullable(directory.relation(ObjectIds.relationOf(oid))).flatMap(relation -> ConstraintInfo.of(directory.tableOf(relation), directory))
-        .filter(constraint -> constraint.id() == oid).map(constraint -> constraint.definition(pretty)).findFirst().orElse(null);
+    return Optional.ofNullable(directory.relation(ObjectIds.relationOf(oid))).stream()
+        .flatMap(relation -> ConstraintInfo.of(directory.tableOf(relation), directory))
+        .filter(constraint -> constraint.id() == oid)
+        .map(constraint -> constraint.definition(pretty))
+        .findFirst()
+        .orElse(null);
   }
 
   private @Nullable String indexDefinition(Arguments a) {
     RelationInfo index = directory.relation(a.int8(0));
-    if (index == null || index.kind() != 'i') { return null; }
+    if (index == null || index.kind() != 'i') {
+      return null;
+    }
     long key = a.int8Or(1, 0);
-    if (key != 0) { return key < 0 || key > index.columns().size() ? "" : Quoting.identifier(index.columns().get((int) key - 1).name()); }
+    if (key != 0) {
+      return key < 0 || key > index.columns().size()
+          ? ""
+          : Identifiers.quote(index.columns().get((int) key - 1).name());
+    }
     RelationInfo table = directory.tableOf(index);
-    return RelationCatalogs.indexText(index, a.count() > 2 && a.bool(2) ? directory.shortestName(table) : table.qualifiedName());
+    return RelationCatalogs.indexText(
+        index, a.count() > 2 && a.bool(2) ? directory.shortestName(table) : table.qualifiedName());
   }
 
   private @Nullable String serialSequence(ColumnInfo column) {
     RelationInfo sequence = column.sequence(directory);
-    return sequence != null && RelationCatalogs.sequence(sequence).ownerTableId() == column.relation().id() ? sequence.qualifiedName() : null;
+    return sequence != null
+            && RelationCatalogs.sequence(sequence).ownerTableId() == column.relation().id()
+        ? sequence.qualifiedName()
+        : null;
   }
 
   private @Nullable String description(Arguments a) {
-    if (directory.schema(a.int8(0)) instanceof SchemaInfo schema) { return a.textOr(1, "pg_namespace").equals("pg_namespace") ? schema.comment() : null; }
+    if (directory.schema(a.int8(0)) instanceof SchemaInfo schema) {
+      return a.textOr(1, "pg_namespace").equals("pg_namespace") ? schema.comment() : null;
+    }
     return a.textOr(1, "pg_class").equals("pg_class") ? comment(a.int8(0), 0) : null;
   }
 
-  private @Nullable String comment(long relationId, int columnId) { return directory.relation(relationId) instanceof RelationInfo relation ? relation.comments().get(columnId) : null; }
+  private @Nullable String comment(long relationId, int columnId) {
+    return directory.relation(relationId) instanceof RelationInfo relation
+        ? relation.comments().get(columnId)
+        : null;
+  }
 
   private RelationInfo sequence(long oid, Access.Privilege needed) {
     RelationInfo relation = directory.relation(oid);
-    if (relation == null || relation.kind() != 'S') { throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + (relation == null ? Long.toString(oid) : relation.name()) + "\" is not a sequence"); }
-    new Rights(directory.entries(), directory.session().currentUser().id()).require(requireNonNull(relation.item()), needed);
+    if (relation == null || relation.kind() != 'S') {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE,
+          "\""
+              + (relation == null ? Long.toString(oid) : relation.name())
+              + "\" is not a sequence");
+    }
+    new Rights(directory.entries(), directory.session().currentUser().id())
+        .require(requireNonNull(relation.item()), needed);
     return relation;
   }
 
   /** A sequence is a count of steps, so only values that it can step onto may be set. */
   private long setValue(RelationInfo relation, long value, boolean used) {
     Definition.Sequence sequence = RelationCatalogs.sequence(relation);
-    if ("on".equals(directory.session().setting("transaction_read_only"))) { throw new SqlException(SqlState.READ_ONLY_SQL_TRANSACTION, "cannot execute setval() in a read-only transaction"); }
+    if ("on".equals(directory.session().setting("transaction_read_only"))) {
+      throw new SqlException(
+          SqlState.READ_ONLY_SQL_TRANSACTION, "cannot execute setval() in a read-only transaction");
+    }
     if (value < sequence.min() || value > sequence.max()) {
-      throw new SqlException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "setval: value " + value + " is out of bounds for sequence \"" + relation.name() + "\" (" + sequence.min() + ".." + sequence.max() + ")");
+      throw new SqlException(
+          SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+          "setval: value "
+              + value
+              + " is out of bounds for sequence \""
+              + relation.name()
+              + "\" ("
+              + sequence.min()
+              + ".."
+              + sequence.max()
+              + ")");
     }
     long distance = value - sequence.start();
     long steps = distance / sequence.increment() + (used ? 1 : 0);
-    if (distance % sequence.increment() != 0 || steps < 0) { throw SqlException.unsupported("setval to a value that the sequence cannot reach from its start"); }
-    // A repeated request may move the count twice. Too far forward is only a gap; too far back is put right.
+    if (distance % sequence.increment() != 0 || steps < 0) {
+      throw SqlException.unsupported(
+          "setval to a value that the sequence cannot reach from its start");
+    }
+    // A repeated request may move the count twice. Too far forward is only a gap; too far back is
+    // put right.
     long taken = reserve(relation, 0);
     do {
       reserve(relation, steps - taken);
@@ -124,5 +195,7 @@ record SessionFunctions(Directory directory, Catalog catalog, long startTime) im
     return value;
   }
 
-  private long reserve(RelationInfo sequence, long steps) { return Transport.await(catalog.reserve(sequence.id(), steps, ClusterViews.deadline())); }
+  private long reserve(RelationInfo sequence, long steps) {
+    return Transport.await(catalog.reserve(sequence.id(), steps, ClusterViews.deadline()));
+  }
 }

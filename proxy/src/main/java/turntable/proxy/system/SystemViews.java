@@ -1,24 +1,25 @@
 package turntable.proxy.system;
 
-import java.util.Arrays;
-import java.util.function.BiConsumer;
-import turntable.catalog.api.Catalog;
-import java.util.concurrent.ConcurrentHashMap;
-import turntable.kernel.DataSource;
-import turntable.sql.type.DateTimes;
-import turntable.sql.schema.Definition;
-import turntable.proxy.dispatch.Dispatcher;
-import java.util.function.Function;
+import static java.util.Objects.requireNonNull;
+
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import turntable.sql.type.ObjectNames;
-import turntable.sql.schema.Relation;
-import turntable.sql.function.SessionFunction;
+import turntable.catalog.api.Catalog;
+import turntable.kernel.DataSource;
+import turntable.proxy.dispatch.Dispatcher;
 import turntable.proxy.spi.SessionInfo;
 import turntable.proxy.spi.SystemCatalog;
-import static java.util.Objects.requireNonNull;
+import turntable.sql.function.SessionFunction;
+import turntable.sql.schema.Definition;
+import turntable.sql.schema.Relation;
+import turntable.sql.type.DateTimes;
+import turntable.sql.type.ObjectNames;
 
 /** The system relations and services of one proxy. */
 public final class SystemViews implements SystemCatalog {
@@ -32,7 +33,9 @@ public final class SystemViews implements SystemCatalog {
   public SystemViews(Catalog catalog, Dispatcher dispatcher) {
     this.catalog = catalog;
     // What nothing fills below lists a kind of object that cannot exist here, such as triggers.
-    SchemaInfo.SYSTEM.stream().flatMap(layouts::in).forEach(relation -> serve(relation, Contents.empty()));
+    SchemaInfo.SYSTEM.stream()
+        .flatMap(layouts::in)
+        .forEach(relation -> serve(relation, Contents.empty()));
     RelationCatalogs.register(into("pg_catalog"));
     TypeCatalogs.register(into("pg_catalog"));
     ServerCatalogs.register(into("pg_catalog"));
@@ -45,35 +48,63 @@ public final class SystemViews implements SystemCatalog {
    *
    * @param columns names and types, as in {@code shape text, seen int8}
    */
-  public void add(String name, String columns, Function<SessionInfo, List<@Nullable Object[]>> rows) {
+  public void add(
+      String name, String columns, Function<SessionInfo, List<@Nullable Object[]>> rows) {
     RelationInfo relation = requireNonNull(layouts.find(layouts.addView(name, columns)));
-    Contents<List<@Nullable Object>> contents = new Contents<>(Contents.FEW, seek -> rows.apply(seek.directory().session()).stream().map(Arrays::asList));
-    relation.columns().forEach(column -> contents.with(column.name(), row -> row.get(column.id() - 1)));
+    Contents<List<@Nullable Object>> contents =
+        new Contents<>(
+            Contents.FEW,
+            seek -> rows.apply(seek.directory().session()).stream().map(Arrays::asList));
+    relation
+        .columns()
+        .forEach(column -> contents.with(column.name(), row -> row.get(column.id() - 1)));
     serve(relation, contents);
   }
 
-  private BiConsumer<String, Contents<?>> into(String schema) { return (name, contents) -> serve(requireNonNull(layouts.find(schema, name), name), contents); }
-
-  private void serve(RelationInfo relation, Contents<?> contents) {
-    if (!relation.columns().stream().map(Definition.TableColumn::name).toList().containsAll(contents.filledColumns())) {
-      throw new IllegalStateException(relation.name() + " lacks one of the columns " + contents.filledColumns());
-    }
-    served.put(relation.id(), new Served(new Relation(relation.id(), relation.schema().name(), relation.name(), relation.definition()), contents));
+  private BiConsumer<String, Contents<?>> into(String schema) {
+    return (name, contents) -> serve(requireNonNull(layouts.find(schema, name), name), contents);
   }
 
-  @Override public @Nullable Relation find(String schema, String name) {
+  private void serve(RelationInfo relation, Contents<?> contents) {
+    if (!relation.columns().stream()
+        .map(Definition.TableColumn::name)
+        .toList()
+        .containsAll(contents.filledColumns())) {
+      throw new IllegalStateException(
+          relation.name() + " lacks one of the columns " + contents.filledColumns());
+    }
+    served.put(
+        relation.id(),
+        new Served(
+            new Relation(
+                relation.id(), relation.schema().name(), relation.name(), relation.definition()),
+            contents));
+  }
+
+  @Override
+  public @Nullable Relation find(String schema, String name) {
     RelationInfo relation = layouts.find(schema, name);
     return relation == null ? null : requireNonNull(served.get(relation.id())).relation();
   }
 
-  @Override public DataSource open(Relation relation, SessionInfo session) {
-    return requireNonNull(served.get(relation.id())).contents().open(((Definition.SystemView) relation.definition()).columns(), directory(session));
+  @Override
+  public DataSource open(Relation relation, SessionInfo session) {
+    return requireNonNull(served.get(relation.id()))
+        .contents()
+        .open(((Definition.SystemView) relation.definition()).columns(), directory(session));
   }
 
-  @Override public <T> @Nullable T service(Class<T> type, SessionInfo session) {
-    if (type == ObjectNames.class) { return type.cast(new RegisteredNames(directory(session))); }
-    return type == SessionFunction.Evaluator.class ? type.cast(new SessionFunctions(directory(session), catalog, startTime)) : null;
+  @Override
+  public <T> @Nullable T service(Class<T> type, SessionInfo session) {
+    if (type == ObjectNames.class) {
+      return type.cast(new RegisteredNames(directory(session)));
+    }
+    return type == SessionFunction.Evaluator.class
+        ? type.cast(new SessionFunctions(directory(session), catalog, startTime))
+        : null;
   }
 
-  private Directory directory(SessionInfo session) { return new Directory(session, session.entries(), layouts); }
+  private Directory directory(SessionInfo session) {
+    return new Directory(session, session.entries(), layouts);
+  }
 }

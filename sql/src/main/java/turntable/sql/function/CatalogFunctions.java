@@ -2,56 +2,85 @@ package turntable.sql.function;
 
 import java.util.Arrays;
 import java.util.Collections;
-import turntable.sql.parse.Keywords;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import turntable.sql.type.SqlType;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.parse.Keywords;
+import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
 
-/** The catalog functions that need no session, because types are fixed and some kinds of object cannot exist. */
+/**
+ * The catalog functions that need no session, because types are fixed and some kinds of object
+ * cannot exist.
+ */
 final class CatalogFunctions {
   private static final long UTF8_ENCODING = 6;
 
   /** Each describes an object, and gives NULL for an id that names none of its kind. */
-  private static final List<String> OF_ABSENT_OBJECTS = List.of(
-      "pg_get_triggerdef or pg_get_ruledef(oid; bool): text",
-      "pg_get_partkeydef or pg_get_statisticsobjdef or pg_get_statisticsobjdef_columns or pg_get_partition_constraintdef(oid): text",
-      "pg_get_functiondef or pg_get_function_result or pg_get_function_arguments or pg_get_function_identity_arguments(oid): text",
-      "shobj_description(oid, name): text");
+  private static final List<String> OF_ABSENT_OBJECTS =
+      List.of(
+          "pg_get_triggerdef or pg_get_ruledef(oid; bool): text",
+          "pg_get_partkeydef or pg_get_statisticsobjdef or pg_get_statisticsobjdef_columns or pg_get_partition_constraintdef(oid): text",
+          "pg_get_functiondef or pg_get_function_result or pg_get_function_arguments or pg_get_function_identity_arguments(oid): text",
+          "shobj_description(oid, name): text");
 
   /** A proxy reads no files, so it knows no sizes. */
-  private static final List<String> SIZES = List.of(
-      "pg_table_size or pg_indexes_size or pg_total_relation_size(regclass): int8", "pg_relation_size(regclass; text): int8",
-      "pg_database_size or pg_tablespace_size(name): int8", "pg_database_size or pg_tablespace_size(oid): int8");
+  private static final List<String> SIZES =
+      List.of(
+          "pg_table_size or pg_indexes_size or pg_total_relation_size(regclass): int8",
+              "pg_relation_size(regclass; text): int8",
+          "pg_database_size or pg_tablespace_size(name): int8",
+              "pg_database_size or pg_tablespace_size(oid): int8");
 
   private CatalogFunctions() {}
 
   static void register(Registry r) {
-    Stream.concat(OF_ABSENT_OBJECTS.stream(), SIZES.stream()).forEach(signature -> r.add(signature, _ -> null));
+    Stream.concat(OF_ABSENT_OBJECTS.stream(), SIZES.stream())
+        .forEach(signature -> r.add(signature, _ -> null));
     r.table("pg_partition_ancestors(regclass): regclass", _ -> Collections.emptyIterator());
-    r.nullAware("format_type(oid, int4): text", a -> a.isNull(0) ? null : formatType(a.int8(0), (Long) a.nullable(1)));
+    r.nullAware(
+        "format_type(oid, int4): text",
+        a -> a.isNull(0) ? null : formatType(a.int8(0), (Long) a.nullable(1)));
     // The catalogs hold expressions as text already.
     r.add("pg_get_expr(text, oid; bool): text", a -> a.get(0));
-    r.add("pg_type_is_visible(oid): bool", a -> Types.ofOid(a.int4(0)) == null ? null : Boolean.TRUE);
+    r.add(
+        "pg_type_is_visible(oid): bool", a -> Types.ofOid(a.int4(0)) == null ? null : Boolean.TRUE);
     r.add("pg_function_is_visible or pg_collation_is_visible(oid): bool", _ -> true);
     r.add("pg_relation_is_publishable(regclass): bool", _ -> false);
     r.add("pg_is_in_recovery(): bool", _ -> false);
     r.add("pg_tablespace_location(oid): text", _ -> "");
     r.add("pg_encoding_to_char(int4): name", a -> a.int8(0) == UTF8_ENCODING ? "UTF8" : "");
     r.add("pg_client_encoding or getdatabaseencoding(): name", _ -> "UTF8");
-    r.put("pg_options_to_table(text[]): text", new Registry.Table(List.of("option_name", "option_value"), List.of(SqlType.TEXT), true,
-        a -> a.array(0).stream().map(option -> Arrays.copyOf(String.valueOf(option).split("=", 2), 2, Object[].class)).iterator()));
-    r.put("pg_get_keywords(): text", new Registry.Table(List.of("word"), List.of(), true, _ -> Keywords.quoted().iterator()));
+    r.put(
+        "pg_options_to_table(text[]): text",
+        new Registry.Table(
+            List.of("option_name", "option_value"),
+            List.of(SqlType.TEXT),
+            true,
+            a ->
+                a.array(0).stream()
+                    .map(option ->
+                        Arrays.copyOf(String.valueOf(option).split("=", 2), 2, Object[].class))
+                    .iterator()));
+    r.put(
+        "pg_get_keywords(): text",
+        new Registry.Table(List.of("word"), List.of(), true, _ -> Keywords.quoted().iterator()));
   }
 
   private static String formatType(long oid, @Nullable Long typmod) {
     SqlType type = Types.ofOid((int) oid);
-    if (type == null) { return oid == 0 ? "-" : "???"; }
-    if (typmod == null || type.isVector()) { return Types.displayName(type); }
+    if (type == null) {
+      return oid == 0 ? "-" : "???";
+    }
+    if (typmod == null || type.isVector()) {
+      return Types.displayName(type);
+    }
     // Written without a length, "character" would mean character(1).
-    if (type.kind() == TypeKind.BPCHAR && typmod < 0) { return type.array() ? "bpchar[]" : "bpchar"; }
-    return Types.displayName(new SqlType(type.kind(), Math.max(-1, typmod.intValue()), type.array()));
+    if (type.kind() == TypeKind.BPCHAR && typmod < 0) {
+      return type.array() ? "bpchar[]" : "bpchar";
+    }
+    return Types.displayName(
+        new SqlType(type.kind(), Math.max(-1, typmod.intValue()), type.array()));
   }
 }

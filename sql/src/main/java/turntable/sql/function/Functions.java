@@ -302,7 +302,7 @@ public final class Functions {
 
   private static Match resolve(String name, Kind kind, List<SqlType> arguments, boolean operator) {
     Map<Signature, Registry.Overload> overloads = REGISTRY.named(name);
-    if (overloads.isEmpty() && Library.isMissing(name)) {
+    if (overloads.isEmpty() && Library.existsInPostgres(name)) {
       throw SqlException.unsupported((operator ? "operator " : "function ") + name);
     }
     List<Signature> best =

@@ -1,5 +1,12 @@
 package turntable.sql.function;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+
 /** Gathers the families of functions. */
 final class Library {
   private Library() {}
@@ -23,10 +30,23 @@ final class Library {
     Quoting.register(registry);
     CatalogFunctions.register(registry);
     SessionFunction.register(registry);
+    new RegexFunctions().register(registry);
+    FormattingFunctions.register(registry);
+    JsonFunctions.register(registry);
+    JsonBuilders.register(registry);
+    JsonEdits.register(registry);
     return registry;
   }
 
-  static boolean isMissing(String name) {
-    return !name.isEmpty();
+  /**
+   * Whether PostgreSQL has a function or operator of this name, which makes its absence here a gap
+   * and not the client's mistake.
+   */
+  static boolean existsInPostgres(String name) {
+    try (InputStream in = Library.class.getResourceAsStream("postgres-functions.txt")) {
+      return List.of(new String(in.readAllBytes(), UTF_8).split("\\s+", -1)).contains(name);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

@@ -1,32 +1,38 @@
 package turntable.sql.function;
 
-import turntable.sql.parse.Keywords;
 import java.util.regex.Matcher;
-import org.jspecify.annotations.Nullable;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.parse.Identifiers;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Texts;
 import turntable.sql.type.Types;
 
 /** Quoting of names and values as SQL, and format(), which uses it. */
-public final class Quoting {
-  private static final Pattern PLAIN_NAME = Pattern.compile("[a-z_][a-z0-9_]*");
-  private static final Pattern SPECIFIER = Pattern.compile("%(?:%|(?:([0-9]{1,9})\\$)?(-*)(?:([0-9]{1,9})|(\\*)(?:([0-9]{1,9})\\$)?)?(.?))", Pattern.DOTALL);
+final class Quoting {
+  private static final Pattern SPECIFIER =
+      Pattern.compile(
+          "%(?:%|(?:([0-9]{1,9})\\$)?(-*)(?:([0-9]{1,9})|(\\*)(?:([0-9]{1,9})\\$)?)?(.?))",
+          Pattern.DOTALL);
 
   private Quoting() {}
 
   static void register(Registry r) {
-    r.add("quote_ident(text): text", a -> identifier(a.text(0)));
-    r.showing("quote_literal(any): text", a -> a.isNull(0) ? null : literal(TextFunctions.castToText(a, 0)));
-    r.showing("quote_nullable(any): text", a -> a.isNull(0) ? "NULL" : literal(TextFunctions.castToText(a, 0)));
+    r.add("quote_ident(text): text", a -> Identifiers.quote(a.text(0)));
+    r.showing(
+        "quote_literal(any): text",
+        a -> a.isNull(0) ? null : literal(TextFunctions.castToText(a, 0)));
+    r.showing(
+        "quote_nullable(any): text",
+        a -> a.isNull(0) ? "NULL" : literal(TextFunctions.castToText(a, 0)));
     r.showing("format(text; any...): text", a -> a.isNull(0) ? null : format(a));
   }
 
-  public static String identifier(String name) { return PLAIN_NAME.matcher(name).matches() && !Keywords.needsQuotes(name) ? name : '"' + name.replace("\"", "\"\"") + '"'; }
-
-  public static String literal(String text) { return (text.contains("\\") ? "E'" : "'") + text.replace("'", "''").replace("\\", "\\\\") + "'"; }
+  private static String literal(String text) {
+    return (text.contains("\\") ? "E" : "") + Identifiers.literal(text.replace("\\", "\\\\"));
+  }
 
   private static String format(Arguments a) {
     Matcher specifier = SPECIFIER.matcher(a.text(0));
@@ -34,15 +40,22 @@ public final class Quoting {
     int last = 0;
     while (specifier.find()) {
       specifier.appendReplacement(out, "");
-      if (specifier.group().equals("%%")) { out.append('%'); continue; }
+      if (specifier.group().equals("%%")) {
+        out.append('%');
+        continue;
+      }
       long width = specifier.group(3) == null ? 0 : Integer.parseInt(specifier.group(3));
       if (specifier.group(4) != null) {
         last = position(a, specifier.group(5), last);
-        width = a.isNull(last) ? 0 : (Long) Types.codec(SqlType.INT4).fromText(a.shown(last), a.environment());
+        width =
+            a.isNull(last)
+                ? 0
+                : (Long) Types.codec(SqlType.INT4).fromText(a.shown(last), a.environment());
       }
       last = position(a, specifier.group(1), last);
       String value = convert(specifier.group(6), a.isNull(last) ? null : a.shown(last));
-      String padding = " ".repeat(Texts.checkLength(Math.max(0, Math.abs(width) - Texts.length(value))));
+      String padding =
+          " ".repeat(Texts.checkLength(Math.max(0, Math.abs(width) - Texts.length(value))));
       out.append(width < 0 || !specifier.group(2).isEmpty() ? value + padding : padding + value);
       Texts.checkLength(out.length());
     }
@@ -51,8 +64,12 @@ public final class Quoting {
 
   private static int position(Arguments a, @Nullable String stated, int last) {
     int position = stated == null ? last + 1 : Integer.parseInt(stated);
-    if (position == 0) { throw Errors.invalid("format specifies argument 0, but arguments are numbered from 1"); }
-    if (position >= a.count()) { throw Errors.invalid("too few arguments for format()"); }
+    if (position == 0) {
+      throw Errors.invalid("format specifies argument 0, but arguments are numbered from 1");
+    }
+    if (position >= a.count()) {
+      throw Errors.invalid("too few arguments for format()");
+    }
     return position;
   }
 
@@ -61,10 +78,18 @@ public final class Quoting {
       case "s" -> value == null ? "" : value;
       case "L" -> value == null ? "NULL" : literal(value);
       case "I" -> {
-        if (value == null) { throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "null values cannot be formatted as an SQL identifier"); }
-        yield identifier(value);
+        if (value == null) {
+          throw new SqlException(
+              SqlState.NULL_VALUE_NOT_ALLOWED,
+              "null values cannot be formatted as an SQL identifier");
+        }
+        yield Identifiers.quote(value);
       }
-      default -> throw Errors.invalid(letter.isEmpty() ? "unterminated format() type specifier" : "unrecognized format() type specifier \"" + letter + "\"");
+      default ->
+          throw Errors.invalid(
+              letter.isEmpty()
+                  ? "unterminated format() type specifier"
+                  : "unrecognized format() type specifier \"" + letter + "\"");
     };
   }
 }

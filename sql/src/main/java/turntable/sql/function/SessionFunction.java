@@ -1,9 +1,12 @@
 package turntable.sql.function;
 
-import org.jspecify.annotations.Nullable;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The functions that read the session or the system catalogs. A proxy gives their meaning, as the service {@link Evaluator}. */
+/**
+ * The functions that read the session or the system catalogs. A proxy gives their meaning, as the
+ * service {@link Evaluator}.
+ */
 public enum SessionFunction {
   VERSION("version(): text"),
   CURRENT_DATABASE("current_database or current_catalog(): name"),
@@ -23,15 +26,23 @@ public enum SessionFunction {
   TABLE_IS_VISIBLE("pg_table_is_visible(oid): bool"),
   CONSTRAINT_DEFINITION("pg_get_constraintdef(oid; bool): text"),
   INDEX_DEFINITION("pg_get_indexdef(oid): text", "pg_get_indexdef(oid, int4, bool): text"),
-  VIEW_DEFINITION("pg_get_viewdef(oid; bool): text", "pg_get_viewdef(text; bool): text", "pg_get_viewdef(oid, int4): text"),
+  VIEW_DEFINITION(
+      "pg_get_viewdef(oid; bool): text",
+      "pg_get_viewdef(text; bool): text",
+      "pg_get_viewdef(oid, int4): text"),
   SERIAL_SEQUENCE("pg_get_serial_sequence(text, text): text"),
   OBJECT_DESCRIPTION("obj_description(oid; name): text"),
   COLUMN_DESCRIPTION("col_description(oid, int4): text"),
   TO_REGCLASS("to_regclass(text): regclass"),
   TO_REGTYPE("to_regtype(text): regtype"),
   TO_REGNAMESPACE("to_regnamespace(text): regnamespace"),
-  TABLE_PRIVILEGE(withRoles("has_table_privilege or has_sequence_privilege or has_any_column_privilege", "text", "oid")),
-  COLUMN_PRIVILEGE(withRoles("has_column_privilege", "text, text", "text, int2", "oid, text", "oid, int2")),
+  TABLE_PRIVILEGE(
+      withRoles(
+          "has_table_privilege or has_sequence_privilege or has_any_column_privilege",
+          "text",
+          "oid")),
+  COLUMN_PRIVILEGE(
+      withRoles("has_column_privilege", "text, text", "text, int2", "oid, text", "oid, int2")),
   SCHEMA_PRIVILEGE(withRoles("has_schema_privilege", "text", "oid")),
   DATABASE_PRIVILEGE(withRoles("has_database_privilege", "text", "oid")),
   HAS_ROLE(withRoles("pg_has_role", "name", "oid")),
@@ -40,20 +51,34 @@ public enum SessionFunction {
   LAST_VALUE("lastval(): int8");
 
   /** No argument is NULL. */
-  public interface Evaluator { @Nullable Object call(SessionFunction function, Arguments arguments); }
+  public interface Evaluator {
+    @Nullable Object call(SessionFunction function, Arguments arguments);
+  }
 
   private final String signatures;
 
-  SessionFunction(String... signatures) { this.signatures = String.join("\n", signatures); }
+  SessionFunction(String... signatures) {
+    this.signatures = String.join("\n", signatures);
+  }
 
   /** A privilege inquiry names a role or not, then an object, then the privileges. */
   private static String[] withRoles(String name, String... objects) {
-    return Stream.of("", "name, ", "oid, ").flatMap(role -> Stream.of(objects).map(object -> name + "(" + role + object + ", text): bool")).toArray(String[]::new);
+    return Stream.of("", "name, ", "oid, ")
+        .flatMap(
+            role -> Stream.of(objects).map(object -> name + "(" + role + object + ", text): bool"))
+        .toArray(String[]::new);
   }
 
   static void register(Registry r) {
     for (SessionFunction function : values()) {
-      function.signatures.lines().forEach(signature -> r.add(signature, ScalarFunction.Volatility.SESSION, a -> a.environment().service(Evaluator.class).call(function, a)));
+      function
+          .signatures
+          .lines()
+          .forEach(signature ->
+              r.add(
+                  signature,
+                  ScalarFunction.Volatility.SESSION,
+                  a -> a.environment().service(Evaluator.class).call(function, a)));
     }
   }
 }

@@ -1,9 +1,8 @@
 package turntable.sql.parse;
 
 import java.util.List;
-import java.util.stream.Stream;
-
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The places in which PostgreSQL 15's keywords cannot serve as names. */
 public final class Keywords {
@@ -55,7 +54,12 @@ public final class Keywords {
   }
 
   /** The words that need quotes, in order. */
-  public static List<String> quoted() { return Stream.of(RESERVED, FUNCTION_OR_TYPE_ONLY, COLUMN_ONLY).flatMap(Set::stream).sorted().toList(); }
+  public static List<String> quoted() {
+    return Stream.of(RESERVED, FUNCTION_OR_TYPE_ONLY, COLUMN_ONLY)
+        .flatMap(Set::stream)
+        .sorted()
+        .toList();
+  }
 
   static boolean canNameColumn(String word) {
     return !RESERVED.contains(word) && !FUNCTION_OR_TYPE_ONLY.contains(word);

@@ -1,0 +1,122 @@
+package turntable.sql.function;
+
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.type.DateTimeText;
+import turntable.sql.type.Environment;
+import turntable.sql.type.Json;
+import turntable.sql.type.RowValue;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.Texts;
+import turntable.sql.type.TypeKind;
+import turntable.sql.type.Types;
+
+/**
+ * Turns SQL values into JSON. Each function has its own spacing; for jsonb the text is then made
+ * canonical.
+ */
+final class JsonBuilders {
+  private JsonBuilders() {}
+
+  static void register(Registry r) {
+    for (TypeKind kind : List.of(TypeKind.JSON, TypeKind.JSONB)) {
+      String type = Types.catalogName(SqlType.of(kind));
+      UnaryOperator<String> finish =
+          text -> kind == TypeKind.JSON ? text : Json.parse(text, kind).text();
+      r.showing(
+          "to_T(any): T".replace("T", type), a -> a.isNull(0) ? null : finish.apply(of(a, 0)));
+      r.showing(
+          "T_build_array(; any...): T".replace("T", type),
+          a ->
+              finish.apply(
+                  IntStream.range(0, a.count())
+                      .mapToObj(i -> of(a, i))
+                      .collect(Collectors.joining(", ", "[", "]"))));
+      r.showing(
+          "T_build_object(; any...): T".replace("T", type), a -> finish.apply(buildObject(a)));
+      r.aggregate(
+          "T_agg(any): T".replace("T", type),
+          types -> new Collecting(types, true, rows -> finish.apply(aggregate(rows))));
+      r.aggregate(
+          "T_object_agg(any, any): T".replace("T", type),
+          types ->
+              new Collecting(
+                  types,
+                  true,
+                  rows ->
+                      finish.apply(
+                          rows.stream()
+                              .map(row -> field(row, 0))
+                              .collect(Collectors.joining(", ", "{ ", " }")))));
+    }
+    r.showing("row_to_json(record): json", a -> a.isNull(0) ? null : of(a, 0));
+    r.showing("array_to_json(anyarray): json", a -> a.isNull(0) ? null : of(a, 0));
+  }
+
+  private static String aggregate(List<Arguments> rows) {
+    StringBuilder out = new StringBuilder();
+    for (Arguments row : rows) {
+      out.append(out.isEmpty() ? "[" : row.nullable(0) instanceof List ? ", \n " : ", ")
+          .append(of(row, 0));
+    }
+    return out.append(']').toString();
+  }
+
+  private static String buildObject(Arguments a) {
+    if (a.count() % 2 != 0) {
+      throw Errors.invalid("argument list must have even number of elements");
+    }
+    return IntStream.range(0, a.count() / 2)
+        .mapToObj(pair -> field(a, 2 * pair))
+        .collect(Collectors.joining(", ", "{", "}"));
+  }
+
+  private static String field(Arguments a, int index) {
+    if (a.isNull(index)) {
+      throw Errors.invalid("field name must not be null");
+    }
+    if (a.get(index) instanceof List || isJson(a.type(index))) {
+      throw Errors.invalid("key value must be scalar, not array, composite, or json");
+    }
+    String key = of(a, index);
+    return (key.startsWith("\"") ? key : Json.quote(key)) + " : " + of(a, index + 1);
+  }
+
+  private static boolean isJson(SqlType type) {
+    return type.kind() == TypeKind.JSON || type.kind() == TypeKind.JSONB;
+  }
+
+  private static String of(Arguments a, int index) {
+    return of(a.nullable(index), a.type(index).element(), a.environment());
+  }
+
+  private static String of(@Nullable Object value, SqlType type, Environment environment) {
+    return switch (value) {
+      case null -> "null";
+      case Boolean flag -> flag.toString();
+      case RowValue row ->
+          IntStream.range(0, row.size())
+              .mapToObj(i ->
+                  Json.quote(row.names().get(i))
+                      + ":"
+                      + of(row.get(i), row.types().get(i).element(), environment))
+              .collect(Collectors.joining(",", "{", "}"));
+      case List<?> array ->
+          array.stream()
+              .map(element -> of(element, type, environment))
+              .collect(Collectors.joining(",", "[", "]"));
+      case Long moment when Types.category(type) == 'D' ->
+          Json.quote(DateTimeText.of(moment, type.kind(), environment.timeZone(), true));
+      default -> {
+        String text = Types.codec(type).toText(value, environment);
+        yield isJson(type)
+                || (Casts.isNumber(type.kind()) && Texts.isDigit(text.charAt(text.length() - 1)))
+            ? text
+            : Json.quote(text);
+      }
+    };
+  }
+}
