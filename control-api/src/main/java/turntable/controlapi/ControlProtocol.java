@@ -9,6 +9,9 @@ import turntable.net.Method.Nothing;
  * only repeated work.
  */
 public final class ControlProtocol {
+  /** How far back TRAFFIC looks. */
+  public static final int TRAFFIC_WINDOW_SECONDS = 5;
+
   public static final Method<Observations, Verdicts> OBSERVE =
       Method.of("control.observe", Observations.class, Verdicts.class);
   public static final Method<String, Readiness> READINESS =

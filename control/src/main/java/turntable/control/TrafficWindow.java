@@ -1,5 +1,7 @@
 package turntable.control;
 
+import turntable.controlapi.ControlProtocol;
+
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Locale;
@@ -10,7 +12,6 @@ import turntable.controlapi.EngineTraffic;
 
 /** The fleet's traffic over the last few seconds. */
 final class TrafficWindow {
-  static final int SECONDS = 5;
 
   /** Fewer statements than this say nothing about an engine. */
   private static final int LEAST_STATEMENTS = 200;
@@ -37,7 +38,7 @@ final class TrafficWindow {
 
   private void expire() {
     while (!reports.isEmpty()
-        && System.nanoTime() - reports.getFirst().nanoTime() > TimeUnit.SECONDS.toNanos(SECONDS)) {
+        && System.nanoTime() - reports.getFirst().nanoTime() > TimeUnit.SECONDS.toNanos(ControlProtocol.TRAFFIC_WINDOW_SECONDS)) {
       reports.removeFirst();
     }
   }
