@@ -1,5 +1,20 @@
 package turntable.proxy;
 
+import turntable.sql.bind.Binder;
+import java.util.stream.Collectors;
+import turntable.proxy.admin.ControlViews;
+import turntable.proxy.drift.DriftGuard;
+import turntable.proxy.admin.DriftProcedures;
+import turntable.controlapi.KnownShape;
+import java.util.List;
+import turntable.proxy.admin.MigrationProcedures;
+import turntable.proxy.plan.Names;
+import turntable.sql.parse.Parser;
+import turntable.proxy.drift.Quarantines;
+import turntable.controlapi.RecordWriter;
+import turntable.sql.SqlException;
+import java.util.stream.Stream;
+
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.time.Duration;
@@ -12,6 +27,9 @@ import turntable.catalog.api.IdSource;
 import turntable.kernel.Resources;
 import turntable.net.Deadline;
 import turntable.net.Transport;
+import turntable.proxy.dispatch.Statement;
+import turntable.proxy.plan.Scope;
+import turntable.sql.syntax.Statement.Plannable;
 import turntable.proxy.dispatch.Dispatcher;
 import turntable.proxy.dispatch.FleetDispatcher;
 import turntable.proxy.mirror.Mirror;
@@ -42,28 +60,29 @@ public final class ProxyNode implements AutoCloseable {
 
   public ProxyNode(Transport transport, Catalog catalog, ProxySettings settings) {
     SslContext tls = settings.tls() == null ? null : sslContext(settings.tls());
-    Dispatcher dispatcher =
-        new FleetDispatcher(
-            transport, catalog, new IdSource(catalog), settings.self().address(), _ -> {});
+    IdSource ids = new IdSource(catalog);
+ Dispatcher dispatcher = new FleetDispatcher(transport, catalog, ids, settings.self().address(), _ -> {});
     ScheduledThreadPoolExecutor timer =
         new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("statement-timeouts").daemon().factory());
     timer.setRemoveOnCancelPolicy(true);
     SystemViews system = new SystemViews(catalog, dispatcher);
-    services =
-        new Services(
+    Mirror mirror = new Mirror(catalog);
+RecordWriter records = new RecordWriter(catalog, ids);
+Quarantines quarantines = new Quarantines(mirror, records);
+MigrationProcedures migrations = new MigrationProcedures(transport, catalog, records);
+ControlViews.addTo(system, migrations);
+services = new Services(
             settings,
             catalog,
-            new Mirror(catalog),
-            dispatcher,
+            mirror, dispatcher, new DriftGuard(transport, catalog, dispatcher, quarantines, shape -> rebind(shape, mirror, system)),
             new PlanCache(Runtime.getRuntime().maxMemory() / 3),
             new ResultCache(Runtime.getRuntime().maxMemory() / 16),
             system,
             Resources.serial(),
             new Sessions(transport, catalog, settings),
             Numbers.entryIds(catalog),
-            new ConcurrentHashMap<>(),
-            timer);
+            Stream.concat(migrations.all().stream(), DriftProcedures.all(quarantines).stream()).collect(Collectors.toMap(Procedure::name, procedure -> procedure)), timer);
     catalog.join(settings.self(), dispatcher::oldestOpenPosition);
     FirstEntries.ensure(services, Deadline.after(MAX_START_WAIT));
     TemporarySchema.discardOrphans(services);
@@ -79,10 +98,11 @@ public final class ProxyNode implements AutoCloseable {
     }
   }
 
-  /** Offers {@code CALL turntable.name(...)} to administrators. */
-  public void register(Procedure procedure) {
-    services.procedures().put(procedure.name(), procedure);
-  }
+  private static Statement rebind(KnownShape shape, Mirror mirror, SystemCatalog system) {
+ if (!(Parser.parseStatement(shape.text()) instanceof Plannable plannable)) { throw SqlException.unsupported("checking this statement ahead of time"); }
+ Names names = new Names(mirror.current(), new Scope(shape.searchPath(), null), system, List.of());
+ return new Statement(shape.text(), shape.searchPath(), Binder.bind(plannable, names, shape.parameters()));
+}
 
   public int sqlPort() {
     return sqlPort;
@@ -99,6 +119,7 @@ public final class ProxyNode implements AutoCloseable {
     services.sessions().endAll();
     listener.close();
     services.timer().shutdownNow();
+services.drift().close();
   }
 
   private static SslContext sslContext(ProxySettings.Tls tls) {

@@ -140,14 +140,13 @@ final class Queries {
                 confirmed.plan(),
                 invocation,
                 requireNonNull(confirmed.point()),
-                session.roles().currentUser().id(),
-                engine)
+                session.roles().currentUser().id(), session.services().drift().quarantine(), engine)
         : engine.get();
   }
 
   /** The one way from a session to an engine. */
   Result dispatch(Confirmed confirmed, Statement statement, Invocation invocation) {
-    return confirmed.runner().run(statement, invocation, requireNonNull(confirmed.point()));
+    return session.services().drift().run(confirmed.runner(), statement, invocation, requireNonNull(confirmed.point()), !session.transaction().changesSchema());
   }
 
   private void requireWritable(CachedPlan plan) {

@@ -1,5 +1,7 @@
 package turntable.proxy.session;
 
+import turntable.proxy.drift.DriftGuard;
+
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ScheduledExecutorService;
@@ -20,7 +22,7 @@ public record Services(
     ProxySettings settings,
     Catalog catalog,
     Mirror mirror,
-    Dispatcher dispatcher,
+    Dispatcher dispatcher, DriftGuard drift,
     PlanCache plans,
     ResultCache results,
     SystemCatalog system,

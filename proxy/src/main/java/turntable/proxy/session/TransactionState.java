@@ -100,6 +100,8 @@ final class TransactionState {
     return readOnly;
   }
 
+  boolean changesSchema() { return !staged.isEmpty(); }
+
   boolean repeatable() {
     return isolation.equals("repeatable read");
   }
