@@ -1,0 +1,109 @@
+package turntable.system.drift;
+import turntable.system.EmbeddedCluster;
+
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.provider.CsvFileSource;
+
+/** Faults planted in what engine B runs must be found, and right answers must raise no alarm. */
+class DriftTest {
+  private static final FaultyEngineB ENGINE_B = new FaultyEngineB();
+  private static final AtomicInteger TABLES = new AtomicInteger();
+  private static EmbeddedCluster cluster;
+
+  private Sql sql;
+  private String table;
+
+  @BeforeAll
+  static void start(@TempDir Path directory) { cluster = new EmbeddedCluster(directory, ENGINE_B); }
+
+  @AfterAll
+  static void stop() { cluster.close(); }
+
+  @BeforeEach
+  void connect() throws SQLException {
+    sql = new Sql(cluster.connect());
+    sql.run("SET TIME ZONE 'America/New_York'; SET turntable.result_cache = off");
+    table = "payments_" + TABLES.incrementAndGet();
+    sql.createPayments(table);
+    sql.createPayments(table + "_on_a");
+    sql.run("ALTER TABLE " + table + " SET ENGINE b");
+  }
+
+  @AfterEach
+  void release() throws SQLException {
+    ENGINE_B.heal();
+    for (String report : sql.run("SELECT id FROM turntable.drift WHERE state = 'open'").lines().toList()) { sql.run("CALL turntable.release_drift(" + report + ")"); }
+    sql.close();
+  }
+
+  private String reports() { return "SELECT found_by FROM turntable.drift WHERE tables = 'public." + table + "'"; }
+
+  private String engine() throws SQLException { return sql.run("SELECT engine FROM turntable.routes WHERE table_name = '" + table + "'"); }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvFileSource(resources = "planted.csv", delimiter = ';', numLinesToSkip = 1)
+  void witnessTablesCatchItBeforeAnyClientSeesIt(String fault, String pattern, String replacement, String statement) throws SQLException {
+    ENGINE_B.plant(pattern, replacement, false);
+    String answer = sql.answer(statement.replace("@", table));
+    assertThat(ENGINE_B.edits()).as("edits made by " + fault).isPositive();
+    ENGINE_B.heal();
+    assertThat(sql.run(reports())).isEqualTo("witness");
+    assertThat(answer).isEqualTo(sql.answer(statement.replace("@", table + "_on_a")));
+    assertThat(sql.run("SELECT * FROM " + table + " ORDER BY id")).isEqualTo(sql.run("SELECT * FROM " + table + "_on_a ORDER BY id"));
+    assertThat(engine()).isEqualTo(statement.startsWith("SELECT") ? "b" : "a");
+  }
+
+  @Test
+  void samplesCatchAFaultOnARareValueAndEveryProxyObeys() throws SQLException {
+    ENGINE_B.plant("sum\\((r\\d+)\\.qty\\)", "sum(IF($1.big = 77000231, 0, $1.qty))", false);
+    String query = "SELECT sum(qty) FROM " + table;
+    sql.await(reports(), "sample", query);
+    for (String proxy : List.of("proxy-1", "proxy-2")) {
+      try (Sql other = new Sql(cluster.connect(proxy))) {
+        assertThat(other.run(query)).isEqualTo(sql.run(query + "_on_a"));
+        other.run("SET turntable.engine = 'b'");
+        assertThat(other.answer(query)).isEqualTo("error 0A000");
+      }
+    }
+  }
+
+  @Test
+  void aSampledWriteMovesItsTableBackAndNamesItsCommits() throws SQLException {
+    ENGINE_B.plant("\\.big \\+", ".big -", true);
+    sql.await(reports(), "sample", "UPDATE " + table + " SET big = big + 5 WHERE id = 1");
+    sql.await("SELECT engine FROM turntable.routes WHERE table_name = '" + table + "'", "a", "SELECT 1");
+    assertThat(Long.parseLong(sql.run("SELECT count(*) FROM turntable.commits c JOIN turntable.drift d ON d.commit_shape = c.shape WHERE c.engine = 'b' AND c.table_name = '" + table + "'"))).isPositive();
+  }
+
+  @Test
+  void aVerifiedTableNeverGivesTheWrongAnswer() throws SQLException {
+    sql.run("CALL turntable.verify_table('public', '" + table + "', true)");
+    ENGINE_B.plant("max\\(", "min(", true);
+    assertThat(sql.run("SELECT max(big) FROM " + table)).isEqualTo("80000240");
+    assertThat(sql.run(reports())).isEqualTo("verify");
+  }
+
+  @Test
+  void tiesLimitsFloatSumsAndClocksRaiseNoAlarm() throws SQLException {
+    sql.run("CALL turntable.verify_table('public', '" + table + "', true)");
+    for (String query : List.of("SELECT id FROM @ LIMIT 5", "SELECT id, status FROM @ ORDER BY merchant LIMIT 7", "SELECT merchant, sum(risk / 7), avg(risk) FROM @ GROUP BY 1",
+        "SELECT a.id, b.id FROM @ a JOIN @ b USING (merchant) LIMIT 3", "SELECT DISTINCT ON (merchant) id FROM @ ORDER BY merchant", "SELECT string_agg(status, ',') FROM @",
+        "SELECT id, row_number() OVER (ORDER BY merchant) FROM @", "SELECT id, now() - at, random() FROM @", "SELECT id FROM @ WHERE at < now() ORDER BY random() LIMIT 2", "UPDATE @ SET at = now(), risk = random() WHERE id < 5")) {
+      sql.run(query.replace("@", table));
+    }
+    assertThat(sql.run(reports())).isEmpty();
+    assertThat(engine()).isEqualTo("b");
+  }
+}
