@@ -1,12 +1,11 @@
 package turntable.control;
 
-import turntable.controlapi.ControlProtocol;
-
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import turntable.controlapi.ControlProtocol;
 import turntable.controlapi.ControlProtocol.Traffic;
 import turntable.controlapi.EngineTraffic;
 
@@ -38,7 +37,8 @@ final class TrafficWindow {
 
   private void expire() {
     while (!reports.isEmpty()
-        && System.nanoTime() - reports.getFirst().nanoTime() > TimeUnit.SECONDS.toNanos(ControlProtocol.TRAFFIC_WINDOW_SECONDS)) {
+        && System.nanoTime() - reports.getFirst().nanoTime()
+            > TimeUnit.SECONDS.toNanos(ControlProtocol.TRAFFIC_WINDOW_SECONDS)) {
       reports.removeFirst();
     }
   }

@@ -1,48 +1,47 @@
 package turntable.proxy;
 
-import turntable.sql.bind.Binder;
-import java.util.stream.Collectors;
-import turntable.proxy.admin.ControlViews;
-import turntable.proxy.drift.DriftGuard;
-import turntable.proxy.admin.DriftProcedures;
-import turntable.controlapi.KnownShape;
-import java.util.List;
-import turntable.proxy.admin.MigrationProcedures;
-import turntable.proxy.plan.Names;
-import turntable.sql.parse.Parser;
-import turntable.proxy.drift.Quarantines;
-import turntable.controlapi.RecordWriter;
-import turntable.sql.SqlException;
-import java.util.stream.Stream;
-
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.time.Duration;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.List;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.IdSource;
+import turntable.controlapi.KnownShape;
+import turntable.controlapi.RecordWriter;
 import turntable.kernel.Resources;
 import turntable.net.Deadline;
 import turntable.net.Transport;
-import turntable.proxy.dispatch.Statement;
-import turntable.proxy.plan.Scope;
-import turntable.sql.syntax.Statement.Plannable;
+import turntable.proxy.admin.ControlViews;
+import turntable.proxy.admin.DriftProcedures;
+import turntable.proxy.admin.MigrationProcedures;
 import turntable.proxy.dispatch.Dispatcher;
 import turntable.proxy.dispatch.FleetDispatcher;
+import turntable.proxy.dispatch.Statement;
+import turntable.proxy.drift.DriftGuard;
+import turntable.proxy.drift.Quarantines;
 import turntable.proxy.mirror.Mirror;
 import turntable.proxy.mirror.Numbers;
+import turntable.proxy.plan.Names;
 import turntable.proxy.plan.PlanCache;
 import turntable.proxy.plan.ResultCache;
+import turntable.proxy.plan.Scope;
 import turntable.proxy.session.Login;
 import turntable.proxy.session.Services;
 import turntable.proxy.session.Sessions;
 import turntable.proxy.session.TemporarySchema;
 import turntable.proxy.spi.Procedure;
+import turntable.proxy.spi.SystemCatalog;
 import turntable.proxy.system.SystemViews;
 import turntable.proxy.wire.Listener;
+import turntable.sql.SqlException;
+import turntable.sql.bind.Binder;
+import turntable.sql.parse.Parser;
+import turntable.sql.syntax.Statement.Plannable;
 
 /** One proxy. It answers clients from when its constructor returns until it is closed. */
 public final class ProxyNode implements AutoCloseable {
@@ -61,28 +60,39 @@ public final class ProxyNode implements AutoCloseable {
   public ProxyNode(Transport transport, Catalog catalog, ProxySettings settings) {
     SslContext tls = settings.tls() == null ? null : sslContext(settings.tls());
     IdSource ids = new IdSource(catalog);
- Dispatcher dispatcher = new FleetDispatcher(transport, catalog, ids, settings.self().address(), _ -> {});
+    Dispatcher dispatcher =
+        new FleetDispatcher(transport, catalog, ids, settings.self().address(), _ -> {});
     ScheduledThreadPoolExecutor timer =
         new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("statement-timeouts").daemon().factory());
     timer.setRemoveOnCancelPolicy(true);
     SystemViews system = new SystemViews(catalog, dispatcher);
     Mirror mirror = new Mirror(catalog);
-RecordWriter records = new RecordWriter(catalog, ids);
-Quarantines quarantines = new Quarantines(mirror, records);
-MigrationProcedures migrations = new MigrationProcedures(transport, catalog, records);
-ControlViews.addTo(system, migrations);
-services = new Services(
+    RecordWriter records = new RecordWriter(catalog, ids);
+    Quarantines quarantines = new Quarantines(mirror, records);
+    MigrationProcedures migrations = new MigrationProcedures(transport, catalog, records);
+    ControlViews.addTo(system, migrations);
+    services =
+        new Services(
             settings,
             catalog,
-            mirror, dispatcher, new DriftGuard(transport, catalog, dispatcher, quarantines, shape -> rebind(shape, mirror, system)),
+            mirror,
+            dispatcher,
+            new DriftGuard(
+                transport,
+                catalog,
+                dispatcher,
+                quarantines,
+                shape -> rebind(shape, mirror, system)),
             new PlanCache(Runtime.getRuntime().maxMemory() / 3),
             new ResultCache(Runtime.getRuntime().maxMemory() / 16),
             system,
             Resources.serial(),
             new Sessions(transport, catalog, settings),
             Numbers.entryIds(catalog),
-            Stream.concat(migrations.all().stream(), DriftProcedures.all(quarantines).stream()).collect(Collectors.toMap(Procedure::name, procedure -> procedure)), timer);
+            Stream.concat(migrations.all().stream(), DriftProcedures.all(quarantines).stream())
+                .collect(Collectors.toMap(Procedure::name, procedure -> procedure)),
+            timer);
     catalog.join(settings.self(), dispatcher::oldestOpenPosition);
     FirstEntries.ensure(services, Deadline.after(MAX_START_WAIT));
     TemporarySchema.discardOrphans(services);
@@ -99,10 +109,14 @@ services = new Services(
   }
 
   private static Statement rebind(KnownShape shape, Mirror mirror, SystemCatalog system) {
- if (!(Parser.parseStatement(shape.text()) instanceof Plannable plannable)) { throw SqlException.unsupported("checking this statement ahead of time"); }
- Names names = new Names(mirror.current(), new Scope(shape.searchPath(), null), system, List.of());
- return new Statement(shape.text(), shape.searchPath(), Binder.bind(plannable, names, shape.parameters()));
-}
+    if (!(Parser.parseStatement(shape.text()) instanceof Plannable plannable)) {
+      throw SqlException.unsupported("checking this statement ahead of time");
+    }
+    Names names =
+        new Names(mirror.current(), new Scope(shape.searchPath(), null), system, List.of());
+    return new Statement(
+        shape.text(), shape.searchPath(), Binder.bind(plannable, names, shape.parameters()));
+  }
 
   public int sqlPort() {
     return sqlPort;
@@ -119,7 +133,7 @@ services = new Services(
     services.sessions().endAll();
     listener.close();
     services.timer().shutdownNow();
-services.drift().close();
+    services.drift().close();
   }
 
   private static SslContext sslContext(ProxySettings.Tls tls) {

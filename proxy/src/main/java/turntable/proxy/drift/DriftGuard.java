@@ -90,7 +90,9 @@ public final class DriftGuard implements AutoCloseable {
             TimeUnit.MILLISECONDS);
   }
 
-  public Quarantine quarantine() { return quarantines.current(); }
+  public Quarantine quarantine() {
+    return quarantines.current();
+  }
 
   private boolean runs(Engine engine) {
     return catalog.fleet().writer(engine, 0) != null;

@@ -1,7 +1,5 @@
 package turntable.proxy.plan;
 
-import turntable.controlapi.Quarantine;
-
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -13,6 +11,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.ReadPoint;
+import turntable.controlapi.Quarantine;
 import turntable.proxy.dispatch.Invocation;
 import turntable.proxy.dispatch.Result.Chunk;
 import turntable.proxy.rows.RowSource;
@@ -20,7 +19,8 @@ import turntable.sql.function.ScalarFunction;
 
 /**
  * Small answers to plain reads. A key holds the versions that a confirmed read point gave, so an
- * entry is never stale: after a write it is just not asked for again. The key holds the quarantine too, so nothing outlives a finding of drift.
+ * entry is never stale: after a write it is just not asked for again. The key holds the quarantine
+ * too, so nothing outlives a finding of drift.
  */
 public final class ResultCache {
   /** Holds a dashboard's answer, while no export can push many of those out. */
@@ -34,7 +34,9 @@ public final class ResultCache {
       List<@Nullable Object> parameters,
       List<Long> versions,
       @Nullable Engine forced,
-      long roleId, Quarantine quarantine, ZoneId zone,
+      long roleId,
+      Quarantine quarantine,
+      ZoneId zone,
       List<Boolean> binary) {}
 
   private final Cache<Key, List<Chunk>> results;
@@ -68,7 +70,9 @@ public final class ResultCache {
       CachedPlan plan,
       Invocation invocation,
       ReadPoint point,
-      long roleId, Quarantine quarantine, Supplier<RowSource> engine) {
+      long roleId,
+      Quarantine quarantine,
+      Supplier<RowSource> engine) {
     List<Long> versions = new ArrayList<>();
     for (long id : plan.statement().tableIds()) {
       versions.add(requireNonNull(point.tables().get(id)).version());
@@ -79,13 +83,13 @@ public final class ResultCache {
             invocation.parameters(),
             versions,
             invocation.forced(),
-            roleId, quarantine, invocation.zone(),
+            roleId,
+            quarantine,
+            invocation.zone(),
             invocation.binary());
     List<Chunk> cached = results.getIfPresent(key);
     return cached != null ? RowSource.of(cached) : new Recording(key, engine.get());
   }
-
-  
 
   private static long size(@Nullable Object value) {
     return switch (value) {

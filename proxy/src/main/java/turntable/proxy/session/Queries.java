@@ -140,13 +140,23 @@ final class Queries {
                 confirmed.plan(),
                 invocation,
                 requireNonNull(confirmed.point()),
-                session.roles().currentUser().id(), session.services().drift().quarantine(), engine)
+                session.roles().currentUser().id(),
+                session.services().drift().quarantine(),
+                engine)
         : engine.get();
   }
 
   /** The one way from a session to an engine. */
   Result dispatch(Confirmed confirmed, Statement statement, Invocation invocation) {
-    return session.services().drift().run(confirmed.runner(), statement, invocation, requireNonNull(confirmed.point()), !session.transaction().changesSchema());
+    return session
+        .services()
+        .drift()
+        .run(
+            confirmed.runner(),
+            statement,
+            invocation,
+            requireNonNull(confirmed.point()),
+            !session.transaction().changesSchema());
   }
 
   private void requireWritable(CachedPlan plan) {

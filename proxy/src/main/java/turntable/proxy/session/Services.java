@@ -1,7 +1,5 @@
 package turntable.proxy.session;
 
-import turntable.proxy.drift.DriftGuard;
-
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ScheduledExecutorService;
@@ -10,6 +8,7 @@ import turntable.kernel.Resources;
 import turntable.net.Deadline;
 import turntable.proxy.ProxySettings;
 import turntable.proxy.dispatch.Dispatcher;
+import turntable.proxy.drift.DriftGuard;
 import turntable.proxy.mirror.Mirror;
 import turntable.proxy.mirror.Numbers;
 import turntable.proxy.plan.PlanCache;
@@ -22,7 +21,8 @@ public record Services(
     ProxySettings settings,
     Catalog catalog,
     Mirror mirror,
-    Dispatcher dispatcher, DriftGuard drift,
+    Dispatcher dispatcher,
+    DriftGuard drift,
     PlanCache plans,
     ResultCache results,
     SystemCatalog system,

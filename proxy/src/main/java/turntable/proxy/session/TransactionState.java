@@ -100,7 +100,9 @@ final class TransactionState {
     return readOnly;
   }
 
-  boolean changesSchema() { return !staged.isEmpty(); }
+  boolean changesSchema() {
+    return !staged.isEmpty();
+  }
 
   boolean repeatable() {
     return isolation.equals("repeatable read");

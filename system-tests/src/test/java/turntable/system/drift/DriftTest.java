@@ -1,20 +1,20 @@
 package turntable.system.drift;
-import turntable.system.EmbeddedCluster;
 
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import java.sql.SQLException;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
+import turntable.system.EmbeddedCluster;
 
 /** Faults planted in what engine B runs must be found, and right answers must raise no alarm. */
 class DriftTest {
@@ -26,10 +26,14 @@ class DriftTest {
   private String table;
 
   @BeforeAll
-  static void start(@TempDir Path directory) { cluster = new EmbeddedCluster(directory, ENGINE_B); }
+  static void start(@TempDir Path directory) {
+    cluster = new EmbeddedCluster(directory, ENGINE_B);
+  }
 
   @AfterAll
-  static void stop() { cluster.close(); }
+  static void stop() {
+    cluster.close();
+  }
 
   @BeforeEach
   void connect() throws SQLException {
@@ -44,24 +48,33 @@ class DriftTest {
   @AfterEach
   void release() throws SQLException {
     ENGINE_B.heal();
-    for (String report : sql.run("SELECT id FROM turntable.drift WHERE state = 'open'").lines().toList()) { sql.run("CALL turntable.release_drift(" + report + ")"); }
+    for (String report :
+        sql.run("SELECT id FROM turntable.drift WHERE state = 'open'").lines().toList()) {
+      sql.run("CALL turntable.release_drift(" + report + ")");
+    }
     sql.close();
   }
 
-  private String reports() { return "SELECT found_by FROM turntable.drift WHERE tables = 'public." + table + "'"; }
+  private String reports() {
+    return "SELECT found_by FROM turntable.drift WHERE tables = 'public." + table + "'";
+  }
 
-  private String engine() throws SQLException { return sql.run("SELECT engine FROM turntable.routes WHERE table_name = '" + table + "'"); }
+  private String engine() throws SQLException {
+    return sql.run("SELECT engine FROM turntable.routes WHERE table_name = '" + table + "'");
+  }
 
   @ParameterizedTest(name = "{0}")
   @CsvFileSource(resources = "planted.csv", delimiter = ';', numLinesToSkip = 1)
-  void witnessTablesCatchItBeforeAnyClientSeesIt(String fault, String pattern, String replacement, String statement) throws SQLException {
+  void witnessTablesCatchItBeforeAnyClientSeesIt(
+      String fault, String pattern, String replacement, String statement) throws SQLException {
     ENGINE_B.plant(pattern, replacement, false);
     String answer = sql.answer(statement.replace("@", table));
     assertThat(ENGINE_B.edits()).as("edits made by " + fault).isPositive();
     ENGINE_B.heal();
     assertThat(sql.run(reports())).isEqualTo("witness");
     assertThat(answer).isEqualTo(sql.answer(statement.replace("@", table + "_on_a")));
-    assertThat(sql.run("SELECT * FROM " + table + " ORDER BY id")).isEqualTo(sql.run("SELECT * FROM " + table + "_on_a ORDER BY id"));
+    assertThat(sql.run("SELECT * FROM " + table + " ORDER BY id"))
+        .isEqualTo(sql.run("SELECT * FROM " + table + "_on_a ORDER BY id"));
     assertThat(engine()).isEqualTo(statement.startsWith("SELECT") ? "b" : "a");
   }
 
@@ -83,8 +96,15 @@ class DriftTest {
   void aSampledWriteMovesItsTableBackAndNamesItsCommits() throws SQLException {
     ENGINE_B.plant("\\.big \\+", ".big -", true);
     sql.await(reports(), "sample", "UPDATE " + table + " SET big = big + 5 WHERE id = 1");
-    sql.await("SELECT engine FROM turntable.routes WHERE table_name = '" + table + "'", "a", "SELECT 1");
-    assertThat(Long.parseLong(sql.run("SELECT count(*) FROM turntable.commits c JOIN turntable.drift d ON d.commit_shape = c.shape WHERE c.engine = 'b' AND c.table_name = '" + table + "'"))).isPositive();
+    sql.await(
+        "SELECT engine FROM turntable.routes WHERE table_name = '" + table + "'", "a", "SELECT 1");
+    assertThat(
+            Long.parseLong(
+                sql.run(
+                    "SELECT count(*) FROM turntable.commits c JOIN turntable.drift d ON d.commit_shape = c.shape WHERE c.engine = 'b' AND c.table_name = '"
+                        + table
+                        + "'")))
+        .isPositive();
   }
 
   @Test
@@ -98,9 +118,18 @@ class DriftTest {
   @Test
   void tiesLimitsFloatSumsAndClocksRaiseNoAlarm() throws SQLException {
     sql.run("CALL turntable.verify_table('public', '" + table + "', true)");
-    for (String query : List.of("SELECT id FROM @ LIMIT 5", "SELECT id, status FROM @ ORDER BY merchant LIMIT 7", "SELECT merchant, sum(risk / 7), avg(risk) FROM @ GROUP BY 1",
-        "SELECT a.id, b.id FROM @ a JOIN @ b USING (merchant) LIMIT 3", "SELECT DISTINCT ON (merchant) id FROM @ ORDER BY merchant", "SELECT string_agg(status, ',') FROM @",
-        "SELECT id, row_number() OVER (ORDER BY merchant) FROM @", "SELECT id, now() - at, random() FROM @", "SELECT id FROM @ WHERE at < now() ORDER BY random() LIMIT 2", "UPDATE @ SET at = now(), risk = random() WHERE id < 5")) {
+    for (String query :
+        List.of(
+            "SELECT id FROM @ LIMIT 5",
+            "SELECT id, status FROM @ ORDER BY merchant LIMIT 7",
+            "SELECT merchant, sum(risk / 7), avg(risk) FROM @ GROUP BY 1",
+            "SELECT a.id, b.id FROM @ a JOIN @ b USING (merchant) LIMIT 3",
+            "SELECT DISTINCT ON (merchant) id FROM @ ORDER BY merchant",
+            "SELECT string_agg(status, ',') FROM @",
+            "SELECT id, row_number() OVER (ORDER BY merchant) FROM @",
+            "SELECT id, now() - at, random() FROM @",
+            "SELECT id FROM @ WHERE at < now() ORDER BY random() LIMIT 2",
+            "UPDATE @ SET at = now(), risk = random() WHERE id < 5")) {
       sql.run(query.replace("@", table));
     }
     assertThat(sql.run(reports())).isEmpty();
