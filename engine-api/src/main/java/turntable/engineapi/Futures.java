@@ -21,8 +21,13 @@ public final class Futures {
     } catch (TimeoutException _) {
       return false;
     } catch (InterruptedException _) {
-      throw new SqlException(
-          SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command");
+      throw interrupted();
     }
+  }
+
+  /** Threads are interrupted only when their node stops. */
+  public static SqlException interrupted() {
+    return new SqlException(
+        SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command");
   }
 }

@@ -139,6 +139,11 @@ public final class StoredTables implements Tables, AutoCloseable {
   }
 
   @Override
+  public boolean filesOnly() {
+    return settings.inlineRows() == 0;
+  }
+
+  @Override
   public byte[] encode(Change change, Definition.Table definition) {
     return Edits.of(change, new Schema(definition)).toBytes();
   }

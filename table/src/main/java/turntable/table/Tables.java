@@ -42,6 +42,9 @@ public interface Tables {
    */
   ChangeWriter writer(long tableId, long position, Definition.Table definition);
 
+  /** Whether even a change of one row must go through {@link #writer}, and not ride in the log. */
+  boolean filesOnly();
+
   /** A change as it is stored in a part, with columns named by id. */
   byte[] encode(Change change, Definition.Table definition);
 

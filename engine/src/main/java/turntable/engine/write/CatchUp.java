@@ -186,7 +186,7 @@ final class CatchUp implements Locks.Region {
             "could not serialize access due to concurrent update of a key");
       }
     }
-    patched.add(run.changes().write(patch.values(), run.position()));
+    patched.add(run.changes().of(List.copyOf(patch.values()), run.position()));
   }
 
   /**

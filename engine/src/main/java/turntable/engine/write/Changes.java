@@ -23,6 +23,8 @@ final class Changes {
   /** More rows than this go through a ChangeWriter, which may make files of them. */
   static final int MAX_LISTED_ROWS = 1_000;
 
+  private static final int MAX_LISTED_BYTES = 256 << 10;
+
   /** History is read in slices of this many versions, so that little of it is in memory at once. */
   private static final int VERSIONS_AT_ONCE = 10_000;
 
@@ -119,7 +121,10 @@ final class Changes {
   }
 
   /** A change of rows that have distinct keys, as files if it is large. */
-  Change write(Collection<Row> rows, long position) {
+  Change of(List<Row> rows, long position) {
+    if (rows.isEmpty() || (isSmall(rows) && !tables.filesOnly())) {
+      return new Change.Rows(rows);
+    }
     try (ChangeWriter writer = writer(position)) {
       for (boolean deleted : List.of(true, false)) {
         List<@Nullable Object[]> fields =
@@ -159,10 +164,7 @@ final class Changes {
 
   private void endRun(Map<RowKey, Row> run, List<Change> combined, long position) {
     if (!run.isEmpty()) {
-      combined.add(
-          isSmall(run.values())
-              ? new Change.Rows(List.copyOf(run.values()))
-              : write(run.values(), position));
+      combined.add(of(List.copyOf(run.values()), position));
       run.clear();
     }
   }
@@ -175,8 +177,6 @@ final class Changes {
     }
     return rows.size() <= MAX_LISTED_ROWS && bytes <= MAX_LISTED_BYTES;
   }
-
-  private static final int MAX_LISTED_BYTES = 256 << 10;
 
   /** Roughly, in bytes. */
   static long sizeOf(@Nullable Object[] values) {
@@ -194,6 +194,9 @@ final class Changes {
   }
 
   static long oldestFilePosition(Change change) {
+    if (change instanceof Change.Rows) {
+      return Long.MAX_VALUE;
+    }
     return leaves(change)
         .mapToLong(leaf ->
             leaf instanceof Change.Files files ? files.oldestFilePosition() : Long.MAX_VALUE)

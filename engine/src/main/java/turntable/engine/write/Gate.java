@@ -1,9 +1,9 @@
 package turntable.engine.write;
 
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import turntable.engineapi.Futures;
 import turntable.net.Deadline;
@@ -17,24 +17,27 @@ final class Gate {
   private static final Duration MAX_WAIT_FOR_QUIET = Duration.ofMillis(200);
   private static final long POLL_NANOS = 200_000;
 
-  /**
-   * Owners whose commits are about to be sent, or are on their way through a proxy. Guarded by the
-   * monitor.
-   */
-  private final Set<Long> passing = new HashSet<>();
+  /** Owners whose commits are about to be sent, or are on their way through a proxy. */
+  private final Set<Long> passing = ConcurrentHashMap.newKeySet();
 
-  private long closedBy;
+  /** Changed under the monitor, like {@code reopened}. */
+  private volatile long closedBy;
+
   private CompletableFuture<Void> reopened = CompletableFuture.completedFuture(null);
 
   void enter(long owner) {
-    take(owner, false);
+    passing.add(owner);
+    if (closedBy != 0) {
+      passing.remove(owner);
+      take(owner, false);
+    }
   }
 
   /** Holds other commits back until {@link #leave}, and waits for those that have entered. */
   void close(long owner) {
     take(owner, true);
     Deadline giveUp = Deadline.after(MAX_WAIT_FOR_QUIET);
-    while (!quiet() && !giveUp.passed()) {
+    while (!passing.isEmpty() && !giveUp.passed()) {
       LockSupport.parkNanos(POLL_NANOS);
     }
   }
@@ -62,12 +65,14 @@ final class Gate {
     }
   }
 
-  private synchronized boolean quiet() {
-    return passing.isEmpty();
+  void leave(long owner) {
+    passing.remove(owner);
+    if (closedBy == owner) {
+      reopen(owner);
+    }
   }
 
-  synchronized void leave(long owner) {
-    passing.remove(owner);
+  private synchronized void reopen(long owner) {
     if (closedBy == owner) {
       closedBy = 0;
       reopened.complete(null);

@@ -1,15 +1,16 @@
 package turntable.engine.write;
 
-import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.Collectors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,6 +20,7 @@ import turntable.catalog.api.Outcome;
 import turntable.catalog.api.Part;
 import turntable.engine.run.AgainException;
 import turntable.engine.run.Services;
+import turntable.engineapi.Futures;
 import turntable.table.Change;
 import turntable.table.Row;
 import turntable.table.Snapshot;
@@ -26,10 +28,16 @@ import turntable.table.Snapshot;
 /**
  * A table's newest state as its writer knows it: a committed snapshot, under the chain of commits
  * that are still on their way. Nothing in the snapshot conflicts with the chain, so each new link
- * can be based on it. The monitor guards every mutable field.
+ * can be based on it.
  */
 final class Head {
   private static final Logger LOG = LoggerFactory.getLogger(Head.class);
+
+  /**
+   * A read point may show the writer's own commit just before its outcome arrives. Waiting this
+   * long beats fetching it.
+   */
+  private static final long OUTCOME_WAIT_NANOS = 500_000;
 
   /** What is at a key, and the link that put it there if that may not be committed. */
   record Seen(@Nullable Row row, @Nullable Link link) {}
@@ -50,7 +58,7 @@ final class Head {
 
   /** What one statement has seen of the head. */
   final class Sight {
-    private final long disturbancesAtStart = disturbances();
+    private final long disturbancesAtStart = disturbances.get();
     private @Nullable Link newest;
 
     @Nullable Row find(RowKey key) {
@@ -78,69 +86,71 @@ final class Head {
     }
   }
 
+  private record Committed(Snapshot rows, Version version) {}
+
   private final Services services;
   private final Layout layout;
   private final Changes changes;
-  private final Map<RowKey, Seen> overlay = new HashMap<>();
-  private final Deque<Link> pending = new ArrayDeque<>();
+
+  /** Guards the chain's id and links, and all that disturbs them. */
+  private final BriefLock appending = new BriefLock();
+
+  private final AtomicReference<@Nullable CompletableFuture<Void>> turn = new AtomicReference<>();
+
+  /** Readers take no lock: a link's rows stay here until the snapshot shows them. */
+  private final Map<RowKey, Seen> overlay = new ConcurrentHashMap<>();
+
+  private final Deque<Link> pending = new ConcurrentLinkedDeque<>();
   private final AtomicBoolean settlingSoon = new AtomicBoolean();
-  private Snapshot committed;
-  private long position;
-  private long chain;
-  private long nextLink;
 
   /** Counts the times that a row may have changed other than through the chain. */
-  private long disturbances;
+  private final AtomicLong disturbances = new AtomicLong();
+
+  private volatile Committed committed;
+  private long chain;
+  private long nextLink;
 
   Head(Services services, Layout layout, Changes changes, Version version) {
     this.services = services;
     this.layout = layout;
     this.changes = changes;
-    this.committed = changes.at(version);
-    this.position = version.position();
+    this.committed = new Committed(changes.at(version), version);
     this.chain = services.ids().next();
   }
 
-  synchronized Version version() {
-    return new Version(committed.version(), position);
+  Version version() {
+    return committed.version();
   }
 
-  synchronized boolean quiet() {
+  boolean quiet() {
     return pending.isEmpty();
   }
 
-  private synchronized long disturbances() {
-    return disturbances;
-  }
-
   /** The rows of the chain's links. */
-  synchronized List<Row> pendingRows() {
+  List<Row> pendingRows() {
     return overlay.values().stream().map(Seen::row).filter(Objects::nonNull).toList();
   }
 
   private Seen look(RowKey key) {
-    Snapshot snapshot;
-    synchronized (this) {
-      Seen written = overlay.get(key);
-      if (written != null) {
-        return written;
-      }
-      snapshot = committed;
-    }
-    return new Seen(key.findIn(snapshot), null);
+    Seen written = overlay.get(key);
+    return written != null ? written : new Seen(key.findIn(committed.rows()), null);
   }
 
   /** Sends a commit as the chain's next link, without waiting for the links before it. */
-  synchronized CompletableFuture<Outcome> append(Append append) {
+  CompletableFuture<Outcome> append(Append append) {
+    return appending.call(() -> link(append)).outcome();
+  }
+
+  private Link link(Append append) {
     Sight sight = append.sight();
-    if (sight.disturbancesAtStart != disturbances) {
+    if (sight.disturbancesAtStart != disturbances.get()) {
       boolean sawLostLink =
           sight.newest != null && sight.newest.chain() != chain && !sight.newest.committed();
       if (sawLostLink || !append.expectations().holdIn(key -> look(key).row())) {
         throw AgainException.overtaken();
       }
     }
-    Part part = append.sealer().seal(committed.version(), chain, nextLink);
+    Part part = append.sealer().seal(version().number(), chain, nextLink);
     CompletableFuture<Outcome> outcome =
         services
             .catalog()
@@ -148,9 +158,9 @@ final class Head {
     Link link =
         new Link(
             chain, nextLink++, append.stamp(), append.change(), append.rows().keySet(), outcome);
-    pending.add(link);
     append.rows().forEach((key, row) -> overlay.put(key, new Seen(row, link)));
-    return outcome;
+    pending.add(link);
+    return link;
   }
 
   /**
@@ -158,11 +168,15 @@ final class Head {
    * versions cached.
    */
   void settleSoon() {
-    if (settlingSoon.compareAndSet(false, true)) {
+    if (!settlingSoon.get() && settlingSoon.compareAndSet(false, true)) {
       Thread.startVirtualThread(() -> {
-        settlingSoon.set(false);
         try {
-          settle();
+          inTurn(
+              () -> false,
+              () -> {
+                settlingSoon.set(false);
+                takeInOutcomes();
+              });
         } catch (RuntimeException failure) {
           LOG.debug("The next statement will take in the outcomes", failure);
         }
@@ -172,10 +186,7 @@ final class Head {
 
   /** Waits for the outcomes of the links sent so far, and takes them in. */
   void drain() {
-    Link last;
-    synchronized (this) {
-      last = pending.peekLast();
-    }
+    Link last = pending.peekLast();
     if (last != null) {
       last.outcome().join();
     }
@@ -184,49 +195,66 @@ final class Head {
 
   /** Makes the head at least as new as a version that is known to be committed. */
   void catchUp(Version version) {
-    settle();
-    advanceTo(version);
+    inTurn(
+        () -> version().number() >= version.number() && !isBroken(),
+        () -> {
+          takeInOutcomes();
+          Link next = pending.peek();
+          if (version().number() < version.number()
+              && next != null
+              && Futures.awaitFor(next.outcome(), OUTCOME_WAIT_NANOS)) {
+            takeInOutcomes();
+          }
+          advanceTo(version);
+        });
+  }
+
+  private boolean isBroken() {
+    Link next = pending.peek();
+    return next != null && next.outcome().isDone() && !next.committed();
   }
 
   void settle() {
-    for (Version gap = settleUntilGap(); gap != null; gap = settleUntilGap()) {
-      advanceTo(gap);
+    inTurn(pending::isEmpty, this::takeInOutcomes);
+  }
+
+  /**
+   * Moves the snapshot, one thread at a time. Waiters wake together, as one turn usually does the
+   * work of them all.
+   */
+  private void inTurn(BooleanSupplier needless, Runnable work) {
+    while (!needless.getAsBoolean()) {
+      CompletableFuture<Void> mine = new CompletableFuture<>();
+      CompletableFuture<Void> another = turn.compareAndExchange(null, mine);
+      if (another == null) {
+        try {
+          work.run();
+          return;
+        } finally {
+          turn.set(null);
+          mine.complete(null);
+        }
+      }
+      another.join();
     }
   }
 
-  /** Returns the version that must be read before the next link can be taken in. */
-  private synchronized @Nullable Version settleUntilGap() {
-    Version reached = version();
-    Version gap = null;
+  private void takeInOutcomes() {
     for (Link link = pending.peek();
         link != null && link.outcome().isDone();
         link = pending.peek()) {
       if (!(link.outcome().join() instanceof Outcome.Committed outcome)) {
-        endChain();
-        break;
+        appending.run(this::endChain);
+        return;
       }
       Version version = new Version(outcome.versions()[0], outcome.position());
-      if (version.number() > reached.number() + 1) {
-        gap = new Version(version.number() - 1, version.position());
-        break;
-      }
-      if (version.number() > reached.number()) {
+      advanceTo(new Version(version.number() - 1, version.position()));
+      if (version().number() < version.number()) {
         changes.committed(version, link.change());
-        reached = version;
+        committed = new Committed(changes.at(version), version);
       }
-      forget(pending.remove());
+      forget(link);
     }
-    if (reached.number() > committed.version()) {
-      try {
-        moveTo(changes.at(reached), reached);
-      } catch (RuntimeException failure) {
-        // The catalog does not check a chain against itself, so it must not go on without those
-        // links.
-        endChain();
-        throw failure;
-      }
-    }
-    return gap;
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -234,37 +262,33 @@ final class Head {
     for (RowKey key : link.keys()) {
       overlay.computeIfPresent(key, (_, seen) -> seen.link() == link ? null : seen);
     }
+    if (pending.peek() == link) {
+      pending.remove();
+    }
   }
 
+  /** Moves past commits that may be another writer's. */
   private void advanceTo(Version version) {
     if (version().number() >= version.number()) {
       return;
     }
-    Snapshot newer = changes.at(version);
-    synchronized (this) {
-      if (committed.version() < version.number()) {
-        if (!pending.isEmpty() && chainConflictsThrough(version)) {
-          endChain();
-        }
-        moveTo(newer, version);
-        disturbances++;
+    Committed newer = new Committed(changes.at(version), version);
+    appending.run(() -> {
+      if (!pending.isEmpty() && chainConflictsThrough(version)) {
+        endChain();
       }
-    }
+      committed = newer;
+      disturbances.incrementAndGet();
+    });
   }
 
   private boolean chainConflictsThrough(Version version) {
-    Set<Long> ownStamps = pending.stream().map(Link::stamp).collect(Collectors.toSet());
     return changes.anyBetween(
-        committed.version(),
+        version().number(),
         version,
         row ->
-            !ownStamps.contains(row.stamp())
-                && layout.keys(row).stream().anyMatch(overlay::containsKey));
-  }
-
-  private void moveTo(Snapshot snapshot, Version version) {
-    committed = snapshot;
-    position = Math.max(position, version.position());
+            layout.keys(row).stream().anyMatch(overlay::containsKey)
+                && pending.stream().noneMatch(link -> link.stamp() == row.stamp()));
   }
 
   /**
@@ -276,6 +300,6 @@ final class Head {
     overlay.clear();
     chain = services.ids().next();
     nextLink = 0;
-    disturbances++;
+    disturbances.incrementAndGet();
   }
 }

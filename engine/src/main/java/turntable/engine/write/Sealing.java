@@ -44,8 +44,12 @@ final class Sealing {
     boolean listed =
         expectations.keys().size() <= MAX_LISTED_KEYS
             && parts.stream().allMatch(part -> part.kind() == StagedPart.Kind.ROWS);
-    // These are held already, unless the table has changed writers.
-    expectations.keys().forEach(key -> locking.acquire(key, true));
+    // These are held already, unless the table has changed writers. Waiting then could only end in
+    // a
+    // conflict, or in a deadlock that the clients' own order of locking does not have.
+    if (!expectations.keys().stream().allMatch(key -> locking.acquire(key, false))) {
+      throw lostLock();
+    }
     long transaction = locking.transaction().id();
     Version base;
     if (listed) {

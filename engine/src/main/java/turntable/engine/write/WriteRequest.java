@@ -146,8 +146,7 @@ final class WriteRequest {
     }
     LockedRows.Effect effect = rows.effect();
     boolean small = Changes.isSmall(effect.rows());
-    Change change =
-        small ? new Change.Rows(effect.rows()) : run.changes().write(effect.rows(), run.position());
+    Change change = run.changes().of(effect.rows(), run.position());
     if (locking == null) {
       return now(
           new Reply.Written(changed.size(), returned, run.stageAlone(change, effect.rowDelta())));
@@ -230,7 +229,7 @@ final class WriteRequest {
                         chain,
                         link,
                         keys,
-                        Long.MAX_VALUE,
+                        Changes.oldestFilePosition(change),
                         effect.rowDelta(),
                         operation,
                         run.execution().statement().shape(),

@@ -139,9 +139,7 @@ final class Committing {
       return switch (exchange.await(never, patience)) {
         case Reply.Sealed(Part part) -> part;
         case Reply.Again _ -> null;
-        case Reply.Failed failed
-            when failed.state() == SqlState.SERIALIZATION_FAILURE
-                || failed.state() == SqlState.DEADLOCK_DETECTED ->
+        case Reply.Failed failed when failed.state() == SqlState.SERIALIZATION_FAILURE ->
             throw new LockLostException(
                 Patience.refusal(failed.message())
                     .with('D', "The transaction lost its locks when the table changed writers."));

@@ -103,6 +103,7 @@ final class Exchange {
    */
   Reply await(Cancellation cancellation, Patience patience) {
     while (!Futures.awaitFor(reply, SLICE_NANOS)) {
+      patience.leavePlace();
       if (cancellation.cancelled()) {
         cancel();
       }

@@ -56,6 +56,7 @@ public final class FleetDispatcher implements Dispatcher {
             self,
             new Nodes(transport, catalog),
             new OpenWork(transport),
+            new Admission(Admission.Limits.DEFAULT),
             onBlocker);
   }
 

@@ -25,6 +25,7 @@ record Links(
     Address self,
     Nodes nodes,
     OpenWork open,
+    Admission admission,
     Consumer<Blocker> onBlocker) {
   /** A commit that takes longer is resolved, while there is time left to do so. */
   private static final Duration COMMIT_WAIT = Duration.ofSeconds(4);

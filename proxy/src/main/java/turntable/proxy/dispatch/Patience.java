@@ -3,6 +3,7 @@ package turntable.proxy.dispatch;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 import turntable.net.Deadline;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -27,6 +28,21 @@ final class Patience {
 
   private Deadline deadline = Deadline.after(ALLOWANCE);
   private int retries;
+  private @Nullable Admission admitted;
+
+  /** Waits for a place at the engines, which is held until {@link #leavePlace}. */
+  void takePlace(Admission admission) {
+    admission.enter(deadline);
+    admitted = admission;
+  }
+
+  /** For when the statement ends, or turns out not to be short. */
+  void leavePlace() {
+    if (admitted != null) {
+      admitted.leave();
+      admitted = null;
+    }
+  }
 
   Deadline deadline() {
     return deadline;
@@ -67,6 +83,7 @@ final class Patience {
       return false;
     }
     if (++retries > FREE_RETRIES) {
+      leavePlace();
       long most = FIRST_BACKOFF_NANOS << Math.min(retries - FREE_RETRIES, MAX_DOUBLINGS);
       LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(most / 2, most));
     }

@@ -65,6 +65,9 @@ final class Reading {
     links.open().open(owner, scope.snapshot().position());
     Result result = null;
     try {
+      if (scope.refusable()) {
+        patience.takePlace(links.admission());
+      }
       while (result == null) {
         invocation.cancellation().throwIfCancelled();
         if (attempts.isEmpty() && !startAttempt(owner)) {
@@ -75,6 +78,7 @@ final class Reading {
       }
       return result;
     } finally {
+      patience.leavePlace();
       attempts.forEach(attempt -> attempt.exchange().cancel());
       if (!(result instanceof StreamedResult)) {
         links.open().close(owner);
@@ -89,6 +93,7 @@ final class Reading {
             : CompletableFuture.anyOf(
                 attempts.get(0).exchange().reply(), attempts.get(1).exchange().reply());
     if (!Futures.awaitFor(any, Exchange.SLICE_NANOS)) {
+      patience.leavePlace();
       attempts.forEach(attempt -> attempt.exchange().tend());
       if (attempts.size() == 1
           && attempts.getFirst().exchange().silentNanos() >= HEDGE_AFTER_NANOS) {

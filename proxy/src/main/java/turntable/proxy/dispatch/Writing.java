@@ -15,7 +15,6 @@ import turntable.engineapi.Draft;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.StagedPart;
-import turntable.engineapi.StatementText;
 import turntable.net.RpcException;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -55,12 +54,19 @@ final class Writing {
   /** With {@code lone}, the writer may commit the change itself. */
   Done run(Owner owner, boolean lone) {
     owner.open(scope.snapshot().position());
-    while (true) {
-      invocation.cancellation().throwIfCancelled();
-      Done done = attempt(owner, lone);
-      if (done != null) {
-        return done;
+    try {
+      if (scope.refusable() && draft == null && supplies == null) {
+        patience.takePlace(links.admission());
       }
+      while (true) {
+        invocation.cancellation().throwIfCancelled();
+        Done done = attempt(owner, lone);
+        if (done != null) {
+          return done;
+        }
+      }
+    } finally {
+      patience.leavePlace();
     }
   }
 
@@ -95,7 +101,7 @@ final class Writing {
       links.open().startSupplying(id, supplies);
     }
     Exchange exchange = owner.send(node, id, write);
-    Reply reply = await(exchange, id, commitId, shipment);
+    Reply reply = await(exchange, id, commitId);
     if (lone
         && !exchange.reply().isCompletedExceptionally()
         && !(reply instanceof Reply.Written written && written.staged() != null)) {
@@ -128,7 +134,7 @@ final class Writing {
   }
 
   /** Waits for a reply that leaves no doubt about a commit. */
-  private Reply await(Exchange exchange, long id, @Nullable CommitId commitId, Shipment shipment) {
+  private Reply await(Exchange exchange, long id, @Nullable CommitId commitId) {
     try {
       Reply reply = exchange.await(invocation.cancellation(), patience);
       if (!(reply instanceof Reply.InDoubt(Reply.Written answer))) {
@@ -142,7 +148,7 @@ final class Writing {
           && failure.reason() != RpcException.Reason.NOT_SENT
           && exchange.mayCommit()
           && links.resolve(commitId, patience) instanceof Outcome.Committed committed) {
-        return recall(committed, shipment);
+        return recall(committed);
       }
       return new Reply.Again(Reply.Why.UNAVAILABLE);
     } finally {
@@ -156,21 +162,16 @@ final class Writing {
   /**
    * The write committed, but its writer died before it answered. Any node can read the answer back.
    */
-  private Reply recall(Outcome.Committed committed, Shipment sent) {
+  private Reply recall(Outcome.Committed committed) {
     do {
-      Shipment shipment = sent;
-      Member node =
-          links
-              .nodes()
-              .writer(
-                  sent.text().dialect() instanceof StatementText.Spark ? Engine.B : Engine.A,
-                  table.id());
+      Shipment shipment = statement.forA();
+      Member node = links.nodes().writer(Engine.A, table.id());
       if (node == null) {
-        shipment = statement.forA();
-        node = links.nodes().writer(Engine.A, table.id());
+        shipment = statement.forB(invocation.zone()).shipment();
+        node = links.nodes().writer(Engine.B, table.id());
       }
-      if (node == null) {
-        break;
+      if (node == null || shipment == null) {
+        continue;
       }
       long id = links.newId();
       Request.Recall recall =
