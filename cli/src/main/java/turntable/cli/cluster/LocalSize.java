@@ -12,7 +12,7 @@ public final class LocalSize {
   private static final String LOOPBACK = "127.0.0.1";
 
   /** The rest is left for the page cache and for clients. */
-  private static final double MEMORY_SHARE = 0.7;
+  private static final double MEMORY_SHARE = 0.5;
 
   private static final int LEAST_MB = 256;
 
@@ -35,7 +35,7 @@ public final class LocalSize {
       names = "--memory",
       paramLabel = "MB",
       description =
-          "Heap for all nodes of a new cluster together; 0 for 70%% of this machine's memory.")
+          "Heap for all nodes of a new cluster together; 0 for half of this machine's memory.")
   long memoryMb;
 
   private record Group(Role role, int count, int memoryWeight) {}

@@ -10,6 +10,9 @@ public final class NodeLauncher {
   private static final List<String> JVM_OPTIONS =
       List.of(
           "-XX:+UseZGC",
+          // Left to itself this collector fills the whole heap before it runs, and keeps it.
+          "-XX:ZCollectionIntervalMinor=1",
+          "-XX:ZUncommitDelay=30",
           "-XX:+UseCompactObjectHeaders",
           "-XX:+ExitOnOutOfMemoryError",
           "-XX:-UsePerfData",

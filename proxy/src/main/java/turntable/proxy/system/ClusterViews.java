@@ -46,6 +46,7 @@ record ClusterViews(Catalog catalog, Dispatcher dispatcher) {
             .with("epoch", c -> c.version().epoch())
             .with("computed_epoch", c -> c.version().computedEpoch())
             .with("position", c -> c.version().position())
+            .with("shape", c -> c.version().shape())
             .with("committed_at", c -> c.version().timeMillis() * 1000));
     add.accept(
         "engines",
