@@ -1,0 +1,97 @@
+-- One statement to a line, over the tables of edge-values.sql. Writes are rolled back.
+SELECT * FROM t JOIN u USING (id, b) ORDER BY id
+SELECT id, k FROM (SELECT id, k FROM t) x NATURAL FULL JOIN (SELECT id, g AS k FROM u) y ORDER BY 1, 2
+SELECT j.id, count(*) FROM (t LEFT JOIN u USING (id)) j GROUP BY 1 ORDER BY 1
+SELECT FROM t
+SELECT id, s, n FROM t GROUP BY id ORDER BY id
+SELECT id, s, grouping(b) FROM t GROUP BY id, ROLLUP (b) ORDER BY 1, 3
+SELECT 'x' AS tag, count(*) FROM t GROUP BY ROLLUP (1) ORDER BY 1
+SELECT count(*) FROM t WHERE false GROUP BY ()
+SELECT k, b, count(*) FROM u WHERE false GROUP BY GROUPING SETS ((k), (), ())
+SELECT k, b FROM u GROUP BY DISTINCT ROLLUP (k, b), ROLLUP (k) ORDER BY 1, 2
+SELECT 1 FROM t HAVING true
+SELECT k, (SELECT max(u.id) + count(*) FROM t WHERE t.k = u.k) FROM u GROUP BY k ORDER BY 1
+SELECT k, sum(sum(id)) OVER (ORDER BY k), rank() OVER (ORDER BY count(*)) FROM u GROUP BY k ORDER BY 1
+SELECT string_agg(DISTINCT v, ',' ORDER BY v DESC), array_agg(DISTINCT k ORDER BY k) FROM u
+SELECT id, sum(k) OVER w, sum(k) OVER (w ROWS 1 PRECEDING), count(*) OVER p FROM u WINDOW p AS (PARTITION BY b), w AS (p ORDER BY id) ORDER BY id
+SELECT id, lag(k, h) OVER (ORDER BY id), lead(n, -1, 0) OVER (ORDER BY id) FROM u ORDER BY id
+SELECT sum(k) OVER (ORDER BY id ROWS -1 PRECEDING) FROM t
+SELECT k FROM u ORDER BY k FETCH FIRST 2 ROWS WITH TIES
+SELECT id FROM t ORDER BY id LIMIT (SELECT max(k) FROM u) OFFSET NULL
+SELECT id FROM t LIMIT -1
+SELECT 'a', NULL, id FROM t ORDER BY n DESC, id LIMIT 2.5
+SELECT DISTINCT ON (k % 2, b) k % 2, b FROM u
+SELECT NULL UNION SELECT 1 UNION ALL SELECT 2.50 UNION SELECT '3' ORDER BY 1
+(SELECT id FROM t ORDER BY id LIMIT 2) EXCEPT (SELECT id FROM u ORDER BY id LIMIT 1) UNION ALL VALUES (7) ORDER BY 1
+VALUES (1, 'a'), (2.5, NULL) ORDER BY -column1
+SELECT * FROM (VALUES (1, date '2024-01-01'), (2, '2024-02-02')) v(a, b) WHERE a > 1
+SELECT t.id, v.* FROM t, LATERAL (VALUES (t.k), (t.h)) v(x) ORDER BY 1, 2
+WITH c AS (SELECT random() AS r) SELECT a.r = b.r FROM c a, c b
+WITH c AS (SELECT k FROM u) SELECT id, (SELECT count(*) FROM c WHERE c.k = t.k) FROM t ORDER BY id
+SELECT id, (WITH c AS (SELECT k FROM u WHERE u.id > t.id) SELECT count(*) FROM c a, c b WHERE a.k = b.k) FROM t ORDER BY id
+WITH RECURSIVE r(i, p) AS (SELECT 1, ARRAY[1] UNION ALL SELECT i + 1, p || (i + 1) FROM r WHERE NOT 4 = ANY (p)) SELECT * FROM r ORDER BY i
+WITH RECURSIVE r(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM r) SELECT * FROM r LIMIT 3
+WITH RECURSIVE a AS (SELECT i * 2 AS j FROM b), b(i) AS (VALUES (1) UNION SELECT (i + 1) % 3 FROM b) SELECT * FROM a ORDER BY 1
+SELECT id, (k, s) IN ((1, 'a'), (2, NULL)), (k, h) < (1, 2), (k, h) IS DISTINCT FROM (1, 1), (k, h) IS NULL, (k, h) IS NOT NULL FROM u ORDER BY id
+SELECT id, (k, h) = (SELECT k, h FROM u WHERE u.id = t.id), (k, h) < ALL (SELECT k, h FROM u WHERE id > 8), s LIKE ANY (SELECT s || '%' FROM u WHERE id > 8) FROM t ORDER BY id
+SELECT id, k BETWEEN SYMMETRIC 3 AND 0, k = ANY (ARRAY[1, h]), v = ANY ('{A,ab}'), n > ALL ('{0,1}'), k <> ALL (ARRAY[]::int[]) FROM t ORDER BY id
+SELECT ARRAY(SELECT s FROM u ORDER BY id DESC LIMIT 3), ARRAY(SELECT k FROM u WHERE false), (ARRAY[1, 2, 3])[2:], (ARRAY[1, 2, 3])[:2], ARRAY['1', '2']::int[]
+SELECT count(u), count(DISTINCT (u.k, u.b)) FROM t LEFT JOIN u ON u.id = t.id + 5
+SELECT (x.r).f1, (x.r).* FROM (SELECT ROW(id, s) AS r FROM t) x ORDER BY 1
+SELECT ROW(id, s, n), ROW(x.*) FROM (SELECT id, s, n FROM t) x ORDER BY id
+SELECT id, generate_series(1, k) AS g FROM u ORDER BY 1, 2
+SELECT generate_series(1, 3), unnest(ARRAY['a', 'b'])
+SELECT k, generate_series(1, count(*)) FROM u GROUP BY k ORDER BY 1, 2
+SELECT * FROM unnest(ARRAY[1, 2], ARRAY['a']) WITH ORDINALITY x(a, b, n) ORDER BY n
+SELECT id, w.* FROM t LEFT JOIN unnest(string_to_array(s, ',')) WITH ORDINALITY w ON true ORDER BY 1, 3
+SELECT * FROM abs(-1) a, ROWS FROM (generate_series(1, 2), lower('A')) b ORDER BY 2
+SELECT day::date FROM generate_series(date '2024-02-27', '2024-03-01', '1 day') day ORDER BY 1
+SELECT count(*) FROM (SELECT CASE floor(random() * 3) WHEN 0 THEN 'a' WHEN 1 THEN 'b' WHEN 2 THEN 'c' END AS c FROM generate_series(1, 200)) x WHERE c IS NULL
+SELECT id, CASE WHEN id > 100 THEN 'x'::text::int ELSE id END FROM t WHERE id < 0 OR true ORDER BY id
+SELECT interval '1' day, interval '1:30' minute to second, '1.55'::interval(1), make_interval(days => 2, mins => 3)
+SELECT s COLLATE "C" OPERATOR(pg_catalog.~) '^a', pg_catalog.length(s)::pg_catalog.int8, int8(k), text(k) FROM t ORDER BY id
+SELECT (d, d + 3) OVERLAPS (date '2024-03-01', date '2024-04-01'), overlay(s PLACING 'X' FROM 2), s LIKE '!_%' ESCAPE '!', s SIMILAR TO '(a|S)%' FROM t ORDER BY id
+SELECT id, s FROM t WHERE k > 0 ORDER BY n DESC LIMIT 2 FOR UPDATE
+SELECT t.id, u.id FROM t JOIN u ON u.k = t.k ORDER BY 1, 2 FOR UPDATE OF u
+SELECT id FROM t WHERE k = 3000000000 OR g = -250 OR n = '33.330' OR h = 7.0 OR v = 'much too long' ORDER BY id
+SELECT id FROM t WHERE id = '1x'
+INSERT INTO u VALUES (1) ON CONFLICT (s) DO NOTHING
+INSERT INTO u VALUES (20, 1.5), (21, '2'), (22, DEFAULT) RETURNING id, k
+INSERT INTO u (id, v) VALUES (20, 'much too long')
+INSERT INTO u (id, s) VALUES (generate_series(20, 22), 'a')
+INSERT INTO u (id, d, s) SELECT id + 20, '2024-01-01', NULL FROM t ORDER BY id LIMIT 2
+INSERT INTO u (id, k) VALUES (2, 5), (20, 6) ON CONFLICT ON CONSTRAINT u_pkey DO UPDATE SET (k, s) = (excluded.k, (SELECT max(s) FROM t)) WHERE u.k IS NULL RETURNING *
+WITH c AS (SELECT id, k FROM t) UPDATE u SET k = c.k FROM c WHERE c.id = u.id RETURNING c.*, u.h, (SELECT count(*) FROM c)
+UPDATE u SET (k, s) = (SELECT k, s FROM t WHERE t.id = u.id + 3)
+UPDATE u SET k = (SELECT max(k) FROM u) + id RETURNING (SELECT max(k) FROM u)
+DELETE FROM u USING t WHERE t.id = u.k RETURNING t.s, u.id
+MERGE INTO u USING t ON u.k = 1 WHEN MATCHED THEN UPDATE SET s = t.s
+MERGE INTO u USING (VALUES (2, 'x'), (3, 'y'), (30, 'z'), (31, NULL)) v(i, s) ON u.id = v.i WHEN MATCHED AND u.k = 1 THEN DO NOTHING WHEN MATCHED THEN UPDATE SET s = v.s WHEN NOT MATCHED AND v.s IS NOT NULL THEN INSERT (id, s) VALUES (i, s)
+SELECT unnest(string_to_array(s, ',')) AS part, count(*), generate_series(1, 2) FROM t GROUP BY 1 ORDER BY 1, 3
+SELECT generate_series(1, generate_series(1, 3)), generate_series(5, 6)
+SELECT ARRAY[[1, 2], [3, k]], (ARRAY[ARRAY[1, 2], ARRAY[3, 4]])[2][1], ARRAY[['1']]::int[], 3 = ANY (ARRAY[[1], [3]]) FROM t ORDER BY id
+SELECT id, count(*) OVER (ORDER BY g RANGE BETWEEN 5 PRECEDING AND 5 FOLLOWING) FROM e ORDER BY id
+SELECT id FROM e WHERE NOT NULL > k * 2
+UPDATE u SET s = 'taken' WHERE id IN (SELECT id FROM u WHERE k > 0 ORDER BY id LIMIT 2 FOR UPDATE SKIP LOCKED) RETURNING id
+DELETE FROM u WHERE id = (SELECT x.id FROM u x ORDER BY n, id LIMIT 1 FOR UPDATE) RETURNING *
+WITH next AS (SELECT * FROM u WHERE b ORDER BY id LIMIT 1 FOR UPDATE NOWAIT) UPDATE u SET k = next.h FROM next WHERE next.id = u.id
+WITH next AS (SELECT id FROM u ORDER BY id LIMIT 3 FOR UPDATE SKIP LOCKED) DELETE FROM u WHERE id IN (SELECT id FROM next)
+WITH w AS (INSERT INTO u (id) VALUES (2), (40) ON CONFLICT DO NOTHING RETURNING id) SELECT id, true FROM w UNION ALL SELECT id, false FROM u WHERE id IN (2, 40)
+WITH w AS (DELETE FROM u WHERE false RETURNING n) SELECT count(*), sum(n) FROM w
+WITH c AS (SELECT id FROM t WHERE b), w AS (UPDATE u SET k = 9 FROM c WHERE c.id = u.id RETURNING u.id, u.k) SELECT * FROM w a JOIN w b USING (k) JOIN c ON c.id = a.id
+WITH w AS (DELETE FROM u WHERE b) SELECT 1
+
+-- Defaults, checks, identities and views.
+CREATE TABLE orders (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, qty int DEFAULT 1 CHECK (qty > 0), code text UNIQUE, wait interval hour, CONSTRAINT short CHECK (length(code) < 3))
+INSERT INTO orders DEFAULT VALUES RETURNING *
+INSERT INTO orders (code) SELECT DISTINCT s FROM u ORDER BY s DESC
+INSERT INTO orders (id, wait) VALUES (DEFAULT, '2') RETURNING *
+INSERT INTO orders (id) VALUES (1)
+INSERT INTO orders (id) OVERRIDING SYSTEM VALUE VALUES (100)
+INSERT INTO orders (id) OVERRIDING USER VALUE VALUES (100)
+INSERT INTO orders (qty) VALUES (0)
+INSERT INTO orders (code) VALUES ('a'), ('a')
+UPDATE orders SET id = 5
+CREATE VIEW totals (key, total) AS SELECT k, sum(n) FROM u GROUP BY k
+CREATE VIEW large AS WITH x AS (SELECT * FROM totals) SELECT * FROM x WHERE total > 0
+SELECT a.key, b.total FROM totals a LEFT JOIN large b USING (key) ORDER BY 1
