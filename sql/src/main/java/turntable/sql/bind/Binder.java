@@ -33,16 +33,11 @@ public final class Binder {
    */
   public static BoundStatement bind(
       Statement.Plannable statement, Namespace namespace, List<SqlType> declared) {
-    Binding binding = new Binding(namespace, declared);
-    Scope scope = Scope.root(binding);
-    return switch (statement) {
-      case Query query ->
-          query.locking().isEmpty()
-              ? QueryBinder.outermost(query, scope)
-              : LockBinder.bind(query, scope);
-      case Modification modification -> binding.write(write(modification, scope));
-    };
-  }
+    return Binding.run(namespace, declared, scope -> switch (statement) {
+case Query query -> query.locking().isEmpty() ? QueryBinder.outermost(query, scope) : LockBinder.bind(query, scope);
+case Modification modification -> scope.binding().write(write(modification, scope));
+});
+}
 
   static Program.Write<Plan> write(Modification modification, Scope scope) {
     return switch (modification) {
@@ -68,8 +63,7 @@ public final class Binder {
    */
   public static BoundStatement bindInsertInto(
       Relation table, Query query, Namespace namespace, List<SqlType> declared) {
-    Binding binding = new Binding(namespace, declared);
-    return binding.write(InsertBinder.fill(table, query, Scope.root(binding)));
+    return Binding.run(namespace, declared, scope -> scope.binding().write(InsertBinder.fill(table, query, scope)));
   }
 
   /**

@@ -1,5 +1,7 @@
 package turntable.sql.bind;
 
+import java.util.function.Function;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -32,7 +34,9 @@ final class Binding {
   private final Map<Expr, List<Column>> recordFields = new HashMap<>();
   private Volatility volatility = Volatility.IMMUTABLE;
   private @Nullable Claim claim;
-  private int nextId;
+  private boolean marksRows;
+private boolean wantsMarks;
+private int nextId;
   private int depth;
   private int expressions;
 
@@ -44,7 +48,25 @@ final class Binding {
     this.parameters = new Parameters(declared);
   }
 
-  Slots slots() {
+  /** Binds a statement, a second time if it turns out to need {@link #marksRows}. */
+static BoundStatement run(Namespace namespace, List<SqlType> declared, Function<Scope, BoundStatement> statement) {
+Binding first = new Binding(namespace, declared);
+BoundStatement bound = statement.apply(Scope.root(first));
+if (!first.wantsMarks) { return bound; }
+Binding second = new Binding(namespace, declared);
+second.marksRows = true;
+return statement.apply(Scope.root(second));
+}
+
+/** Whether each item of FROM carries a column that is never NULL, by which its rows can be told from an outer join's padding. Few statements need it. */
+boolean marksRows() { return marksRows; }
+
+void wantMarks() {
+if (marksRows) { throw SqlException.unsupported("the whole row of a function or a join on the optional side of an outer join"); }
+wantsMarks = true;
+}
+
+Slots slots() {
     return slots;
   }
 

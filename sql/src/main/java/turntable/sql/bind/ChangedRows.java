@@ -55,7 +55,7 @@ final class ChangedRows {
     Scope inner =
         scope.with(Range.concat(List.of(target.range(row, scope)), others)).in(Clause.RETURNING);
     List<Field> fields =
-        SelectList.bind(items, inner).stream()
+        SelectList.bind(items, inner).items().stream()
             .map(field -> new Field(field.name(), Coercions.typed(binding, field.value())))
             .toList();
     List<Column> needed =

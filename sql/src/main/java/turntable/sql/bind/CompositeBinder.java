@@ -1,5 +1,7 @@
 package turntable.sql.bind;
 
+import java.util.stream.Stream;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -62,21 +64,32 @@ final class CompositeBinder {
   }
 
   static Expr subscript(Subscript subscript, Scope scope) {
-    Deque<Expr> arguments = new ArrayDeque<>();
-    Expression base = subscript;
-    for (; base instanceof Subscript inner; base = inner.array()) {
-      arguments.addFirst(index(inner.index(), scope));
-    }
-    arguments.addFirst(subscripted(base, scope));
-    return CallBinder.scalar(scope.binding(), "[]", List.copyOf(arguments));
-  }
+    Deque<Expression> indexes = new ArrayDeque<>();
+Expression base = subscript;
+for (; base instanceof Subscript inner; base = inner.array()) { indexes.addFirst(inner.index()); }
+Expr container = subscripted(base, scope);
+if (!container.type().array()) {
+Expr path = CallBinder.scalar(scope.binding(), "array", indexes.stream().map(index -> jsonStep(index, scope)).toList());
+return ExpressionBinder.operator(scope.binding(), "#>", List.of(container, path));
+}
+return CallBinder.scalar(scope.binding(), "[]", Stream.concat(Stream.of(container), indexes.stream().map(index -> index(index, scope))).toList());
+}
+
+private static Expr jsonStep(Expression index, Scope scope) {
+Expr step = scope.typed(index);
+if (Stream.of(SqlType.TEXT, SqlType.INT4).allMatch(type -> Casts.find(step.type(), type, Casts.Context.IMPLICIT) == null)) {
+throw new SqlException(SqlState.DATATYPE_MISMATCH, "subscript type " + Coercions.name(step.type()) + " is not supported");
+}
+return Coercions.convert(scope.binding(), step, SqlType.TEXT, Casts.Context.EXPLICIT);
+}
 
   static Expr slice(Slice slice, Scope scope) {
+Expr array = subscripted(slice.array(), scope);
+if (!array.type().array()) { throw new SqlException(SqlState.DATATYPE_MISMATCH, "jsonb subscript does not support slices"); }
     return CallBinder.scalar(
         scope.binding(),
         "[:]",
-        List.of(
-            subscripted(slice.array(), scope),
+        List.of(array,
             slice.lower() == null ? Coercions.int4(Integer.MIN_VALUE) : index(slice.lower(), scope),
             slice.upper() == null
                 ? Coercions.int4(Integer.MAX_VALUE)
@@ -88,10 +101,7 @@ final class CompositeBinder {
       throw SqlException.unsupported("a slice of several dimensions");
     }
     Expr array = scope.bind(expression);
-    if (array.type().array()) {
-      return array;
-    }
-    if (array.type().kind() == TypeKind.JSONB || array.type().kind() == TypeKind.NAME) {
+    if (array.type().array() || array.type().kind() == TypeKind.JSONB) { return array; } if ( array.type().kind() == TypeKind.NAME) {
       throw SqlException.unsupported("a subscript on type " + Coercions.name(array.type()));
     }
     throw new SqlException(
@@ -126,8 +136,8 @@ final class CompositeBinder {
       return row;
     }
     if (whole.witness() == null) {
-      throw SqlException.unsupported(
-          "the whole row of the optional side of an outer join, unless it is a table with a NOT NULL column,");
+      binding.wantMarks();
+return row;
     }
     Expr optional =
         new Expr.Case(

@@ -90,7 +90,7 @@ final class ExpressionBinder {
       case QuantifiedArray quantified -> ComparisonBinder.quantified(quantified, scope);
       case QuantifiedQuery quantified -> SubqueryBinder.quantified(quantified, scope);
       case Subquery subquery -> SubqueryBinder.scalar(subquery.query(), scope);
-      case ExistsQuery exists -> new Expr.Exists(SubqueryBinder.query(exists.query(), scope));
+      case ExistsQuery exists -> SubqueryBinder.exists(exists.query(), scope);
       case ArrayQuery array -> SubqueryBinder.array(array.query(), scope);
       case ArrayOf array -> CompositeBinder.array(array, null, scope);
       case RowOf row -> CompositeBinder.row(row, scope);

@@ -31,8 +31,7 @@ final class SelectBinder {
   Plan bind(List<Field> carried) {
     Block block = scope.block();
     WindowBinder.define(select.windows(), scope);
-    List<Field> items = SelectList.bind(select.items(), scope);
-    SelectList list = new SelectList(items, scope);
+    SelectList list = SelectList.bind(select.items(), scope);
     Plan plan = scope.filter(from, select.where());
     Expr having =
         select.having() == null ? null : scope.in(Clause.HAVING).condition(select.having());

@@ -1,5 +1,11 @@
 package turntable.sql.bind;
 
+import turntable.sql.plan.Exprs;
+import java.util.HashMap;
+import java.util.Map;
+import turntable.sql.syntax.Spelling;
+import java.util.TreeMap;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -41,16 +47,21 @@ final class SelectList {
   private final int visible;
   private final Scope scope;
 
-  SelectList(List<Field> items, Scope scope) {
+  /** The written form of each item that holds a subquery. Two bindings of one never come out equal, as each makes columns of its own. */
+private final Map<Integer, Expression> withSubqueries = new TreeMap<>();
+
+SelectList(List<Field> items, Scope scope) {
     this.items = new ArrayList<>(items);
     this.visible = items.size();
     this.scope = scope;
   }
 
-  static List<Field> bind(List<Query.Item> written, Scope scope) {
-    List<Field> items = new ArrayList<>();
+  static SelectList bind(List<Query.Item> written, Scope scope) {
+List<Field> items = new ArrayList<>();
+Map<Integer, Expression> single = new HashMap<>();
     for (Query.Item item : written) {
       List<Field> fields = expand(item.value(), scope);
+if (!isStar(item.value())) { single.put(items.size(), item.value()); }
       items.addAll(
           item.alias() == null || isStar(item.value())
               ? fields
@@ -61,10 +72,16 @@ final class SelectList {
             "target lists can have at most " + StatementLimits.MAX_COLUMNS + " entries");
       }
     }
-    return items;
-  }
+    SelectList list = new SelectList(items, scope);
+single.forEach(list::noteSpelling);
+return list;
+}
 
-  private static boolean isStar(Expression expression) {
+private void noteSpelling(int item, Expression written) {
+if (Exprs.any(items.get(item).value(), node -> Exprs.subquery(node) != null)) { withSubqueries.put(item, written); }
+}
+
+private static boolean isStar(Expression expression) {
     return expression instanceof Star
         || (expression instanceof FieldOf access && access.field() == null);
   }
@@ -171,19 +188,20 @@ final class SelectList {
     Expr value = scope.bind(entry);
     index = Field.values(items).indexOf(value);
     if (index < 0) {
-      items.add(new Field(NO_NAME, value));
-    }
+items.add(new Field(NO_NAME, value));
+noteSpelling(items.size() - 1, entry);
+}
     return index >= 0 ? index : items.size() - 1;
   }
 
-  /** The item that a bare name or a number stands for, or -1. */
+  /** The item that a bare name, a number or a repeated subquery stands for, or -1. */
   int byNameOrNumber(Expression entry, String clause) {
     if (entry instanceof Literal literal) {
       return byNumber(literal, clause);
     }
     if (!(entry instanceof ColumnName(var parts, var position)) || parts.size() > 1) {
-      return -1;
-    }
+return withSubqueries.entrySet().stream().filter(item -> Spelling.same(item.getValue(), entry)).mapToInt(Map.Entry::getKey).findFirst().orElse(-1);
+}
     int found = -1;
     for (int i = visible - 1; i >= 0; i--) {
       if (items.get(i).name().equals(parts.getFirst())) {
