@@ -29,8 +29,8 @@ final class Simplifier {
               && hasNullOperand(compare) ->
           new Expr.Constant(null, SqlType.BOOL);
       case Expr.And and when and.terms().contains(Exprs.FALSE) -> Exprs.FALSE;
-case Expr.Or or when or.terms().contains(Exprs.TRUE) -> Exprs.TRUE;
-case Expr.And and -> Exprs.and(Exprs.conjuncts(and));
+      case Expr.Or or when or.terms().contains(Exprs.TRUE) -> Exprs.TRUE;
+      case Expr.And and -> Exprs.and(Exprs.conjuncts(and));
       case Expr.Or or -> factor(or);
       case Expr.Not(Expr.Not(var operand)) -> operand;
       case Expr.InList(var value, var candidates) when candidates.size() == 1 ->

@@ -33,11 +33,18 @@ public final class Binder {
    */
   public static BoundStatement bind(
       Statement.Plannable statement, Namespace namespace, List<SqlType> declared) {
-    return Binding.run(namespace, declared, scope -> switch (statement) {
-case Query query -> query.locking().isEmpty() ? QueryBinder.outermost(query, scope) : LockBinder.bind(query, scope);
-case Modification modification -> scope.binding().write(write(modification, scope));
-});
-}
+    return Binding.run(
+        namespace,
+        declared,
+        scope ->
+            switch (statement) {
+              case Query query ->
+                  query.locking().isEmpty()
+                      ? QueryBinder.outermost(query, scope)
+                      : LockBinder.bind(query, scope);
+              case Modification modification -> scope.binding().write(write(modification, scope));
+            });
+  }
 
   static Program.Write<Plan> write(Modification modification, Scope scope) {
     return switch (modification) {
@@ -63,7 +70,10 @@ case Modification modification -> scope.binding().write(write(modification, scop
    */
   public static BoundStatement bindInsertInto(
       Relation table, Query query, Namespace namespace, List<SqlType> declared) {
-    return Binding.run(namespace, declared, scope -> scope.binding().write(InsertBinder.fill(table, query, scope)));
+    return Binding.run(
+        namespace,
+        declared,
+        scope -> scope.binding().write(InsertBinder.fill(table, query, scope)));
   }
 
   /**

@@ -1,11 +1,10 @@
 package turntable.sql.bind;
 
-import java.util.function.Function;
-
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -35,8 +34,8 @@ final class Binding {
   private Volatility volatility = Volatility.IMMUTABLE;
   private @Nullable Claim claim;
   private boolean marksRows;
-private boolean wantsMarks;
-private int nextId;
+  private boolean wantsMarks;
+  private int nextId;
   private int depth;
   private int expressions;
 
@@ -49,24 +48,35 @@ private int nextId;
   }
 
   /** Binds a statement, a second time if it turns out to need {@link #marksRows}. */
-static BoundStatement run(Namespace namespace, List<SqlType> declared, Function<Scope, BoundStatement> statement) {
-Binding first = new Binding(namespace, declared);
-BoundStatement bound = statement.apply(Scope.root(first));
-if (!first.wantsMarks) { return bound; }
-Binding second = new Binding(namespace, declared);
-second.marksRows = true;
-return statement.apply(Scope.root(second));
-}
+  static BoundStatement run(
+      Namespace namespace, List<SqlType> declared, Function<Scope, BoundStatement> statement) {
+    Binding first = new Binding(namespace, declared);
+    BoundStatement bound = statement.apply(Scope.root(first));
+    if (!first.wantsMarks) {
+      return bound;
+    }
+    Binding second = new Binding(namespace, declared);
+    second.marksRows = true;
+    return statement.apply(Scope.root(second));
+  }
 
-/** Whether each item of FROM carries a column that is never NULL, by which its rows can be told from an outer join's padding. Few statements need it. */
-boolean marksRows() { return marksRows; }
+  /**
+   * Whether each item of FROM carries a column that is never NULL, by which its rows can be told
+   * from an outer join's padding. Few statements need it.
+   */
+  boolean marksRows() {
+    return marksRows;
+  }
 
-void wantMarks() {
-if (marksRows) { throw SqlException.unsupported("the whole row of a function or a join on the optional side of an outer join"); }
-wantsMarks = true;
-}
+  void wantMarks() {
+    if (marksRows) {
+      throw SqlException.unsupported(
+          "the whole row of a function or a join on the optional side of an outer join");
+    }
+    wantsMarks = true;
+  }
 
-Slots slots() {
+  Slots slots() {
     return slots;
   }
 

@@ -1,11 +1,10 @@
 package turntable.sql.bind;
 
-import java.util.stream.Stream;
-
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -65,31 +64,47 @@ final class CompositeBinder {
 
   static Expr subscript(Subscript subscript, Scope scope) {
     Deque<Expression> indexes = new ArrayDeque<>();
-Expression base = subscript;
-for (; base instanceof Subscript inner; base = inner.array()) { indexes.addFirst(inner.index()); }
-Expr container = subscripted(base, scope);
-if (!container.type().array()) {
-Expr path = CallBinder.scalar(scope.binding(), "array", indexes.stream().map(index -> jsonStep(index, scope)).toList());
-return ExpressionBinder.operator(scope.binding(), "#>", List.of(container, path));
-}
-return CallBinder.scalar(scope.binding(), "[]", Stream.concat(Stream.of(container), indexes.stream().map(index -> index(index, scope))).toList());
-}
+    Expression base = subscript;
+    for (; base instanceof Subscript inner; base = inner.array()) {
+      indexes.addFirst(inner.index());
+    }
+    Expr container = subscripted(base, scope);
+    if (!container.type().array()) {
+      Expr path =
+          CallBinder.scalar(
+              scope.binding(),
+              "array",
+              indexes.stream().map(index -> jsonStep(index, scope)).toList());
+      return ExpressionBinder.operator(scope.binding(), "#>", List.of(container, path));
+    }
+    return CallBinder.scalar(
+        scope.binding(),
+        "[]",
+        Stream.concat(Stream.of(container), indexes.stream().map(index -> index(index, scope)))
+            .toList());
+  }
 
-private static Expr jsonStep(Expression index, Scope scope) {
-Expr step = scope.typed(index);
-if (Stream.of(SqlType.TEXT, SqlType.INT4).allMatch(type -> Casts.find(step.type(), type, Casts.Context.IMPLICIT) == null)) {
-throw new SqlException(SqlState.DATATYPE_MISMATCH, "subscript type " + Coercions.name(step.type()) + " is not supported");
-}
-return Coercions.convert(scope.binding(), step, SqlType.TEXT, Casts.Context.EXPLICIT);
-}
+  private static Expr jsonStep(Expression index, Scope scope) {
+    Expr step = scope.typed(index);
+    if (Stream.of(SqlType.TEXT, SqlType.INT4)
+        .allMatch(type -> Casts.find(step.type(), type, Casts.Context.IMPLICIT) == null)) {
+      throw new SqlException(
+          SqlState.DATATYPE_MISMATCH,
+          "subscript type " + Coercions.name(step.type()) + " is not supported");
+    }
+    return Coercions.convert(scope.binding(), step, SqlType.TEXT, Casts.Context.EXPLICIT);
+  }
 
   static Expr slice(Slice slice, Scope scope) {
-Expr array = subscripted(slice.array(), scope);
-if (!array.type().array()) { throw new SqlException(SqlState.DATATYPE_MISMATCH, "jsonb subscript does not support slices"); }
+    Expr array = subscripted(slice.array(), scope);
+    if (!array.type().array()) {
+      throw new SqlException(SqlState.DATATYPE_MISMATCH, "jsonb subscript does not support slices");
+    }
     return CallBinder.scalar(
         scope.binding(),
         "[:]",
-        List.of(array,
+        List.of(
+            array,
             slice.lower() == null ? Coercions.int4(Integer.MIN_VALUE) : index(slice.lower(), scope),
             slice.upper() == null
                 ? Coercions.int4(Integer.MAX_VALUE)
@@ -101,7 +116,10 @@ if (!array.type().array()) { throw new SqlException(SqlState.DATATYPE_MISMATCH, 
       throw SqlException.unsupported("a slice of several dimensions");
     }
     Expr array = scope.bind(expression);
-    if (array.type().array() || array.type().kind() == TypeKind.JSONB) { return array; } if ( array.type().kind() == TypeKind.NAME) {
+    if (array.type().array() || array.type().kind() == TypeKind.JSONB) {
+      return array;
+    }
+    if (array.type().kind() == TypeKind.NAME) {
       throw SqlException.unsupported("a subscript on type " + Coercions.name(array.type()));
     }
     throw new SqlException(
@@ -137,7 +155,7 @@ if (!array.type().array()) { throw new SqlException(SqlState.DATATYPE_MISMATCH, 
     }
     if (whole.witness() == null) {
       binding.wantMarks();
-return row;
+      return row;
     }
     Expr optional =
         new Expr.Case(

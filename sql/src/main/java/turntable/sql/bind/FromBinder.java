@@ -1,8 +1,5 @@
 package turntable.sql.bind;
 
-import turntable.sql.plan.Exprs;
-import turntable.sql.plan.Plans;
-
 import static java.util.Objects.requireNonNull;
 
 import java.util.Collections;
@@ -14,7 +11,9 @@ import turntable.sql.SqlException;
 import turntable.sql.parse.Parser;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
+import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
+import turntable.sql.plan.Plans;
 import turntable.sql.plan.Source;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Definition;
@@ -73,11 +72,16 @@ final class FromBinder {
   }
 
   static Rows rows(Plan plan, Range range, boolean lateral, Scope scope) {
-if (scope.binding().marksRows() && range.wholeRow().witness() == null) {
-List<Plan.Assignment> columns = Plans.passOn(plan.output());
-columns.add(scope.binding().assignment("present", Exprs.TRUE));
-return rows(new Plan.Project(plan, columns), range.with(new Range.WholeRow(new Expr.Reference(columns.getLast().column()), false, false)), lateral, scope);
-}
+    if (scope.binding().marksRows() && range.wholeRow().witness() == null) {
+      List<Plan.Assignment> columns = Plans.passOn(plan.output());
+      columns.add(scope.binding().assignment("present", Exprs.TRUE));
+      return rows(
+          new Plan.Project(plan, columns),
+          range.with(
+              new Range.WholeRow(new Expr.Reference(columns.getLast().column()), false, false)),
+          lateral,
+          scope);
+    }
     scope.block().addInputs(requireNonNull(range.name()), plan.output());
     return new Rows(plan, List.of(range), lateral);
   }

@@ -1,20 +1,18 @@
 package turntable.sql.bind;
 
-import turntable.sql.plan.Exprs;
-import java.util.HashMap;
-import java.util.Map;
-import turntable.sql.syntax.Spelling;
-import java.util.TreeMap;
-
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.StatementLimits;
 import turntable.sql.plan.Expr;
+import turntable.sql.plan.Exprs;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.Expression.ArrayOf;
 import turntable.sql.syntax.Expression.ArrayQuery;
@@ -34,6 +32,7 @@ import turntable.sql.syntax.Expression.Star;
 import turntable.sql.syntax.Expression.Subquery;
 import turntable.sql.syntax.Expression.Subscript;
 import turntable.sql.syntax.Query;
+import turntable.sql.syntax.Spelling;
 import turntable.sql.type.SqlType;
 
 /**
@@ -47,21 +46,26 @@ final class SelectList {
   private final int visible;
   private final Scope scope;
 
-  /** The written form of each item that holds a subquery. Two bindings of one never come out equal, as each makes columns of its own. */
-private final Map<Integer, Expression> withSubqueries = new TreeMap<>();
+  /**
+   * The written form of each item that holds a subquery. Two bindings of one never come out equal,
+   * as each makes columns of its own.
+   */
+  private final Map<Integer, Expression> withSubqueries = new TreeMap<>();
 
-SelectList(List<Field> items, Scope scope) {
+  SelectList(List<Field> items, Scope scope) {
     this.items = new ArrayList<>(items);
     this.visible = items.size();
     this.scope = scope;
   }
 
   static SelectList bind(List<Query.Item> written, Scope scope) {
-List<Field> items = new ArrayList<>();
-Map<Integer, Expression> single = new HashMap<>();
+    List<Field> items = new ArrayList<>();
+    Map<Integer, Expression> single = new HashMap<>();
     for (Query.Item item : written) {
       List<Field> fields = expand(item.value(), scope);
-if (!isStar(item.value())) { single.put(items.size(), item.value()); }
+      if (!isStar(item.value())) {
+        single.put(items.size(), item.value());
+      }
       items.addAll(
           item.alias() == null || isStar(item.value())
               ? fields
@@ -73,15 +77,17 @@ if (!isStar(item.value())) { single.put(items.size(), item.value()); }
       }
     }
     SelectList list = new SelectList(items, scope);
-single.forEach(list::noteSpelling);
-return list;
-}
+    single.forEach(list::noteSpelling);
+    return list;
+  }
 
-private void noteSpelling(int item, Expression written) {
-if (Exprs.any(items.get(item).value(), node -> Exprs.subquery(node) != null)) { withSubqueries.put(item, written); }
-}
+  private void noteSpelling(int item, Expression written) {
+    if (Exprs.any(items.get(item).value(), node -> Exprs.subquery(node) != null)) {
+      withSubqueries.put(item, written);
+    }
+  }
 
-private static boolean isStar(Expression expression) {
+  private static boolean isStar(Expression expression) {
     return expression instanceof Star
         || (expression instanceof FieldOf access && access.field() == null);
   }
@@ -188,9 +194,9 @@ private static boolean isStar(Expression expression) {
     Expr value = scope.bind(entry);
     index = Field.values(items).indexOf(value);
     if (index < 0) {
-items.add(new Field(NO_NAME, value));
-noteSpelling(items.size() - 1, entry);
-}
+      items.add(new Field(NO_NAME, value));
+      noteSpelling(items.size() - 1, entry);
+    }
     return index >= 0 ? index : items.size() - 1;
   }
 
@@ -200,8 +206,12 @@ noteSpelling(items.size() - 1, entry);
       return byNumber(literal, clause);
     }
     if (!(entry instanceof ColumnName(var parts, var position)) || parts.size() > 1) {
-return withSubqueries.entrySet().stream().filter(item -> Spelling.same(item.getValue(), entry)).mapToInt(Map.Entry::getKey).findFirst().orElse(-1);
-}
+      return withSubqueries.entrySet().stream()
+          .filter(item -> Spelling.same(item.getValue(), entry))
+          .mapToInt(Map.Entry::getKey)
+          .findFirst()
+          .orElse(-1);
+    }
     int found = -1;
     for (int i = visible - 1; i >= 0; i--) {
       if (items.get(i).name().equals(parts.getFirst())) {

@@ -32,12 +32,15 @@ final class SubqueryBinder {
   }
 
   /** The select list is checked but never computed, so it raises no error. */
-static Expr exists(Query query, Scope scope) {
-Plan plan = query(query, scope);
-return new Expr.Exists(plan instanceof Plan.Project last ? scope.binding().project(last.input(), List.of(new Field("found", Exprs.TRUE))) : plan);
-}
+  static Expr exists(Query query, Scope scope) {
+    Plan plan = query(query, scope);
+    return new Expr.Exists(
+        plan instanceof Plan.Project last
+            ? scope.binding().project(last.input(), List.of(new Field("found", Exprs.TRUE)))
+            : plan);
+  }
 
-static Expr scalar(Query query, Scope scope) {
+  static Expr scalar(Query query, Scope scope) {
     return scalar(oneColumn(query, scope));
   }
 

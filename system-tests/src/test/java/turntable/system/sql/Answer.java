@@ -1,16 +1,16 @@
 package turntable.system.sql;
 
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.sql.ResultSet;
-import java.sql.SQLException;
 import java.util.StringJoiner;
-
-import java.sql.Connection;
 import org.postgresql.jdbc.PgResultSet;
-import java.sql.ResultSetMetaData;
+
 /**
  * All that a client sees of a statement's outcome.
  *
@@ -25,7 +25,9 @@ record Answer(String state, String head, List<String> rows) {
     try (var statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
       statement.setQueryTimeout(TIMEOUT_SECONDS);
-      return statement.execute(sql) ? read(statement.getResultSet(), ordered) : new Answer("", statement.getUpdateCount() + " rows", List.of());
+      return statement.execute(sql)
+          ? read(statement.getResultSet(), ordered)
+          : new Answer("", statement.getUpdateCount() + " rows", List.of());
     } catch (SQLException e) {
       return new Answer(e.getSQLState(), String.valueOf(e.getMessage()), List.of());
     }
@@ -34,29 +36,55 @@ record Answer(String state, String head, List<String> rows) {
   private static Answer read(ResultSet result, boolean ordered) throws SQLException {
     StringJoiner head = new StringJoiner(", ");
     ResultSetMetaData columns = result.getMetaData();
-    for (int i = 1; i <= columns.getColumnCount(); i++) { head.add("%s %d(%d,%d)".formatted(columns.getColumnLabel(i), result.unwrap(PgResultSet.class).getColumnOID(i), columns.getPrecision(i), columns.getScale(i))); }
+    for (int i = 1; i <= columns.getColumnCount(); i++) {
+      head.add(
+          "%s %d(%d,%d)"
+              .formatted(
+                  columns.getColumnLabel(i),
+                  result.unwrap(PgResultSet.class).getColumnOID(i),
+                  columns.getPrecision(i),
+                  columns.getScale(i)));
+    }
     List<String> rows = new ArrayList<>();
     while (result.next()) {
       StringJoiner row = new StringJoiner("|");
-      for (int i = 1; i <= columns.getColumnCount(); i++) { row.add(Objects.requireNonNullElse(result.getString(i), "\\N")); }
+      for (int i = 1; i <= columns.getColumnCount(); i++) {
+        row.add(Objects.requireNonNullElse(result.getString(i), "\\N"));
+      }
       rows.add(row.toString());
     }
-    if (!ordered) { Collections.sort(rows); }
+    if (!ordered) {
+      Collections.sort(rows);
+    }
     return new Answer("", head.toString(), rows);
   }
 
-  boolean failed() { return !state.isEmpty(); }
+  boolean failed() {
+    return !state.isEmpty();
+  }
 
-  /** Whether it failed because of a value, which a plan that evaluates in another order may never meet. */
-  boolean failedOnData() { return state.startsWith("21") || state.startsWith("22") || state.startsWith("23"); }
+  /**
+   * Whether it failed because of a value, which a plan that evaluates in another order may never
+   * meet.
+   */
+  boolean failedOnData() {
+    return state.startsWith("21") || state.startsWith("22") || state.startsWith("23");
+  }
 
-  boolean agreesWith(Answer other) { return failed() ? state.equals(other.state) : equals(other); }
+  boolean agreesWith(Answer other) {
+    return failed() ? state.equals(other.state) : equals(other);
+  }
 
   /** What this answer has that the other lacks. */
   String contrast(Answer other) {
     List<String> own = new ArrayList<>(rows);
     other.rows.forEach(own::remove);
-    String shown = state + " " + (head.equals(other.head) ? "" : head) + " " + (own.isEmpty() && rows.size() == other.rows.size() ? rows : own);
+    String shown =
+        state
+            + " "
+            + (head.equals(other.head) ? "" : head)
+            + " "
+            + (own.isEmpty() && rows.size() == other.rows.size() ? rows : own);
     return shown.substring(0, Math.min(shown.length(), MAX_SHOWN)).replace('\n', ' ');
   }
 }

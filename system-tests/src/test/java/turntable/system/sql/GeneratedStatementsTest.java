@@ -1,27 +1,28 @@
 package turntable.system.sql;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.stream.IntStream;
-import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.Map;
-import java.util.Random;
-import java.util.Set;
-import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import turntable.system.EmbeddedCluster;
 import turntable.system.Postgres;
 import turntable.system.sql.ThreeWays.Verdict;
+
 /**
- * Random well-typed statements over edge values must get PostgreSQL's answer on both engines. Scale the run with
- * {@code -Dturntable.generated.statements}, {@code .threads} and {@code .seed}.
+ * Random well-typed statements over edge values must get PostgreSQL's answer on both engines. Scale
+ * the run with {@code -Dturntable.generated.statements}, {@code .threads} and {@code .seed}.
  */
 class GeneratedStatementsTest {
   private static final int STATEMENTS = Integer.getInteger("turntable.generated.statements", 1500);
@@ -29,7 +30,8 @@ class GeneratedStatementsTest {
   private static final long SEED = Long.getLong("turntable.generated.seed", 1);
   private static final int MAX_FAILURES = 25;
   private static final int MAX_DEPTH = 3;
-  private static final List<String> ZONES = List.of("UTC", "America/New_York", "Asia/Kolkata", "Europe/London");
+  private static final List<String> ZONES =
+      List.of("UTC", "America/New_York", "Asia/Kolkata", "Europe/London");
 
   private final Map<Verdict, LongAdder> counts = new ConcurrentSkipListMap<>();
   private final Set<String> failures = ConcurrentHashMap.newKeySet();
@@ -37,31 +39,51 @@ class GeneratedStatementsTest {
   @Test
   void bothEnginesAnswerAsPostgresDoes() throws Exception {
     Grammar grammar = new Grammar();
-    try (Postgres postgres = new Postgres(); ExecutorService threads = Executors.newFixedThreadPool(THREADS)) {
-      List<Callable<Void>> shares = IntStream.range(0, THREADS).<Callable<Void>>mapToObj(share -> () -> {
-        try (ThreeWays ways = new ThreeWays(postgres, EmbeddedCluster.shared())) {
-          ways.loadEdgeValues();
-          for (int i = share; i < STATEMENTS && failures.size() < MAX_FAILURES; i += THREADS) { check(grammar, ways, i); }
-        }
-        return null;
-      }).toList();
-      for (Future<Void> share : threads.invokeAll(shares)) { share.get(); }
+    try (Postgres postgres = new Postgres();
+        ExecutorService threads = Executors.newFixedThreadPool(THREADS)) {
+      List<Callable<Void>> shares =
+          IntStream.range(0, THREADS)
+              .<Callable<Void>>mapToObj(share ->
+                  () -> {
+                    try (ThreeWays ways = new ThreeWays(postgres, EmbeddedCluster.shared())) {
+                      ways.loadEdgeValues();
+                      for (int i = share;
+                          i < STATEMENTS && failures.size() < MAX_FAILURES;
+                          i += THREADS) {
+                        check(grammar, ways, i);
+                      }
+                    }
+                    return null;
+                  })
+              .toList();
+      for (Future<Void> share : threads.invokeAll(shares)) {
+        share.get();
+      }
     }
     System.out.println("generated statements: " + counts);
     assertThat(String.join("\n", failures)).isEmpty();
   }
 
-  /** A single operation on one row leaves no choice of evaluation order, so there even its errors must be the same. */
+  /**
+   * A single operation on one row leaves no choice of evaluation order, so there even its errors
+   * must be the same.
+   */
   private void check(Grammar grammar, ThreeWays ways, int index) {
     Random random = new Random(new SplittableRandom(SEED << 32 | index).nextLong());
     String zone = ZONES.get(random.nextInt(ZONES.size()));
     ways.apply("SET TIME ZONE '" + zone + "'");
     boolean single = random.nextInt(4) == 0;
-    Grammar.Node statement = grammar.generate(single ? "single" : "statement", single ? 1 : 1 + random.nextInt(MAX_DEPTH), "a", random);
+    Grammar.Node statement =
+        grammar.generate(
+            single ? "single" : "statement",
+            single ? 1 : 1 + random.nextInt(MAX_DEPTH),
+            "a",
+            random);
     Verdict verdict = ways.attempt(statement.text()).verdict();
     counts.computeIfAbsent(verdict, _ -> new LongAdder()).increment();
     if (verdict != Verdict.SAME && (single || verdict != Verdict.EVALUATION_ORDER)) {
-      Grammar.Node small = grammar.shrink(statement, variant -> ways.attempt(variant.text()).verdict() == verdict);
+      Grammar.Node small =
+          grammar.shrink(statement, variant -> ways.attempt(variant.text()).verdict() == verdict);
       failures.add(verdict + " in " + zone + ": " + ways.attempt(small.text()).report());
     }
   }

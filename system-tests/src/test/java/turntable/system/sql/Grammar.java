@@ -1,23 +1,27 @@
 package turntable.system.sql;
 
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.io.IOException;
-import java.util.stream.IntStream;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Matcher;
 import java.util.Optional;
-import java.util.regex.Pattern;
-import java.util.function.Predicate;
 import java.util.Random;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import static java.util.Objects.requireNonNull;
 
 /** Makes random statements from the productions in grammar.txt, and smaller variants of them. */
 final class Grammar {
-  /** {@code «symbol»}; {@code «symbol+x»} adds a table alias to those in scope, and {@code «symbol=xy»} replaces them. */
+  /**
+   * {@code «symbol»}; {@code «symbol+x»} adds a table alias to those in scope, and {@code
+   * «symbol=xy»} replaces them.
+   */
   private static final Pattern HOLE = Pattern.compile("«(\\w+)(?:([+=])(\\w+))?»");
 
   private final Map<String, List<String>> productions = new HashMap<>();
@@ -29,7 +33,10 @@ final class Grammar {
       return HOLE.matcher(template).replaceAll(_ -> Matcher.quoteReplacement(next.next().text()));
     }
 
-    Stream<Node> descendants() { return children.stream().flatMap(child -> Stream.concat(Stream.of(child), child.descendants())); }
+    Stream<Node> descendants() {
+      return children.stream()
+          .flatMap(child -> Stream.concat(Stream.of(child), child.descendants()));
+    }
 
     Node with(int index, Node child) {
       List<Node> changed = new ArrayList<>(children);
@@ -41,21 +48,36 @@ final class Grammar {
   Grammar() throws IOException {
     for (String line : ThreeWays.lines("grammar.txt")) {
       String[] sides = line.split(" :=", 2);
-      Stream.of(sides[1].split("¦", -1)).map(String::strip).forEach(productions.computeIfAbsent(sides[0], _ -> new ArrayList<>())::add);
+      Stream.of(sides[1].split("¦", -1))
+          .map(String::strip)
+          .forEach(productions.computeIfAbsent(sides[0], _ -> new ArrayList<>())::add);
     }
   }
 
-  /** Below {@code depth} levels, only each symbol's first production is used, which must lead to an end. */
+  /**
+   * Below {@code depth} levels, only each symbol's first production is used, which must lead to an
+   * end.
+   */
   Node generate(String symbol, int depth, String aliases, Random random) {
-    if (symbol.equals("row")) { return new Node(symbol, String.valueOf(aliases.charAt(random.nextInt(aliases.length()))), List.of()); }
+    if (symbol.equals("row")) {
+      return new Node(
+          symbol, String.valueOf(aliases.charAt(random.nextInt(aliases.length()))), List.of());
+    }
     List<String> choices = requireNonNull(productions.get(symbol), symbol);
     boolean expression = Character.isUpperCase(symbol.charAt(0));
     boolean leaf = expression && (depth <= 0 || random.nextInt(depth + 2) == 0);
     String template = choices.get(leaf ? 0 : random.nextInt(choices.size()));
-    List<Node> children = HOLE.matcher(template).results().map(hole -> {
-      String inScope = hole.group(2) == null ? aliases : hole.group(2).equals("+") ? aliases + hole.group(3) : hole.group(3);
-      return generate(hole.group(1), expression ? depth - 1 : depth, inScope, random);
-    }).toList();
+    List<Node> children =
+        HOLE.matcher(template)
+            .results()
+            .map(hole -> {
+              String inScope =
+                  hole.group(2) == null
+                      ? aliases
+                      : hole.group(2).equals("+") ? aliases + hole.group(3) : hole.group(3);
+              return generate(hole.group(1), expression ? depth - 1 : depth, inScope, random);
+            })
+            .toList();
     return new Node(symbol, template, children);
   }
 
@@ -64,16 +86,29 @@ final class Grammar {
     Node smallest = failing;
     while (true) {
       int length = smallest.text().length();
-      Optional<Node> next = variants(smallest).filter(variant -> variant.text().length() < length).filter(fails).findFirst();
-      if (next.isEmpty()) { return smallest; }
+      Optional<Node> next =
+          variants(smallest)
+              .filter(variant -> variant.text().length() < length)
+              .filter(fails)
+              .findFirst();
+      if (next.isEmpty()) {
+        return smallest;
+      }
       smallest = next.get();
     }
   }
 
   private Stream<Node> variants(Node node) {
     Stream<Node> parts = node.descendants().filter(part -> part.symbol().equals(node.symbol()));
-    Stream<Node> simplest = node.symbol().equals("row") ? Stream.empty() : IntStream.range(0, 3).mapToObj(seed -> generate(node.symbol(), 0, "a", new Random(seed * 7919L)));
-    Stream<Node> inside = IntStream.range(0, node.children().size()).boxed().flatMap(i -> variants(node.children().get(i)).map(child -> node.with(i, child)));
+    Stream<Node> simplest =
+        node.symbol().equals("row")
+            ? Stream.empty()
+            : IntStream.range(0, 3)
+                .mapToObj(seed -> generate(node.symbol(), 0, "a", new Random(seed * 7919L)));
+    Stream<Node> inside =
+        IntStream.range(0, node.children().size())
+            .boxed()
+            .flatMap(i -> variants(node.children().get(i)).map(child -> node.with(i, child)));
     return Stream.of(parts, simplest, inside).flatMap(variants -> variants);
   }
 }

@@ -1,42 +1,45 @@
 package turntable.system.sql;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.JarURLConnection;
+import java.sql.SQLException;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.EnumMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.io.IOException;
-import java.io.InputStream;
-import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.Map;
-import java.util.regex.Pattern;
-import java.util.Queue;
-import java.sql.SQLException;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
-
-import java.net.JarURLConnection;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import turntable.system.EmbeddedCluster;
 import turntable.system.Postgres;
 import turntable.system.sql.ThreeWays.Verdict;
+
 /**
- * Runs the public sqllogictest scripts whose names match the regular expression in {@code -Dsqllogictest}. Answers are compared with
- * real PostgreSQL's, which is stricter than the scripts' own hashes: names and types count too.
+ * Runs the public sqllogictest scripts whose names match the regular expression in {@code
+ * -Dsqllogictest}. Answers are compared with real PostgreSQL's, which is stricter than the scripts'
+ * own hashes: names and types count too.
  */
 @EnabledIfSystemProperty(named = "sqllogictest", matches = ".+")
 class SqlLogicTest {
   private static final int THREADS = Integer.getInteger("sqllogictest.threads", 4);
-  private static final int RECORDS_PER_SCRIPT = Integer.getInteger("sqllogictest.records", Integer.MAX_VALUE);
+  private static final int RECORDS_PER_SCRIPT =
+      Integer.getInteger("sqllogictest.records", Integer.MAX_VALUE);
   private static final int MAX_REPORTS_PER_SCRIPT = 2;
 
   private final Map<Verdict, LongAdder> counts = new ConcurrentSkipListMap<>();
@@ -45,29 +48,47 @@ class SqlLogicTest {
   @Test
   void noAnswerIsWrongAndNearlyAllRun() throws Exception {
     Pattern wanted = Pattern.compile(System.getProperty("sqllogictest"));
-    JarFile jar = ((JarURLConnection) requireNonNull(getClass().getResource("/test/select1.test")).openConnection()).getJarFile();
-    try (Postgres postgres = new Postgres(); ExecutorService threads = Executors.newFixedThreadPool(THREADS)) {
-      List<Callable<Void>> scripts = jar.stream().filter(entry -> entry.getName().endsWith(".test") && wanted.matcher(entry.getName()).find())
-          .<Callable<Void>>map(entry -> () -> {
-            run(jar, entry, postgres);
-            return null;
-          }).toList();
-      for (Future<Void> script : threads.invokeAll(scripts)) { script.get(); }
+    JarFile jar =
+        ((JarURLConnection)
+                requireNonNull(getClass().getResource("/test/select1.test")).openConnection())
+            .getJarFile();
+    try (Postgres postgres = new Postgres();
+        ExecutorService threads = Executors.newFixedThreadPool(THREADS)) {
+      List<Callable<Void>> scripts =
+          jar.stream()
+              .filter(entry ->
+                  entry.getName().endsWith(".test") && wanted.matcher(entry.getName()).find())
+              .<Callable<Void>>map(entry ->
+                  () -> {
+                    run(jar, entry, postgres);
+                    return null;
+                  })
+              .toList();
+      for (Future<Void> script : threads.invokeAll(scripts)) {
+        script.get();
+      }
     }
     reports.forEach(System.out::println);
     System.out.println("of the records that PostgreSQL passes: " + counts);
     assertThat(counts).doesNotContainKey(Verdict.WRONG);
-    assertThat(counts.get(Verdict.SAME).sum()).isGreaterThanOrEqualTo(counts.values().stream().mapToLong(LongAdder::sum).sum() * 99 / 100);
+    assertThat(counts.get(Verdict.SAME).sum())
+        .isGreaterThanOrEqualTo(
+            counts.values().stream().mapToLong(LongAdder::sum).sum() * 99 / 100);
   }
 
-  private void run(JarFile jar, JarEntry script, Postgres postgres) throws IOException, SQLException {
-    try (InputStream in = jar.getInputStream(script); ThreeWays ways = new ThreeWays(postgres, EmbeddedCluster.shared())) {
+  private void run(JarFile jar, JarEntry script, Postgres postgres)
+      throws IOException, SQLException {
+    try (InputStream in = jar.getInputStream(script);
+        ThreeWays ways = new ThreeWays(postgres, EmbeddedCluster.shared())) {
       Map<Verdict, Integer> seen = new EnumMap<>(Verdict.class);
       for (String sql : statements(new String(in.readAllBytes(), UTF_8))) {
         ThreeWays.Result result = ways.apply(sql);
-        if (result.postgresFailed()) { continue; }
+        if (result.postgresFailed()) {
+          continue;
+        }
         counts.computeIfAbsent(result.verdict(), _ -> new LongAdder()).increment();
-        if (result.verdict() != Verdict.SAME && seen.merge(result.verdict(), 1, Integer::sum) <= MAX_REPORTS_PER_SCRIPT) {
+        if (result.verdict() != Verdict.SAME
+            && seen.merge(result.verdict(), 1, Integer::sum) <= MAX_REPORTS_PER_SCRIPT) {
           reports.add(result.verdict() + " in " + script.getName() + ": " + result.report());
         }
       }
@@ -75,19 +96,36 @@ class SqlLogicTest {
   }
 
   private static List<String> statements(String script) {
-    return Stream.of(script.replace("\r", "").split("\n\n")).map(record -> record.strip().lines().filter(line -> !line.startsWith("#")).toList())
-        .takeWhile(lines -> !(isForPostgres(lines) && lines.contains("halt"))).filter(SqlLogicTest::isForPostgres)
-        .map(SqlLogicTest::sql).filter(sql -> !sql.isEmpty()).limit(RECORDS_PER_SCRIPT).toList();
+    return Stream.of(script.replace("\r", "").split("\n\n"))
+        .map(record -> record.strip().lines().filter(line -> !line.startsWith("#")).toList())
+        .takeWhile(lines -> !(isForPostgres(lines) && lines.contains("halt")))
+        .filter(SqlLogicTest::isForPostgres)
+        .map(SqlLogicTest::sql)
+        .filter(sql -> !sql.isEmpty())
+        .limit(RECORDS_PER_SCRIPT)
+        .toList();
   }
 
   private static boolean isForPostgres(List<String> lines) {
-    return lines.stream().noneMatch(line -> line.startsWith("skipif postgresql") || (line.startsWith("onlyif") && !line.startsWith("onlyif postgresql")));
+    return lines.stream()
+        .noneMatch(line ->
+            line.startsWith("skipif postgresql")
+                || (line.startsWith("onlyif") && !line.startsWith("onlyif postgresql")));
   }
 
-  /** A record whose result the script sorts has no total order of its own, so its ORDER BY is put in lower case, which hides it from the comparison. */
+  /**
+   * A record whose result the script sorts has no total order of its own, so its ORDER BY is put in
+   * lower case, which hides it from the comparison.
+   */
   private static String sql(List<String> lines) {
-    List<String> record = lines.stream().dropWhile(line -> !line.startsWith("statement") && !line.startsWith("query")).takeWhile(line -> !line.equals("----")).toList();
+    List<String> record =
+        lines.stream()
+            .dropWhile(line -> !line.startsWith("statement") && !line.startsWith("query"))
+            .takeWhile(line -> !line.equals("----"))
+            .toList();
     String sql = record.stream().skip(1).collect(Collectors.joining(" "));
-    return record.isEmpty() || record.getFirst().contains("nosort") ? sql : sql.replace("ORDER BY", "order by");
+    return record.isEmpty() || record.getFirst().contains("nosort")
+        ? sql
+        : sql.replace("ORDER BY", "order by");
   }
 }

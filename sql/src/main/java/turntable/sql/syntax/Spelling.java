@@ -1,0 +1,45 @@
+package turntable.sql.syntax;
+
+import java.lang.reflect.RecordComponent;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+
+/** Compares pieces of syntax by what was written, wherever it stands. */
+public final class Spelling {
+  private Spelling() {}
+
+  public static boolean same(Expression one, Expression other) {
+    Deque<Object> left = new ArrayDeque<>(List.of(one));
+    Deque<Object> right = new ArrayDeque<>(List.of(other));
+    while (!left.isEmpty() && left.size() == right.size()) {
+      if (!open(left.pop(), left).equals(open(right.pop(), right))) {
+        return false;
+      }
+    }
+    return left.isEmpty() && right.isEmpty();
+  }
+
+  /** Pushes a node's parts, and returns what is left to compare. */
+  private static Object open(Object node, Deque<Object> pending) {
+    if (node instanceof List<?> list) {
+      list.forEach(pending::push);
+      return List.class;
+    }
+    if (!(node instanceof Record)) {
+      return node;
+    }
+    for (RecordComponent component : node.getClass().getRecordComponents()) {
+      try {
+        if (!component.getName().equals("position")) {
+          pending.push(
+              Objects.requireNonNullElse(component.getAccessor().invoke(node), Void.class));
+        }
+      } catch (ReflectiveOperationException e) {
+        throw new LinkageError("syntax records are public", e);
+      }
+    }
+    return node.getClass();
+  }
+}
