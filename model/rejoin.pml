@@ -39,12 +39,12 @@ byte acknowledged, acknowledgedLog[LENGTH];
 hidden byte k;
 byte a, b;
 
-inline follow(i, t) {
+inline follow(who, newTerm) {
   if
-  :: m[i].term < t -> m[i].term = t; m[i].votedFor = NOBODY; m[i].votedInRecovery = false
+  :: m[who].term < newTerm -> m[who].term = newTerm; m[who].votedFor = NOBODY; m[who].votedInRecovery = false
   :: else
   fi;
-  m[i].role = follower; m[i].votes = 0; m[i].roster = 0; m[i].commitLength = 0
+  m[who].role = follower; m[who].votes = 0; m[who].roster = 0; m[who].commitLength = 0
 }
 
 inline stand(i, as) {

@@ -153,6 +153,25 @@ class RejoinTest {
     assertThat(forgetful.replica().standing().trust()).isEqualTo(Trust.SUSPECT);
   }
 
+  @Test
+  void withoutFaultsNoCommitWaitsForAResend() {
+    List<Long> waits = new ArrayList<>();
+    for (int i = 0; i < 3000; i++) {
+      world.within(
+          Duration.ofSeconds(20),
+          () -> {
+            long start = world.now();
+            var _ =
+                world
+                    .anyOf(List.of(writer, bystander))
+                    .reserve(1, 1, deadline())
+                    .thenRun(() -> waits.add(world.now() - start));
+          });
+    }
+    world.runFor(Duration.ofSeconds(21));
+    assertThat(waits).hasSize(3000).allMatch(wait -> wait < 12 * network.longestLatencyNanos());
+  }
+
   private void commitWithoutTheOther() {
     isolate(other.address);
     assertThat(write(writer)).isInstanceOf(Committed.class);

@@ -53,6 +53,10 @@ final class SimulatedNetwork {
     cut(other, one);
   }
 
+  long longestLatencyNanos() {
+    return latencyNanos;
+  }
+
   void heal() {
     cuts.clear();
   }
