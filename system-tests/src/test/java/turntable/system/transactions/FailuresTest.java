@@ -1,0 +1,175 @@
+package turntable.system.transactions;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import turntable.catalog.CatalogClient;
+import turntable.catalog.api.Outcome;
+import turntable.engineapi.Reply;
+import turntable.engineapi.Request;
+import turntable.net.Deadline;
+import turntable.net.Network;
+import turntable.system.EmbeddedCluster;
+
+/** Proxies and writers that stall or die at the worst moment. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@SuppressWarnings("NullAway.Init")
+class FailuresTest {
+  private static final List<String> ENGINE_A = List.of("engine-a-1", "engine-a-2");
+
+  private final Map<String, Tap> taps = new ConcurrentHashMap<>();
+  private EmbeddedCluster cluster;
+  private String schema;
+  private Client one;
+  private Client two;
+
+  @BeforeAll
+  void start(@TempDir Path root) {
+    cluster =
+        new EmbeddedCluster(
+            root, (name, network) -> taps.compute(name, (_, _) -> new Tap(network)));
+  }
+
+  @AfterAll
+  void stop() {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void createTable() throws SQLException {
+    schema = "failures_" + UUID.randomUUID().toString().substring(0, 8);
+    one = new Client(cluster.connect("proxy-1"), schema);
+    two = new Client(cluster.connect("proxy-2"), schema);
+    one.must("CREATE TABLE t (id int PRIMARY KEY, v int)", "INSERT INTO t VALUES (1, 0), (2, 0)");
+  }
+
+  @AfterEach
+  void disconnect() throws SQLException {
+    one.close();
+    two.close();
+  }
+
+  private Tap tap(String node) {
+    return requireNonNull(taps.get(node));
+  }
+
+  private String history() {
+    return two.must(
+        "SELECT operation, engine, epoch FROM turntable.commits WHERE table_schema = '"
+            + schema
+            + "' AND version > 1 ORDER BY version");
+  }
+
+  private static Predicate<Object> requestOf(Class<? extends Request.Work> work) {
+    return message -> message instanceof Request request && work.isInstance(request.work());
+  }
+
+  private void restartEngineA() {
+    ENGINE_A.forEach(cluster::stop);
+    ENGINE_A.forEach(cluster::start);
+  }
+
+  @Test
+  void aWriteFrozenAcrossAFlipIsFencedAndRunOnceOnTheNewOwner() {
+    Tap.Trap frozen = tap("proxy-1").holdRequest(requestOf(Request.Write.class));
+    CompletableFuture<String> write = one.start("UPDATE t SET v = v + 1 WHERE id = 1 RETURNING v");
+    frozen.awaitSprung();
+    two.must("ALTER TABLE t SET ENGINE b");
+    long fencedBefore = fenced();
+    frozen.open();
+    assertThat(write.join()).isEqualTo("1");
+    assertThat(fenced()).isEqualTo(fencedBefore + 1);
+    assertThat(history()).isEqualTo("route|b|2, update|b|2");
+  }
+
+  @Test
+  void aCommitFrozenAcrossAFlipAndBackIsSealedAgain() {
+    one.must("BEGIN", "UPDATE t SET v = v + 1 WHERE id = 1");
+    Tap.Trap frozen = tap("proxy-1").holdRequest(requestOf(Request.Seal.class));
+    CompletableFuture<String> commit = one.start("COMMIT");
+    frozen.awaitSprung();
+    two.must("ALTER TABLE t SET ENGINE b", "ALTER TABLE t SET ENGINE a");
+    frozen.open();
+    assertThat(commit.join()).isEqualTo("0 rows");
+    assertThat(history()).isEqualTo("route|b|2, route|a|3, update|a|3");
+  }
+
+  @Test
+  void aWriteWhoseWriterDiesAfterCommittingIsAnsweredAndNotRepeated() {
+    CompletableFuture<?>[] committed =
+        ENGINE_A.stream()
+            .map(node -> tap(node).holdReply(reply -> reply instanceof Reply.Written).sprung())
+            .toArray(CompletableFuture[]::new);
+    CompletableFuture<String> write = one.start("UPDATE t SET v = v + 1 RETURNING id, v");
+    CompletableFuture.anyOf(committed).join();
+    restartEngineA();
+    assertThat(write.join()).isEqualTo("1|1, 2|1");
+    assertThat(history()).isEqualTo("update|a|1");
+  }
+
+  @Test
+  void aTransactionOutlivesItsWriter() {
+    one.must("BEGIN");
+    for (int id = 3; id <= 8; id++) {
+      one.must("INSERT INTO t VALUES (" + id + ", 1)");
+    }
+    restartEngineA();
+    assertThat(one.must("UPDATE t SET v = v + 1", "SELECT sum(v) FROM t")).isEqualTo("14");
+    one.must("COMMIT");
+    assertThat(two.must("SELECT sum(v) FROM t")).isEqualTo("14");
+  }
+
+  @Test
+  void readsGoOnWithoutTheOwningEngineUnlessForcedToIt() {
+    ENGINE_A.forEach(cluster::stop);
+    assertThat(one.must("SELECT count(*) FROM t")).isEqualTo("2");
+    two.must("SET turntable.engine = 'a'");
+    CompletableFuture<String> forced = two.start("SELECT count(*) FROM t");
+    assertThat(one.must("SELECT sum(id) FROM t")).isEqualTo("3");
+    assertThat(forced).isNotDone();
+    ENGINE_A.forEach(cluster::start);
+    assertThat(forced.join()).isEqualTo("2");
+  }
+
+  @Test
+  void aDeadProxyLosesItsLocks() {
+    one.must("BEGIN", "UPDATE t SET v = 1 WHERE id = 1");
+    CompletableFuture<String> waiting =
+        two.start("UPDATE t SET v = v + 2 WHERE id = 1 RETURNING v");
+    cluster.stop("proxy-1");
+    assertThat(waiting.join()).isEqualTo("2");
+    cluster.start("proxy-1");
+  }
+
+  private long fenced() {
+    try (Network network = new Network(null, cluster.directory().credentials());
+        CatalogClient catalog =
+            CatalogClient.connect(network, cluster.description().catalogAddresses())) {
+      return catalog
+          .status(Deadline.after(Duration.ofSeconds(10)))
+          .join()
+          .rejections()
+          .getOrDefault(Outcome.Reason.FENCE, 0L);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,263 @@
+package turntable.system.transactions;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import turntable.system.EmbeddedCluster;
+
+/** Work that is under way when its table flips. */
+class FlipsTest {
+  private final String schema = "flips_" + UUID.randomUUID().toString().substring(0, 8);
+  private final List<Client> clients = new CopyOnWriteArrayList<>();
+  private final Client one = connect();
+  private final Client two = connect();
+
+  private Client connect() {
+    try {
+      Client client = new Client(EmbeddedCluster.shared().connect(), schema);
+      clients.add(client);
+      return client;
+    } catch (SQLException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  @BeforeEach
+  void createTables() {
+    for (String table : List.of("t", "other")) {
+      one.must(
+          "CREATE TABLE " + table + " (id int PRIMARY KEY, v bigint NOT NULL)",
+          "INSERT INTO " + table + " SELECT i, 0 FROM generate_series(1, 5) i");
+    }
+  }
+
+  @AfterEach
+  void disconnect() throws SQLException {
+    for (Client client : clients) {
+      client.close();
+    }
+  }
+
+  private String lastCommits(int count) {
+    return one.must(
+        "SELECT operation, engine FROM turntable.commits WHERE table_schema = '"
+            + schema
+            + "' AND table_name = 't' ORDER BY version DESC LIMIT "
+            + count);
+  }
+
+  @Test
+  void anOpenTransactionIsCommittedByTheNewOwner() {
+    one.must("BEGIN", "UPDATE t SET v = 1 WHERE id = 1", "UPDATE other SET v = -1 WHERE id = 1");
+    two.must("ALTER TABLE t SET ENGINE b");
+    one.must("UPDATE t SET v = v + 1 WHERE id <= 2", "COMMIT");
+    assertThat(
+            two.must("SELECT t.v, other.v FROM t JOIN other USING (id) WHERE id <= 2 ORDER BY id"))
+        .isEqualTo("2|-1, 1|0");
+    assertThat(lastCommits(2)).isEqualTo("update|b, route|b");
+  }
+
+  @Test
+  void aTransferWhoseRowIsTakenAfterAFlipStillCommitsOnce() {
+    one.must(
+        "BEGIN", "UPDATE t SET v = v + 1 WHERE id = 1", "UPDATE other SET v = v - 1 WHERE id = 1");
+    two.must("ALTER TABLE t SET ENGINE b", "UPDATE t SET v = v + 10 WHERE id = 1");
+    one.must("COMMIT");
+    assertThat(two.must("SELECT t.v, other.v FROM t JOIN other USING (id) WHERE id = 1"))
+        .isEqualTo("11|-1");
+  }
+
+  @Test
+  void aTransactionThatWasToldSomethingNoLongerTrueFails() {
+    assertThat(one.must("BEGIN", "UPDATE t SET v = v + 1 WHERE id = 1 RETURNING v")).isEqualTo("1");
+    two.must("ALTER TABLE t SET ENGINE b", "UPDATE t SET v = v + 10 WHERE id = 1");
+    assertThat(one.run("COMMIT")).isEqualTo("error 40001");
+    assertThat(two.must("SELECT v FROM t WHERE id = 1")).isEqualTo("10");
+  }
+
+  @Test
+  void nobodyIsPaidTwiceWhenALockIsLost() {
+    one.must(
+        "BEGIN", "SELECT id FROM t WHERE id = 1 FOR UPDATE", "INSERT INTO other VALUES (100, 1)");
+    two.must(
+        "ALTER TABLE t SET ENGINE b",
+        "BEGIN",
+        "SELECT id FROM t WHERE id = 1 FOR UPDATE",
+        "INSERT INTO other VALUES (101, 1)",
+        "COMMIT");
+    assertThat(one.run("COMMIT")).isEqualTo("error 40001");
+    assertThat(two.must("SELECT id FROM other WHERE id >= 100")).isEqualTo("101");
+  }
+
+  @Test
+  void aForcedFlipRefusesOpenWork() {
+    one.must("BEGIN", "UPDATE t SET v = 1 WHERE id = 1");
+    two.must("ALTER TABLE t SET ENGINE b FORCE");
+    assertThat(one.run("COMMIT")).isEqualTo("error 40001");
+    assertThat(two.must("SELECT sum(v) FROM t")).isEqualTo("0");
+  }
+
+  @Test
+  void aLargeStagedChangeFailsIfOneOfItsRowsIsTakenAfterAFlip() {
+    one.must(
+        "INSERT INTO t SELECT i, 0 FROM generate_series(6, 9000) i",
+        "BEGIN",
+        "SAVEPOINT s",
+        "ROLLBACK TO s",
+        "UPDATE t SET v = v + 1 WHERE id > 1");
+    two.must("ALTER TABLE t SET ENGINE b", "UPDATE t SET v = 5 WHERE id = 1");
+    one.must(
+        "COMMIT", "BEGIN", "SAVEPOINT s", "ROLLBACK TO s", "UPDATE t SET v = v + 1 WHERE id > 1");
+    two.must("ALTER TABLE t SET ENGINE a", "UPDATE t SET v = v + 5 WHERE id = 2");
+    assertThat(one.run("COMMIT")).isEqualTo("error 40001");
+    assertThat(two.must("SELECT sum(v) FROM t")).isEqualTo(String.valueOf(8999 + 10));
+  }
+
+  @Test
+  void aDeadlockAcrossEnginesFailsOneOfTheTwo() {
+    one.must("ALTER TABLE other SET ENGINE b", "BEGIN", "UPDATE t SET v = 1 WHERE id = 1");
+    two.must("BEGIN", "UPDATE other SET v = 2 WHERE id = 1");
+    CompletableFuture<String> first =
+        one.start("UPDATE other SET v = 1 WHERE id = 1").whenComplete((_, _) -> one.run("COMMIT"));
+    CompletableFuture<String> second =
+        two.start("UPDATE t SET v = 2 WHERE id = 1").whenComplete((_, _) -> two.run("COMMIT"));
+    assertThat(List.of(first.join(), second.join()))
+        .containsExactlyInAnyOrder("1 rows", "error 40P01");
+    assertThat(
+            one.must("SELECT t.v = other.v AND t.v > 0 FROM t JOIN other USING (id) WHERE id = 1"))
+        .isEqualTo("t");
+  }
+
+  @Test
+  void aClientThatVanishesFreesItsLocks() throws SQLException {
+    one.must("BEGIN", "UPDATE t SET v = 1 WHERE id = 1");
+    CompletableFuture<String> waiting =
+        two.start("UPDATE t SET v = v + 2 WHERE id = 1 RETURNING v");
+    one.vanish();
+    assertThat(waiting.join()).isEqualTo("2");
+  }
+
+  @Test
+  void hotRowsAndTransfersLoseNothingWhileTablesFlip() {
+    AtomicBoolean stop = new AtomicBoolean();
+    AtomicInteger increments = new AtomicInteger();
+    AtomicInteger transfers = new AtomicInteger();
+    List<CompletableFuture<Void>> work = new ArrayList<>();
+    for (int i = 0; i < 3; i++) {
+      work.add(
+          repeat(
+              stop,
+              client -> {
+                client.must("UPDATE t SET v = v + 1000000 WHERE id = 1");
+                increments.incrementAndGet();
+              }));
+      work.add(
+          repeat(
+              stop,
+              client -> {
+                client.must(
+                    "BEGIN",
+                    "UPDATE t SET v = v + 1 WHERE id = 1",
+                    "UPDATE other SET v = v - 1 WHERE id = 2",
+                    "COMMIT");
+                transfers.incrementAndGet();
+              }));
+    }
+    work.add(
+        repeat(
+            stop,
+            client ->
+                assertThat(
+                        client.must(
+                            "SELECT (SELECT sum(v) FROM t) % 1000000 + (SELECT sum(v) FROM other)"))
+                    .isEqualTo("0")));
+    for (int flip = 0; flip < 30; flip++) {
+      awaitMore(transfers, 10, work);
+      one.must(
+          "ALTER TABLE "
+              + (flip % 3 == 0 ? "other" : "t")
+              + " SET ENGINE "
+              + (flip % 2 == 0 ? "b" : "a"));
+    }
+    stop.set(true);
+    work.forEach(CompletableFuture::join);
+    assertThat(one.must("SELECT sum(v) FROM t"))
+        .isEqualTo(String.valueOf(increments.get() * 1_000_000L + transfers.get()));
+  }
+
+  /**
+   * The job takes a number from a sequence each time that it starts, and its length comes from
+   * sleeping.
+   */
+  @Test
+  void longJobsSpanFlipsAndNeverStartOver() {
+    one.must("INSERT INTO t SELECT i, 0 FROM generate_series(6, 20000) i", "CREATE SEQUENCE runs");
+    AtomicBoolean stop = new AtomicBoolean();
+    AtomicInteger increments = new AtomicInteger();
+    List<CompletableFuture<Void>> work =
+        IntStream.range(0, 2)
+            .mapToObj(seed -> {
+              Random random = new Random(seed);
+              return repeat(
+                  stop,
+                  client -> {
+                    client.must(
+                        "UPDATE t SET v = v + 1 WHERE id = "
+                            + (1 + random.nextInt(random.nextBoolean() ? 3 : 20000)));
+                    increments.incrementAndGet();
+                  });
+            })
+            .toList();
+    String pause = "(SELECT nextval('runs') > 0 AND pg_sleep(2) IS NOT NULL)";
+    List<CompletableFuture<String>> jobs =
+        List.of(
+            connect().start("UPDATE t SET v = v + 1000000 WHERE " + pause),
+            connect().start("UPDATE t SET v = v + 1000000 WHERE id <= 3 AND " + pause),
+            connect()
+                .start(
+                    "SELECT (SELECT sum(v) FROM t) - (SELECT sum(v) FROM t WHERE " + pause + ")"));
+    for (String engine : List.of("b", "a", "b")) {
+      awaitMore(increments, 50, work);
+      one.must("ALTER TABLE t SET ENGINE " + engine);
+    }
+    assertThat(jobs.stream().map(CompletableFuture::join))
+        .containsExactly("20000 rows", "3 rows", "0");
+    stop.set(true);
+    work.forEach(CompletableFuture::join);
+    assertThat(one.must("SELECT sum(v) FROM t"))
+        .isEqualTo(String.valueOf(20_003 * 1_000_000L + increments.get()));
+    assertThat(one.must("SELECT nextval('runs')")).isEqualTo("4");
+  }
+
+  private CompletableFuture<Void> repeat(AtomicBoolean stop, Consumer<Client> step) {
+    Client client = connect();
+    return CompletableFuture.runAsync(
+        () -> {
+          while (!stop.get()) {
+            step.accept(client);
+          }
+        },
+        Thread::startVirtualThread);
+  }
+
+  private static void awaitMore(
+      AtomicInteger counter, int more, List<CompletableFuture<Void>> work) {
+    for (int goal = counter.get() + more; counter.get() < goal; LockSupport.parkNanos(1_000_000)) {
+      work.forEach(each -> each.getNow(null));
+    }
+  }
+}

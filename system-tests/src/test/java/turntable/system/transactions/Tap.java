@@ -1,0 +1,84 @@
+package turntable.system.transactions;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import turntable.net.Address;
+import turntable.net.Deadline;
+import turntable.net.Method;
+import turntable.net.Transport;
+
+/** Stands between one node and the network, and can hold its requests back or lose its replies. */
+final class Tap implements Transport {
+  /** The first request that matches waits at the tap until the trap is opened. */
+  record Trap(
+      Predicate<Object> matches, CompletableFuture<Void> sprung, CompletableFuture<Void> opened) {
+    void awaitSprung() {
+      sprung.orTimeout(30, TimeUnit.SECONDS).join();
+    }
+
+    void open() {
+      opened.complete(null);
+    }
+  }
+
+  private final Transport network;
+  private final List<Trap> requestTraps = new CopyOnWriteArrayList<>();
+  private final List<Trap> replyTraps = new CopyOnWriteArrayList<>();
+
+  Tap(Transport network) {
+    this.network = network;
+  }
+
+  Trap holdRequest(Predicate<Object> matches) {
+    return set(requestTraps, matches);
+  }
+
+  Trap holdReply(Predicate<Object> matches) {
+    return set(replyTraps, matches);
+  }
+
+  private static Trap set(List<Trap> traps, Predicate<Object> matches) {
+    Trap trap = new Trap(matches, new CompletableFuture<>(), new CompletableFuture<>());
+    traps.add(trap);
+    return trap;
+  }
+
+  private static CompletableFuture<Void> pass(List<Trap> traps, Object message) {
+    for (Trap trap : traps) {
+      if (trap.matches().test(message) && trap.sprung().complete(null)) {
+        return trap.opened();
+      }
+    }
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public <Q, R> CompletableFuture<R> call(
+      Address to, Method<Q, R> method, Q request, Deadline deadline) {
+    CompletableFuture<Void> passed = pass(requestTraps, request);
+    return passed.isDone()
+        ? network.call(to, method, request, deadline)
+        : passed.thenCompose(_ -> network.call(to, method, request, deadline));
+  }
+
+  @Override
+  public <Q> void send(Address to, Method<Q, ?> method, Q request) {
+    network.send(to, method, request);
+  }
+
+  @Override
+  public <Q, R> void serve(Method<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+    network.serve(
+        method,
+        request ->
+            replyTraps.isEmpty()
+                ? handler.apply(request)
+                : handler
+                    .apply(request)
+                    .thenCompose(reply -> pass(replyTraps, reply).thenApply(_ -> reply)));
+  }
+}
