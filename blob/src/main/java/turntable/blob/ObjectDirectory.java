@@ -154,7 +154,26 @@ final class ObjectDirectory {
     return List.copyOf(first);
   }
 
+  /** Notices directories that were emptied under the running node, so that repair refills them. */
+  private void replaceLostDirectories() throws IOException {
+    for (int group = 0; group < Placement.GROUPS; group++) {
+      if (!Files.isDirectory(directory(group))) {
+        inGroup(group).forEach(this::forget);
+        Files.createDirectories(directory(group));
+        sync(objects);
+        sync(requireNonNull(objects.getParent()));
+      }
+    }
+    Files.createDirectories(incoming);
+    Files.createDirectories(damaged);
+  }
+
   BlobProtocol.Digests digests() {
+    try {
+      replaceLostDirectories();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     return new BlobProtocol.Digests(
         IntStream.range(0, Placement.GROUPS).mapToLong(hashes::get).toArray(),
         names.stream().mapToInt(Set::size).toArray());

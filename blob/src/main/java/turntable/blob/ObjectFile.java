@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -123,9 +124,16 @@ final class ObjectFile {
   private static byte[] readFully(FileChannel file, long position, int length) throws IOException {
     ByteBuffer bytes = ByteBuffer.allocate(length);
     for (int done = 0; done < length; ) {
-      int read =
-          file.read(
-              bytes.slice(done, Math.min(MAX_TRANSFER_BYTES, length - done)), position + done);
+      int read;
+      try {
+        read =
+            file.read(
+                bytes.slice(done, Math.min(MAX_TRANSFER_BYTES, length - done)), position + done);
+      } catch (ClosedChannelException interrupted) {
+        throw interrupted;
+      } catch (IOException e) {
+        throw new DamagedException("the disk cannot read it: " + e.getMessage());
+      }
       if (read < 0) {
         throw new DamagedException("it is cut short");
       }

@@ -37,7 +37,11 @@ final class PlacementEntry {
 
   /** The placement as of now; empty until the founding nodes have all started. */
   Optional<Found> read() {
-    return Transport.await(catalog.entry(NAME, Deadline.after(WAIT)))
+    return read(Deadline.after(WAIT));
+  }
+
+  Optional<Found> read(Deadline deadline) {
+    return Transport.await(catalog.entry(NAME, deadline))
         .map(entry -> new Found(entry, decode(entry.definition())));
   }
 

@@ -36,6 +36,9 @@ public final class ReplicatedStore implements BlobStore {
   /** A replica that has not answered by then gets a rival. Large reads get longer. */
   private static final Duration HEDGE = Duration.ofMillis(25);
 
+  /** Where every read is slow, rivals would only add load, so the wait grows up to this. */
+  private static final Duration MAX_HEDGE = Duration.ofMillis(200);
+
   private static final int HEDGE_NANOS_PER_BYTE = 20;
 
   /**
@@ -51,6 +54,9 @@ public final class ReplicatedStore implements BlobStore {
   private final PlacementEntry entry;
   private final Map<String, AtomicLong> unanswered = new ConcurrentHashMap<>();
   private volatile @Nullable Placement placement;
+
+  /** A running mean of how long a replica takes to answer a read. */
+  private final AtomicLong usualNanos = new AtomicLong();
 
   public ReplicatedStore(Transport transport, Catalog catalog) {
     nodes = new Nodes(transport, catalog);
@@ -128,19 +134,25 @@ public final class ReplicatedStore implements BlobStore {
   private Attempt<byte[]> tryGet(Placement map, BlobProtocol.Get get, Deadline deadline) {
     List<String> replicas = inOrderOfPromise(map.groupFor(get.name()), get.name());
     long hedgeNanos =
-        HEDGE.toNanos() + HEDGE_NANOS_PER_BYTE * Arrays.stream(get.lengths()).asLongStream().sum();
+        Math.clamp(3 * usualNanos.get(), HEDGE.toNanos(), MAX_HEDGE.toNanos())
+            + HEDGE_NANOS_PER_BYTE * Arrays.stream(get.lengths()).asLongStream().sum();
     BlockingQueue<Optional<BlobProtocol.Got>> replies = new LinkedBlockingQueue<>();
     int asked = 0;
     int lacking = 0;
     for (int answered = 0; answered < replicas.size(); ) {
       if (asked < replicas.size()) {
         String node = replicas.get(asked++);
+        long sent = System.nanoTime();
         var _ =
             nodes
                 .call(map, node, BlobProtocol.GET, get, deadline)
                 .whenComplete((reply, _) -> {
                   if (reply == null) {
                     nodes.suspect(node);
+                  } else {
+                    usualNanos.accumulateAndGet(
+                        Math.min(System.nanoTime() - sent, MAX_HEDGE.toNanos()),
+                        (usual, took) -> usual + (took - usual) / 16);
                   }
                   replies.add(Optional.ofNullable(reply));
                 });
@@ -257,7 +269,7 @@ public final class ReplicatedStore implements BlobStore {
       if (deadline.passed()) {
         throw failure(failure.reason(), what);
       }
-      Placement newest = refresh();
+      Placement newest = refresh(deadline);
       if (newest != null && (map == null || newest.version() > map.version())) {
         map = newest;
       } else if (failure.settled()) {
@@ -281,9 +293,9 @@ public final class ReplicatedStore implements BlobStore {
   }
 
   /** The placement as of now, or null if the catalog cannot say. */
-  private @Nullable Placement refresh() {
+  private @Nullable Placement refresh(Deadline deadline) {
     try {
-      Placement newest = entry.read().map(PlacementEntry.Found::placement).orElse(null);
+      Placement newest = entry.read(deadline).map(PlacementEntry.Found::placement).orElse(null);
       if (newest != null) {
         placement = newest;
       }

@@ -130,6 +130,30 @@ class ReplicatedStoreTest {
   }
 
   @Test
+  void aNodeWhoseDirectoryVanishesAcknowledgesNothingUntilItIsRefilled() throws IOException {
+    try (BlobCluster cluster = new BlobCluster(root, 3)) {
+      write(cluster.store, 20);
+      cluster.settle();
+      Files.move(root.resolve("b0"), root.resolve("gone"));
+      BlobProtocol.Put put =
+          new BlobProtocol.Put(1, "new", new byte[0], BlobProtocol.checksum(new byte[0]));
+      assertThat(
+              new Nodes(cluster.client, cluster.catalog)
+                  .ask(
+                      cluster.placement(),
+                      List.of("b0"),
+                      BlobProtocol.PUT,
+                      put,
+                      Duration.ofSeconds(10))
+                  .get("b0"))
+          .isNotEqualTo(BlobProtocol.Stored.YES);
+      write(cluster.store, 5);
+      cluster.settle();
+      assertThat(cluster.files("b0")).hasSize(25);
+    }
+  }
+
+  @Test
   void refusesWhenTooFewNodesHaveRoom() {
     try (BlobCluster cluster = new BlobCluster(root, 3)) {
       cluster.stop("b0");

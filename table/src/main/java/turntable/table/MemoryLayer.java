@@ -14,7 +14,7 @@ record MemoryLayer(RowLayout layout, KeyOrder order, RowTree tree) implements La
   private static final int FIRST_CHUNK_ROWS = 128;
 
   MemoryLayer(RowLayout layout) {
-    this(layout, new KeyOrder(layout.keyTypes()), RowTree.EMPTY);
+    this(layout, new KeyOrder(layout.keyTypes()), new RowTree());
   }
 
   @Override
@@ -71,7 +71,7 @@ record MemoryLayer(RowLayout layout, KeyOrder order, RowTree tree) implements La
     return next.isEmpty() ? null : ranges.from(layout.key(next.getFirst()), true);
   }
 
-  private Chunk decode(List<byte[]> rows, Projection projection) {
+  Chunk decode(List<byte[]> rows, Projection projection) {
     ChunkBuilder out = new ChunkBuilder(projection, rows.size());
     Schema.Field[] fields = projection.columns();
     @Nullable VectorBuilder[] targets = new VectorBuilder[layout.columnIds().size() + 2];

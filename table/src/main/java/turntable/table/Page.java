@@ -31,7 +31,7 @@ sealed interface Page extends Weighed permits Page.Plain, Page.Constant, PackedP
 
     @Override
     public long weight() {
-      return Vectors.bytes(vector);
+      return 50 + Vectors.bytes(vector);
     }
   }
 

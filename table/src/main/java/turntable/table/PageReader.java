@@ -17,11 +17,22 @@ final class PageReader {
   /** Reading ahead stops at this many bytes a request. */
   private static final int MAX_FETCH_BYTES = 2 << 20;
 
-  /** A negative column stands for the page as a whole, whose loads take turns. */
-  private record PageKey(FileName file, int column, int page) {}
+  /** Holds the name's numbers itself, which saves each look-up a miss in the processor's cache. */
+  private record PageKey(long tableId, long position, long unique, int page) {
+    PageKey(FileName file, int page) {
+      this(file.tableId(), file.position(), file.unique(), page);
+    }
+  }
+
+  /**
+   * The columns of one page that have been decoded so far. One entry holds them all, so a row costs
+   * one look-up.
+   */
+  private record Decoded(@Nullable Page[] columns, long weight) implements Weighed {}
 
   private final DataFile file;
   private final FileIndex index;
+  private final SharedCache cache;
   private final Schema.Field[] fields;
   private final int keyWidth;
   private final boolean keep;
@@ -41,6 +52,7 @@ final class PageReader {
     this.file = file;
     this.keep = keep;
     index = file.index();
+    cache = file.store().cache();
     fields = projection.columns();
     keyWidth = projection.order().width();
     columns = new int[fields.length + 1];
@@ -132,59 +144,74 @@ final class PageReader {
    * wanted}.
    */
   private void load(@Nullable Page[] pages, int needed, int wanted, int page, int aheadTo) {
-    if (fillLocally(pages, needed, page)) {
+    int held = 0;
+    while (held < needed && pages[held] != null) {
+      held++;
+    }
+    if (held == needed || fillLocally(pages, needed, page)) {
       return;
     }
-    file.store()
-        .cache()
-        .inTurn(
-            new PageKey(file.name(), -1, page),
-            () -> {
-              if (!fillLocally(pages, wanted, page)) {
-                fetch(pages, wanted, page, aheadTo);
-              }
-              return fillLocally(pages, wanted, page);
-            });
+    cache.loadUnless(
+        new PageKey(file.name(), page),
+        () -> fillLocally(pages, wanted, page),
+        () -> {
+          fetch(pages, wanted, page, aheadTo);
+          fillLocally(pages, wanted, page);
+        });
   }
 
+  /** Fills in what needs no request, and says whether that was all. */
   private boolean fillLocally(@Nullable Page[] pages, int count, int page) {
+    PageKey key = new PageKey(file.name(), page);
+    Decoded cached = keep ? cache.peek(key, Decoded.class) : null;
+    @Nullable Page[] grown = null;
+    long weight = cached == null ? 0 : cached.weight();
     boolean complete = true;
-    for (int i = 0; i < count; i++) {
-      if (pages[i] == null) {
-        pages[i] = localPage(i, page);
-        complete &= pages[i] != null;
+    for (int i = 0; i < pages.length; i++) {
+      int column = columns[i];
+      if (pages[i] != null) {
+        continue;
       }
+      Page found =
+          column < 0
+              ? new Page.Constant(i < fields.length ? fields[i] : Schema.DELETED_FIELD)
+              : cached == null ? null : cached.columns()[column];
+      if (found == null && i < count) {
+        found = decode(i, page);
+        complete &= found != null;
+        if (found != null && keep) {
+          if (grown == null) {
+            grown = cached == null ? new Page[index.columnIds().length] : cached.columns().clone();
+          }
+          grown[column] = found;
+          weight += found.weight();
+        }
+      }
+      pages[i] = found;
+    }
+    // Of two threads that add columns at once, one's are lost from the cache, and decoded again
+    // later.
+    if (grown != null) {
+      cache.put(key, new Decoded(grown, weight));
     }
     return complete;
   }
 
-  private @Nullable Page localPage(int i, int page) {
+  private @Nullable Page decode(int i, int page) {
     int column = columns[i];
-    if (column < 0) {
-      return new Page.Constant(i < fields.length ? fields[i] : Schema.DELETED_FIELD);
-    }
-    PageKey key = new PageKey(file.name(), column, page);
-    SharedCache cache = file.store().cache();
-    Page found = keep ? cache.peek(key, Page.class) : null;
-    if (found != null) {
-      return found;
-    }
     byte[] whole = file.contents();
     if (whole != null) {
-      found = PageDecoder.decode(index, column, page, whole, start(column, page));
-    } else if (page >= fetchedFrom && page < fetchedEnd && fetchedStarts[i] >= 0) {
-      found =
-          PageDecoder.decode(
-              index,
-              column,
-              page,
-              fetched,
-              fetchedStarts[i] + start(column, page) - start(column, fetchedFrom));
+      return PageDecoder.decode(index, column, page, whole, start(column, page));
     }
-    if (found != null && keep) {
-      cache.put(key, found);
+    if (page < fetchedFrom || page >= fetchedEnd || fetchedStarts[i] < 0) {
+      return null;
     }
-    return found;
+    return PageDecoder.decode(
+        index,
+        column,
+        page,
+        fetched,
+        fetchedStarts[i] + start(column, page) - start(column, fetchedFrom));
   }
 
   private void fetch(@Nullable Page[] pages, int count, int page, int aheadTo) {

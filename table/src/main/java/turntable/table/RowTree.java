@@ -2,6 +2,7 @@ package turntable.table;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -11,10 +12,39 @@ import org.jspecify.annotations.Nullable;
 final class RowTree {
   private static final int MAX_ENTRIES = 32;
 
-  static final RowTree EMPTY = new RowTree(new Node(new Object[0][], new Object[0], true), 0, 0);
+  /** The hashes of a leaf's rows under one unique key, and then under any others. */
+  private record Hashes(Object uniqueKey, int[] values, @Nullable Hashes others) {}
 
   /** A leaf holds rows. An inner node holds nodes, and its first key is never consulted. */
-  private record Node(Object[][] keys, Object[] entries, boolean leaf) {
+  private static final class Node {
+    private final Object[][] keys;
+    private final Object[] entries;
+    private final boolean leaf;
+
+    /** Filled in at first use. Threads that race do the same work twice. */
+    private volatile @Nullable Hashes hashes;
+
+    Node(Object[][] keys, Object[] entries, boolean leaf) {
+      this.keys = keys;
+      this.entries = entries;
+      this.leaf = leaf;
+    }
+
+    int[] hashes(Object uniqueKey, Function<List<byte[]>, int[]> hasher) {
+      for (Hashes known = hashes; known != null; known = known.others()) {
+        if (known.uniqueKey().equals(uniqueKey)) {
+          return known.values();
+        }
+      }
+      Hashes made =
+          new Hashes(
+              uniqueKey,
+              hasher.apply(Arrays.stream(entries).map(byte[].class::cast).toList()),
+              hashes);
+      hashes = made;
+      return made.values();
+    }
+
     Node child(int index) {
       return (Node) entries[index];
     }
@@ -49,6 +79,10 @@ final class RowTree {
   private final Node root;
   private final int size;
   private final long bytes;
+
+  RowTree() {
+    this(new Node(new Object[0][], new Object[0], true), 0, 0);
+  }
 
   private RowTree(Node root, int size, long bytes) {
     this.root = root;
@@ -98,6 +132,35 @@ final class RowTree {
   private static int childFor(Node node, KeyOrder order, Object[] key) {
     int index = Arrays.binarySearch(node.keys, 1, node.keys.length, key, order::compare);
     return index < 0 ? ~index - 1 : index;
+  }
+
+  /**
+   * Adds the keys of the rows that have this hash. Each leaf remembers its rows' hashes, and
+   * versions share most leaves.
+   */
+  void collectByHash(
+      Object uniqueKey, Function<List<byte[]>, int[]> hasher, int hash, List<Object[]> out) {
+    collectByHash(root, uniqueKey, hasher, hash, out);
+  }
+
+  private static void collectByHash(
+      Node node,
+      Object uniqueKey,
+      Function<List<byte[]>, int[]> hasher,
+      int hash,
+      List<Object[]> out) {
+    if (node.leaf) {
+      int[] hashes = node.hashes(uniqueKey, hasher);
+      for (int i = 0; i < hashes.length; i++) {
+        if (hashes[i] == hash) {
+          out.add(node.keys[i]);
+        }
+      }
+    } else {
+      for (Object child : node.entries) {
+        collectByHash((Node) child, uniqueKey, hasher, hash, out);
+      }
+    }
   }
 
   /** Adds the first rows of a range, up to a limit. */

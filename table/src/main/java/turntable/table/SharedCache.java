@@ -2,9 +2,11 @@ package turntable.table;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.net.Transport;
@@ -39,31 +41,33 @@ final class SharedCache {
    */
   <T extends Weighed> T get(Object key, Class<T> type, Supplier<T> load) {
     T cached = peek(key, type);
-    return cached != null
-        ? cached
-        : inTurn(
-            key,
-            () -> {
-              T value = peek(key, type);
-              return value != null
-                  ? value
-                  : type.cast(entries.asMap().merge(key, load.get(), (first, _) -> first));
-            });
+    if (cached != null) {
+      return cached;
+    }
+    return inTurn(
+        key,
+        () -> Optional.ofNullable(peek(key, type)),
+        () -> type.cast(entries.asMap().merge(key, load.get(), (first, _) -> first)));
   }
 
   /**
-   * Runs a load once the one before it with this key has ended. If that one failed, so does this.
+   * Runs one load at a time for each key, and only while what is wanted is still lacking. Those who
+   * wait on a load that fails, fail with it.
    */
-  <T> T inTurn(Object key, Supplier<T> load) {
+  private <T> T inTurn(Object key, Supplier<Optional<T>> find, Supplier<T> load) {
     CompletableFuture<Boolean> mine = new CompletableFuture<>();
     for (var other = loading.putIfAbsent(key, mine);
         other != null;
         other = loading.putIfAbsent(key, mine)) {
       Transport.await(other);
+      Optional<T> found = find.get();
+      if (found.isPresent()) {
+        return found.get();
+      }
     }
     RuntimeException failure = null;
     try {
-      return load.get();
+      return find.get().orElseGet(load);
     } catch (RuntimeException e) {
       failure = e;
       throw e;
@@ -75,6 +79,17 @@ final class SharedCache {
         mine.completeExceptionally(failure);
       }
     }
+  }
+
+  /** As inTurn, for a load that gives no value. */
+  void loadUnless(Object key, BooleanSupplier done, Runnable load) {
+    inTurn(
+        key,
+        () -> done.getAsBoolean() ? Optional.of(key) : Optional.empty(),
+        () -> {
+          load.run();
+          return key;
+        });
   }
 
   void put(Object key, Weighed value) {

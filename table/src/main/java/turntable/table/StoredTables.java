@@ -94,11 +94,17 @@ public final class StoredTables implements Tables, AutoCloseable {
       versions.reweigh(tableId, recent);
     }
     Contents contents = recent.find(version);
-    if (contents != null && needsFlush(contents)) {
+    // A large change adds little to the tail, but may leave runs that every scan would have to
+    // merge.
+    boolean overgrown =
+        contents != null
+            && !(change instanceof Change.Rows)
+            && Upkeep.needsCompaction(contents.layers());
+    if (overgrown || (contents != null && needsFlush(contents))) {
       flushes.request(
           tableId,
           () -> {
-            if (flush(tableId, position, false)) {
+            if (flush(tableId, position, overgrown)) {
               compactions.request(tableId, () -> compact(tableId, position));
             }
           });

@@ -6,21 +6,19 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.Restriction;
 import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.Batches;
-import turntable.kernel.vector.Vector;
 import turntable.sql.schema.Definition;
 import turntable.sql.type.TypeCodec;
 import turntable.sql.type.Types;
 
 /**
  * Finds rows by a unique key other than the primary one. No index of it is stored: each data file's
- * is built in the cache at first use, and rows in memory are scanned.
+ * is built in the cache at first use, and rows in memory keep their hashes beside them.
  */
 final class UniqueProbe {
   private static final long ROW_MASK = RunWriter.FILE_ROWS - 1;
@@ -63,12 +61,9 @@ final class UniqueProbe {
   }
 
   boolean matches(Row row) {
-    return matches(i -> row.values()[fields[i]]);
-  }
 
-  private boolean matches(IntFunction<@Nullable Object> stored) {
     for (int i = 0; i < codecs.length; i++) {
-      Object value = stored.apply(i);
+      Object value = row.values()[fields[i]];
       if (value == null || codecs[i].compare(value, values.get(i)) != 0) {
         return false;
       }
@@ -84,7 +79,13 @@ final class UniqueProbe {
       LayerReader.requireKey(layer, projection.schema());
       switch (layer) {
         case MemoryLayer memory ->
-            memory.scan(KeyRanges.of(all), projection).forEach(chunk -> scan(chunk, keys));
+            memory
+                .tree()
+                .collectByHash(
+                    columnIds,
+                    rows -> shortHashes(memory.decode(rows, projection)),
+                    Long.hashCode(hash(values.toArray())),
+                    keys);
         case Run run -> {
           Supplier<@Nullable Segment> files = store.dataFiles(run.root(), all, pruner);
           for (Segment file = files.get(); file != null; file = files.get()) {
@@ -96,14 +97,11 @@ final class UniqueProbe {
     return keys;
   }
 
-  private void scan(Chunk chunk, List<Object[]> keys) {
-    Vector[] columns = projection.output(chunk).columns();
-    for (int row = 0; row < chunk.size(); row++) {
-      int at = row;
-      if (matches(i -> columns[i].get(at))) {
-        keys.add(projection.order().key(chunk, row));
-      }
-    }
+  private int[] shortHashes(Chunk chunk) {
+    Batch rows = projection.output(chunk);
+    return IntStream.range(0, rows.size())
+        .map(row -> Long.hashCode(hash(Batches.row(rows, row))))
+        .toArray();
   }
 
   private void probe(DataFile file, List<Object[]> keys) {

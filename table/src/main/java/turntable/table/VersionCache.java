@@ -38,9 +38,10 @@ final class VersionCache {
 
   Contents at(long tableId, RecentVersions recent, long version, long position) {
     if (recent.head() < version) {
-      cache.inTurn(
+      cache.loadUnless(
           new RefreshKey(tableId),
-          () -> recent.head() >= version || fetch(tableId, recent, version, position));
+          () -> recent.head() >= version,
+          () -> fetch(tableId, recent, version, position));
     }
     Contents contents = recent.find(version);
     return contents != null
@@ -63,11 +64,14 @@ final class VersionCache {
   /** Catches up with the catalog's head and checkpoint, and returns the newest contents. */
   Contents refresh(long tableId, long position) {
     RecentVersions recent = recent(tableId);
-    cache.inTurn(new RefreshKey(tableId), () -> fetch(tableId, recent, Long.MAX_VALUE, position));
+    cache.loadUnless(
+        new RefreshKey(tableId),
+        () -> false,
+        () -> fetch(tableId, recent, Long.MAX_VALUE, position));
     return requireNonNullElse(recent.find(recent.head()), Contents.EMPTY);
   }
 
-  private boolean fetch(long tableId, RecentVersions recent, long wanted, long position) {
+  private void fetch(long tableId, RecentVersions recent, long wanted, long position) {
     long known = Math.max(recent.head(), 0);
     TableLog log = history.log(tableId, known, Math.max(position, recent.logPosition()));
     if (recent.standsOn(log.checkpoint())) {
@@ -85,7 +89,6 @@ final class VersionCache {
                   - RecentVersions.ALWAYS_KEPT));
     }
     reweigh(tableId, recent);
-    return true;
   }
 
   private static List<RecentVersions.Version> build(TableLog log, long keepFrom) {
