@@ -21,6 +21,7 @@ import turntable.engineapi.witness.Trial;
 import turntable.sql.SqlException;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Expr;
+import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Source;
 import turntable.sql.type.Environment;
@@ -51,6 +52,10 @@ final class Witnesses {
   private final SplittableRandom random;
   private final Session session;
   private final List<Hint> hints = new ArrayList<>();
+
+  /** The whole numbers that the statement compares something with. */
+  private final List<Long> sought = new ArrayList<>();
+
   private final Map<SqlType, List<Object>> ordinary = new HashMap<>();
   private final Map<SqlType, List<Object>> extreme = new HashMap<>();
 
@@ -89,6 +94,11 @@ final class Witnesses {
             hint(constant.value(), constant.type());
           }
         });
+    for (Expr expr : parts.expressions()) {
+      if (expr instanceof Expr.Compare || expr instanceof Expr.InList) {
+        Exprs.children(expr).forEach(operand -> seek(operand, parameters));
+      }
+    }
     int scans = (int) parts.nodes().stream().filter(node -> node instanceof Plan.Scan).count();
     int rows = scans < ROWS_BY_SCANS.size() ? ROWS_BY_SCANS.get(scans) : 2;
     List<Trial.Round> rounds = new ArrayList<>();
@@ -110,6 +120,21 @@ final class Witnesses {
   private void hint(@Nullable Object value, SqlType type) {
     if (value != null && hints.size() < MAX_HINTS) {
       hints.add(new Hint(value, type));
+    }
+  }
+
+  private void seek(Expr operand, List<@Nullable Object> parameters) {
+    Object value =
+        operand instanceof Expr.Constant constant
+            ? constant.value()
+            : operand instanceof Expr.Parameter parameter
+                ? parameters.get(parameter.index())
+                : null;
+    if (value instanceof Long number && isInteger(operand.type()) && sought.size() < MAX_HINTS) {
+      sought.add(number);
+    }
+    if (operand instanceof Expr.Call cast && cast.arguments().size() == 1) {
+      seek(cast.arguments().getFirst(), parameters);
     }
   }
 
@@ -149,15 +174,11 @@ final class Witnesses {
    * columns have, for joins.
    */
   private @Nullable Object key(SqlType type, int number) {
-    List<Long> numbers =
-        hints.stream()
-            .filter(hint -> isInteger(hint.type()))
-            .map(hint -> (Long) hint.value())
-            .toList();
-    if (!isInteger(type) || numbers.isEmpty() || (number > 1 && number % 3 == 0)) {
+
+    if (!isInteger(type) || sought.isEmpty() || (number > 1 && number % 3 == 0)) {
       return value(type, false);
     }
-    long start = numbers.get(number % 2 == 0 ? 0 : random.nextInt(numbers.size()));
+    long start = sought.get(number % 2 == 0 ? 0 : random.nextInt(sought.size()));
     return pick(parse(type, List.of(String.valueOf(start + number / 2))));
   }
 
