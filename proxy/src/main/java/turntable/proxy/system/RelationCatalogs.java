@@ -67,7 +67,7 @@ final class RelationCatalogs {
         "pg_sequence",
         ofKind('S')
             .key("seqrelid", Seek.Key.ID, RelationInfo::id)
-            .constant("seqtypid", Types.oid(SqlType.INT8))
+            .with("seqtypid", r -> Types.oid(sequenceType(r)))
             .constant("seqcache", 1)
             .with("seqstart", r -> sequence(r).start())
             .with("seqincrement", r -> sequence(r).increment())
@@ -103,7 +103,7 @@ final class RelationCatalogs {
         ofKind('S')
             .named("schemaname", "sequencename", r -> r)
             .with("sequenceowner", (r, directory) -> directory.ownerName(r))
-            .constant("data_type", Types.oid(SqlType.INT8))
+            .with("data_type", r -> Types.oid(sequenceType(r)))
             .constant("cycle", false)
             .constant("cache_size", 1)
             .with("start_value", r -> sequence(r).start())
@@ -266,6 +266,12 @@ final class RelationCatalogs {
 
   static Definition.Sequence sequence(RelationInfo relation) {
     return (Definition.Sequence) relation.definition();
+  }
+
+  /** A sequence keeps only its limits, which tell its type unless they were chosen by hand. */
+  static SqlType sequenceType(RelationInfo relation) {
+    long max = sequence(relation).max();
+    return max == Short.MAX_VALUE ? SqlType.INT2 : max == Integer.MAX_VALUE ? SqlType.INT4 : SqlType.INT8;
   }
 
   private static StoredObject.Index index(RelationInfo relation) {

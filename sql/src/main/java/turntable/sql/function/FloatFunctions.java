@@ -11,6 +11,11 @@ import turntable.sql.type.Floats;
 /** Float arithmetic, in which finite operands never quietly give an infinity or a false zero. */
 final class FloatFunctions {
   private static final double RADIANS_PER_DEGREE = Math.PI / 180;
+private static final Libm EXP = new Libm("exp");
+private static final Libm LN = new Libm("log");
+private static final Libm LOG10 = new Libm("log10");
+private static final Libm POW = new Libm("pow");
+private static final Libm TAN = new Libm("tan");
 
   private FloatFunctions() {}
 
@@ -44,21 +49,21 @@ final class FloatFunctions {
           Errors.checkRoot(x);
           return Math.sqrt(x);
         });
-    unary(r, "cbrt or ||/", StrictMath::cbrt);
-    unary(r, "exp", x -> checked(Math.exp(x), Double.isFinite(x), Double.isFinite(x)));
+    unary(r, "cbrt or ||/", new Libm("cbrt")::apply);
+    unary(r, "exp", x -> checked(EXP.apply(x), Double.isFinite(x), Double.isFinite(x)));
     unary(
         r,
         "ln",
         x -> {
           Errors.checkLogarithm(x);
-          return Math.log(x);
+          return LN.apply(x);
         });
     unary(
         r,
         "log or log10",
         x -> {
           Errors.checkLogarithm(x);
-          return StrictMath.log10(x);
+          return LOG10.apply(x);
         });
     binary(r, "^ or power or pow", FloatFunctions::power);
     registerAngles(r);
@@ -68,17 +73,17 @@ final class FloatFunctions {
     r.add("pi(): float8", _ -> Math.PI);
     unary(r, "degrees", x -> divide(x, RADIANS_PER_DEGREE, false));
     unary(r, "radians", x -> multiply(x, RADIANS_PER_DEGREE, false));
-    unary(r, "sin", inDomain(Math::sin));
-    unary(r, "cos", inDomain(Math::cos));
-    unary(r, "tan", inDomain(Math::tan));
-    unary(r, "cot", inDomain(x -> 1 / Math.tan(x)));
-    unary(r, "asin", inDomain(Math::asin));
-    unary(r, "acos", inDomain(Math::acos));
-    unary(r, "atan", Math::atan);
-    binary(r, "atan2", Math::atan2);
-    unary(r, "sinh", StrictMath::sinh);
-    unary(r, "cosh", StrictMath::cosh);
-    unary(r, "tanh", StrictMath::tanh);
+    unary(r, "sin", inDomain(new Libm("sin")::apply));
+    unary(r, "cos", inDomain(new Libm("cos")::apply));
+    unary(r, "tan", inDomain(TAN::apply));
+    unary(r, "cot", inDomain(x -> 1 / TAN.apply(x)));
+    unary(r, "asin", inDomain(new Libm("asin")::apply));
+    unary(r, "acos", inDomain(new Libm("acos")::apply));
+    unary(r, "acosh", inDomain(new Libm("acosh")::apply)); unary(r, "atanh", inDomain(new Libm("atanh")::apply)); unary(r, "asinh", new Libm("asinh")::apply); unary(r, "atan", new Libm("atan")::apply);
+    binary(r, "atan2", new Libm("atan2")::apply);
+    unary(r, "sinh", new Libm("sinh")::apply);
+    unary(r, "cosh", new Libm("cosh")::apply);
+    unary(r, "tanh", new Libm("tanh")::apply);
   }
 
   private static void unary(Registry r, String name, DoubleUnaryOperator function) {
@@ -124,7 +129,7 @@ final class FloatFunctions {
     }
     Errors.checkPower(x, y, Math.floor(y) != y);
     boolean finite = Double.isFinite(x) && Double.isFinite(y);
-    return checked(Math.pow(x, y), finite, finite && x != 0);
+    return checked(POW.apply(x, y), finite, finite && x != 0);
   }
 
   private static double narrow(double value, boolean single) {

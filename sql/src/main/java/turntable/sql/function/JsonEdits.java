@@ -27,7 +27,7 @@ final class JsonEdits {
 
   private record Edit(List<?> path, Action action, Json value) {
     Json applyToDocument(Json document) {
-      return apply(container(document), 0);
+      return !adds() && document.text().equals("[]") ? document : apply(container(document), 0);
     }
 
     private Json apply(Json json, int depth) {

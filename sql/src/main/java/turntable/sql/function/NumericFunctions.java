@@ -23,8 +23,7 @@ import turntable.sql.type.TypeKind;
 final class NumericFunctions {
   private static final int MAX_FACTORIAL = 32_177;
 
-  /** The furthest from the point that round and trunc can work. */
-  private static final int MAX_ROUNDING_PLACES = 2000;
+  
 
   private NumericFunctions() {}
 
@@ -48,7 +47,7 @@ final class NumericFunctions {
             (base, x) ->
                 Double.isNaN(base + x) && base != -x
                     ? Double.NaN
-                    : specialLog(x) / specialLog(base)));
+                    : Math.abs(specialLog(x) / specialLog(base))));
     r.add("gcd" + binary, binary(NumericFunctions::gcd, (_, _) -> Double.NaN));
     r.add("lcm" + binary, binary(NumericFunctions::lcm, (_, _) -> Double.NaN));
     r.add("-(numeric): numeric", Intrinsic.NEGATE, unary(BigDecimal::negate, x -> -x));
@@ -128,7 +127,7 @@ final class NumericFunctions {
         a.get(0) instanceof BigDecimal x
             ? Numerics.checked(
                 x.setScale(
-                    Math.clamp(a.int8Or(1, 0), -MAX_ROUNDING_PLACES, MAX_ROUNDING_PLACES), mode))
+                    Math.clamp(a.int8Or(1, 0), -Numerics.MAX_INTEGER_DIGITS - 1, Numerics.MAX_SCALE), mode))
             : a.get(0);
   }
 
@@ -178,7 +177,7 @@ final class NumericFunctions {
         Decimals::power,
         (x, y) ->
             FloatFunctions.power(
-                x, exponent instanceof BigDecimal exact ? exact.doubleValue() : y));
+                x, exponent instanceof BigDecimal exact ? exact.remainder(BigDecimal.TWO).doubleValue() + 2 * exact.signum() : y));
   }
 
   private static BigDecimal gcd(BigDecimal x, BigDecimal y) {

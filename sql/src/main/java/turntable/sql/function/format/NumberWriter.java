@@ -67,15 +67,14 @@ public final class NumberWriter {
                   : NonFinite.of(number);
           default -> value;
         };
-    if (template.has("EEEE")) {
-      return scientific(exact, template);
-    }
+    RoundingMode mode = value instanceof Double ? RoundingMode.HALF_EVEN : RoundingMode.HALF_UP;
+if (template.has("EEEE")) { return scientific(exact, template, mode); }
     if (!(exact instanceof BigDecimal number)) {
       return new NumberWriter(template, Numerics.toText(exact), template.before + template.shift)
           .write();
     }
     if (template.has("RN")) {
-      return roman(number, template);
+      return roman(number.setScale(0, mode).doubleValue(), template);
     }
     BigDecimal shifted = number.movePointRight(template.shift);
     if (value instanceof Double) {
@@ -85,9 +84,7 @@ public final class NumberWriter {
       template.after = Math.clamp(room, 0, template.after);
     }
     BigDecimal rounded =
-        shifted.setScale(
-            template.after,
-            value instanceof Double ? RoundingMode.HALF_EVEN : RoundingMode.HALF_UP);
+        shifted.setScale(template.after, mode);
     boolean negativeZero = value instanceof Double && rounded.signum() == 0 && number.signum() < 0;
     return new NumberWriter(
             template,
@@ -96,7 +93,7 @@ public final class NumberWriter {
         .write();
   }
 
-  private static String scientific(Object value, NumberTemplate template) {
+  private static String scientific(Object value, NumberTemplate template, RoundingMode mode) {
     if (!(value instanceof BigDecimal number)) {
       return " " + "#".repeat(template.before) + "." + "#".repeat(template.after + 4);
     }
@@ -104,13 +101,12 @@ public final class NumberWriter {
     return (number.signum() < 0 ? "" : " ")
         + number
             .movePointLeft(exponent)
-            .setScale(template.after, RoundingMode.HALF_UP)
+            .setScale(template.after, mode)
             .toPlainString()
         + Floats.exponentText(exponent);
   }
 
-  private static String roman(BigDecimal value, NumberTemplate template) {
-    double number = value.setScale(0, RoundingMode.HALF_UP).doubleValue();
+  private static String roman(double number, NumberTemplate template) {
     String numeral =
         number < 1 || number > 3999 ? "#".repeat(ROMAN_WIDTH) : Template.roman((int) number);
     String padded = " ".repeat(template.has("FM") ? 0 : ROMAN_WIDTH - numeral.length()) + numeral;
