@@ -271,7 +271,9 @@ final class RelationCatalogs {
   /** A sequence keeps only its limits, which tell its type unless they were chosen by hand. */
   static SqlType sequenceType(RelationInfo relation) {
     long max = sequence(relation).max();
-    return max == Short.MAX_VALUE ? SqlType.INT2 : max == Integer.MAX_VALUE ? SqlType.INT4 : SqlType.INT8;
+    return max == Short.MAX_VALUE
+        ? SqlType.INT2
+        : max == Integer.MAX_VALUE ? SqlType.INT4 : SqlType.INT8;
   }
 
   private static StoredObject.Index index(RelationInfo relation) {

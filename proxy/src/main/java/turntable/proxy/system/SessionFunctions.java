@@ -159,7 +159,10 @@ record SessionFunctions(Directory directory, Catalog catalog, long startTime)
     return relation;
   }
 
-  /** A sequence is a count of steps, so only values that it can step onto may be set. */
+  /**
+   * A sequence is a count of steps that only grows, so only values that it can step onto may be
+   * set.
+   */
   private long setValue(RelationInfo relation, long value, boolean used) {
     Definition.Sequence sequence = RelationCatalogs.sequence(relation);
     if ("on".equals(directory.session().setting("transaction_read_only"))) {
@@ -185,13 +188,12 @@ record SessionFunctions(Directory directory, Catalog catalog, long startTime)
       throw SqlException.unsupported(
           "setval to a value that the sequence cannot reach from its start");
     }
-    // A repeated request may move the count twice. Too far forward is only a gap; too far back is
-    // put right.
     long taken = reserve(relation, 0);
-    do {
-      reserve(relation, steps - taken);
-      taken = reserve(relation, 0);
-    } while (taken < steps);
+    if (steps < taken) {
+      throw SqlException.unsupported("moving a sequence back with setval")
+          .with('H', "Use ALTER SEQUENCE ... RESTART.");
+    }
+    reserve(relation, steps - taken);
     return value;
   }
 

@@ -11,11 +11,11 @@ import turntable.sql.type.Floats;
 /** Float arithmetic, in which finite operands never quietly give an infinity or a false zero. */
 final class FloatFunctions {
   private static final double RADIANS_PER_DEGREE = Math.PI / 180;
-private static final Libm EXP = new Libm("exp");
-private static final Libm LN = new Libm("log");
-private static final Libm LOG10 = new Libm("log10");
-private static final Libm POW = new Libm("pow");
-private static final Libm TAN = new Libm("tan");
+  private static final Libm EXP = new Libm("exp");
+  private static final Libm LN = new Libm("log");
+  private static final Libm LOG10 = new Libm("log10");
+  private static final Libm POW = new Libm("pow");
+  private static final Libm TAN = new Libm("tan");
 
   private FloatFunctions() {}
 
@@ -79,7 +79,10 @@ private static final Libm TAN = new Libm("tan");
     unary(r, "cot", inDomain(x -> 1 / TAN.apply(x)));
     unary(r, "asin", inDomain(new Libm("asin")::apply));
     unary(r, "acos", inDomain(new Libm("acos")::apply));
-    unary(r, "acosh", inDomain(new Libm("acosh")::apply)); unary(r, "atanh", inDomain(new Libm("atanh")::apply)); unary(r, "asinh", new Libm("asinh")::apply); unary(r, "atan", new Libm("atan")::apply);
+    unary(r, "acosh", inDomain(new Libm("acosh")::apply));
+    unary(r, "atanh", inDomain(new Libm("atanh")::apply));
+    unary(r, "asinh", new Libm("asinh")::apply);
+    unary(r, "atan", new Libm("atan")::apply);
     binary(r, "atan2", new Libm("atan2")::apply);
     unary(r, "sinh", new Libm("sinh")::apply);
     unary(r, "cosh", new Libm("cosh")::apply);

@@ -23,8 +23,6 @@ import turntable.sql.type.TypeKind;
 final class NumericFunctions {
   private static final int MAX_FACTORIAL = 32_177;
 
-  
-
   private NumericFunctions() {}
 
   static void register(Registry r) {
@@ -127,7 +125,9 @@ final class NumericFunctions {
         a.get(0) instanceof BigDecimal x
             ? Numerics.checked(
                 x.setScale(
-                    Math.clamp(a.int8Or(1, 0), -Numerics.MAX_INTEGER_DIGITS - 1, Numerics.MAX_SCALE), mode))
+                    Math.clamp(
+                        a.int8Or(1, 0), -Numerics.MAX_INTEGER_DIGITS - 1, Numerics.MAX_SCALE),
+                    mode))
             : a.get(0);
   }
 
@@ -177,7 +177,10 @@ final class NumericFunctions {
         Decimals::power,
         (x, y) ->
             FloatFunctions.power(
-                x, exponent instanceof BigDecimal exact ? exact.remainder(BigDecimal.TWO).doubleValue() + 2 * exact.signum() : y));
+                x,
+                exponent instanceof BigDecimal exact
+                    ? exact.remainder(BigDecimal.TWO).doubleValue() + 2 * exact.signum()
+                    : y));
   }
 
   private static BigDecimal gcd(BigDecimal x, BigDecimal y) {

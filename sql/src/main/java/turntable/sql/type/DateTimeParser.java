@@ -26,6 +26,7 @@ final class DateTimeParser {
   private long time = UNSET;
   private @Nullable ZoneId zone;
   private @Nullable Long special;
+  private boolean dateAllowed;
   private boolean shortYear;
   private boolean namedMonth;
   private boolean dayIsOfYear;
@@ -41,7 +42,12 @@ final class DateTimeParser {
 
   static long parse(String text, TypeKind kind, Environment environment) {
     DateTimeParser parser = new DateTimeParser(text, kind, environment);
-    for (Token token : DateTimeTokens.split(text, kind)) {
+    List<Token> tokens = DateTimeTokens.split(text, kind);
+    // A time may start with a date only if a clock comes next.
+    parser.dateAllowed =
+        kind != TypeKind.TIME
+            || (tokens.size() > 1 && tokens.get(1).shape() == DateTimeTokens.Shape.CLOCK);
+    for (Token token : tokens) {
       parser.read(token);
     }
     return parser.result();
@@ -59,8 +65,7 @@ final class DateTimeParser {
   }
 
   private void joined(String field) {
-    if ((month == UNSET || day == UNSET)
-        && !(kind == TypeKind.TIME && (time != UNSET || previousWord.equals("t")))) {
+    if (dateAllowed && (month == UNSET || day == UNSET)) {
       date(field);
     } else if (!Texts.isDigit(field.charAt(0))) {
       setZone(Zones.parse(field));

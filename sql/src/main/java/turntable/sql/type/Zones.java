@@ -6,8 +6,8 @@ import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.util.List;
 import java.time.zone.ZoneOffsetTransition;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Properties;
@@ -107,7 +107,9 @@ public final class Zones {
   /** What the zone is called at an instant, such as EDT or +04. */
   public static String abbreviationAt(long instant, ZoneId zone) {
     List<ZoneOffsetTransition> changes = zone.getRules().getTransitions();
-    if (!changes.isEmpty() && instant < DateTimes.micros(changes.getFirst().getInstant())) { return "LMT"; }
+    if (!changes.isEmpty() && instant < DateTimes.micros(changes.getFirst().getInstant())) {
+      return "LMT";
+    }
     boolean summer =
         zone.getRules()
             .isDaylightSavings(Instant.ofEpochSecond(Math.floorDiv(instant, DateTimes.SECOND)));

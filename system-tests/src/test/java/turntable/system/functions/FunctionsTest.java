@@ -1,37 +1,44 @@
 package turntable.system.functions;
 
-import org.junit.jupiter.api.AfterAll;
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeAll;
-import java.nio.file.Files;
-import java.util.HashMap;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import java.util.regex.Pattern;
-import java.sql.ResultSet;
-import java.sql.SQLException;
-import java.util.StringJoiner;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import turntable.system.EmbeddedCluster;
 import turntable.system.Postgres;
 import turntable.system.Server;
 
 /**
- * Each line of a case file is what follows SELECT, and must give PostgreSQL's types and text, or its SQLSTATE. A line
- * {@code @name a ;; b} defines a list, and each {@code $name} later stands for every member in turn.
+ * Each line of a case file is what follows SELECT, and must give PostgreSQL's types and text, or
+ * its SQLSTATE. A line {@code @name a ;; b} defines a list, and each {@code $name} later stands for
+ * every member in turn.
  */
 class FunctionsTest {
   private static final Pattern VARIABLE = Pattern.compile("\\$\\{?([a-z_]+)}?");
   private static Postgres postgres;
 
-  @BeforeAll static void startOracle() { postgres = new Postgres(); }
+  @BeforeAll
+  static void startOracle() {
+    postgres = new Postgres();
+  }
 
-  @AfterAll static void stopOracle() { postgres.close(); }
+  @AfterAll
+  static void stopOracle() {
+    postgres.close();
+  }
 
   @ParameterizedTest
   @ValueSource(strings = {"numbers", "dates", "formatting", "strings", "collections"})
@@ -40,28 +47,48 @@ class FunctionsTest {
     List<String> expected = answers(postgres, queries);
     List<String> actual = answers(EmbeddedCluster.shared(), queries);
     assertThat(queries).isNotEmpty();
-    assertThat(IntStream.range(0, queries.size()).filter(i -> !expected.get(i).equals(actual.get(i)))
-        .mapToObj(i -> queries.get(i) + " gave " + actual.get(i) + " instead of " + expected.get(i))).isEmpty();
+    assertThat(
+            IntStream.range(0, queries.size())
+                .filter(i -> !expected.get(i).equals(actual.get(i)))
+                .mapToObj(i ->
+                    queries.get(i) + " gave " + actual.get(i) + " instead of " + expected.get(i)))
+        .isEmpty();
   }
 
   private static List<String> cases(String family) throws Exception {
     Map<String, List<String>> lists = new HashMap<>();
     List<String> queries = new ArrayList<>();
-    for (String line : Files.readAllLines(Path.of(FunctionsTest.class.getResource(family + ".txt").toURI()))) {
-      if (line.startsWith("@")) { lists.put(line.substring(1, line.indexOf(' ')), List.of(line.substring(line.indexOf(' ') + 1).split(" ;; ", -1))); }
-      else { queries.addAll(expand("SELECT " + line, lists)); }
+    for (String line :
+        Files.readAllLines(Path.of(FunctionsTest.class.getResource(family + ".txt").toURI()))) {
+      if (line.startsWith("@")) {
+        lists.put(
+            line.substring(1, line.indexOf(' ')),
+            List.of(line.substring(line.indexOf(' ') + 1).split(" ;; ", -1)));
+      } else {
+        queries.addAll(expand("SELECT " + line, lists));
+      }
     }
     return queries;
   }
 
   private static List<String> expand(String text, Map<String, List<String>> lists) {
-    return VARIABLE.matcher(text).results().filter(use -> lists.containsKey(use.group(1))).findFirst()
-        .map(use -> lists.get(use.group(1)).stream().flatMap(member -> expand(text.substring(use.end()), lists).stream().map(rest -> text.substring(0, use.start()) + member + rest)).toList())
+    return VARIABLE
+        .matcher(text)
+        .results()
+        .filter(use -> lists.containsKey(use.group(1)))
+        .findFirst()
+        .map(use ->
+            lists.get(use.group(1)).stream()
+                .flatMap(member ->
+                    expand(text.substring(use.end()), lists).stream()
+                        .map(rest -> text.substring(0, use.start()) + member + rest))
+                .toList())
         .orElse(List.of(text));
   }
 
   private static List<String> answers(Server server, List<String> queries) throws SQLException {
-    try (var connection = server.connect(); var statement = connection.createStatement()) {
+    try (var connection = server.connect();
+        var statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
       statement.execute("SET TIME ZONE 'America/New_York'");
       return queries.stream().map(query -> answer(statement, query)).toList();
@@ -74,10 +101,13 @@ class FunctionsTest {
       while (rows.next()) {
         for (int column = 1; column <= rows.getMetaData().getColumnCount(); column++) {
           String text = rows.getString(column);
-          answer.add(rows.getMetaData().getColumnTypeName(column) + (text == null ? " NULL" : ":" + text));
+          answer.add(
+              rows.getMetaData().getColumnTypeName(column) + (text == null ? " NULL" : ":" + text));
         }
       }
       return answer.toString();
-    } catch (SQLException e) { return e.getSQLState(); }
+    } catch (SQLException e) {
+      return e.getSQLState();
+    }
   }
 }

@@ -90,6 +90,10 @@ public record DateWriter(
 
   private String number(Item item) {
     String keyword = item.keyword();
+    if (date == null
+        && (keyword.equals("J") || (keyword.startsWith("I") && !keyword.equals("ID")))) {
+      throw SqlException.unsupported("the field " + keyword + " of an interval");
+    }
     return switch (keyword) {
       case "HH", "HH12" -> digits(item, time / HOUR % 12 == 0 ? 12 : time / HOUR % 12, 2);
       case "HH24" -> digits(item, time / HOUR, 2);

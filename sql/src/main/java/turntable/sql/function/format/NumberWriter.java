@@ -68,7 +68,9 @@ public final class NumberWriter {
           default -> value;
         };
     RoundingMode mode = value instanceof Double ? RoundingMode.HALF_EVEN : RoundingMode.HALF_UP;
-if (template.has("EEEE")) { return scientific(exact, template, mode); }
+    if (template.has("EEEE")) {
+      return scientific(exact, template, mode);
+    }
     if (!(exact instanceof BigDecimal number)) {
       return new NumberWriter(template, Numerics.toText(exact), template.before + template.shift)
           .write();
@@ -83,8 +85,7 @@ if (template.has("EEEE")) { return scientific(exact, template, mode); }
               - shifted.setScale(0, RoundingMode.HALF_EVEN).precision();
       template.after = Math.clamp(room, 0, template.after);
     }
-    BigDecimal rounded =
-        shifted.setScale(template.after, mode);
+    BigDecimal rounded = shifted.setScale(template.after, mode);
     boolean negativeZero = value instanceof Double && rounded.signum() == 0 && number.signum() < 0;
     return new NumberWriter(
             template,
@@ -99,10 +100,7 @@ if (template.has("EEEE")) { return scientific(exact, template, mode); }
     }
     int exponent = number.signum() == 0 ? 0 : number.precision() - number.scale() - 1;
     return (number.signum() < 0 ? "" : " ")
-        + number
-            .movePointLeft(exponent)
-            .setScale(template.after, mode)
-            .toPlainString()
+        + number.movePointLeft(exponent).setScale(template.after, mode).toPlainString()
         + Floats.exponentText(exponent);
   }
 
