@@ -31,6 +31,12 @@ public final class CatalogNode implements AutoCloseable {
     }
   }
 
+  /**
+   * Full tails, the last snapshot and the log since it must all fit. Members share one state, so
+   * they would run out together.
+   */
+  public static final int LEAST_HEAP_MB = 1024;
+
   private final FileDisk disk;
   private final ThreadScheduler scheduler = new ThreadScheduler("catalog");
   private final Startup startup;

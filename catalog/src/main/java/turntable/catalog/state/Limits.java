@@ -10,5 +10,5 @@ package turntable.catalog.state;
  */
 public record Limits(int idPositions, int recentKeys, long tableTailBytes, long totalTailBytes) {
   /** At 50,000 commits a second, ids last as long as a statement's deadline, and keys about 3 s. */
-  public static final Limits DEFAULT = new Limits(500_000, 300_000, 32L << 20, 256L << 20);
+  public static final Limits DEFAULT = new Limits(500_000, 300_000, 32L << 20, 192L << 20);
 }

@@ -5,6 +5,7 @@ import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Option;
+import turntable.catalog.CatalogNode;
 import turntable.catalog.api.Member.Role;
 
 /** The size of a new cluster on this machine. */
@@ -82,7 +83,9 @@ public final class LocalSize {
                 null,
                 null,
                 sqlPort,
-                Math.max(LEAST_MB, (int) (mbPerWeight * group.memoryWeight()))));
+                Math.max(
+                    group.role() == Role.CATALOG ? CatalogNode.LEAST_HEAP_MB : LEAST_MB,
+                    (int) (mbPerWeight * group.memoryWeight()))));
       }
     }
     return new ClusterDescription(
