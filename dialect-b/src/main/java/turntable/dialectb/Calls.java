@@ -2,6 +2,7 @@ package turntable.dialectb;
 
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.function.ScalarFunction.Intrinsic;
@@ -12,8 +13,19 @@ import turntable.sql.type.Environment;
 /** Makes calls of Spark's own scalar functions. */
 final class Calls {
   /** The name says all that the body does, so two bodies of one name and type are equal. */
-  private record Named(String name, Function<Object[], Object> body)
-      implements ScalarFunction.Body {
+  private record Named(
+      String name, Function<Object[], Object> body, @Nullable LongUnaryOperator loop)
+      implements ScalarFunction.LongBody {
+    Named(String name, Function<Object[], Object> body) {
+      this(name, body, null);
+    }
+
+    @Override
+    public @Nullable LongUnaryOperator over(
+        int varying, @Nullable Object[] arguments, Environment environment) {
+      return loop;
+    }
+
     @Override
     @SuppressWarnings("NullAway") // A strict function never sees NULL.
     public Object apply(@Nullable Object[] arguments, Environment environment) {
@@ -41,6 +53,17 @@ final class Calls {
       Intrinsic intrinsic,
       Function<Object[], Object> body) {
     return of(name, arguments, result, true, intrinsic, new Named(name, body));
+  }
+
+  /** A strict function from one long to another. */
+  static Typed onLong(String name, Expr argument, SparkType result, LongUnaryOperator function) {
+    return of(
+        name,
+        List.of(argument),
+        result,
+        true,
+        Intrinsic.NONE,
+        new Named(name, a -> function.applyAsLong((Long) a[0]), function));
   }
 
   static Typed of(

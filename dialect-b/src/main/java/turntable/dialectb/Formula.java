@@ -47,16 +47,7 @@ record Formula(@Nullable Expr input, String name, LongUnaryOperator compute) {
   Typed typed(SparkType type) {
     // A constant is still computed by a call, so that it fails only if a row needs it.
     Expr argument = input == null ? new Expr.Constant(0L, SqlType.INT8) : input;
-    return new Typed(
-        Calls.strict(
-                name,
-                List.of(argument),
-                type,
-                ScalarFunction.Intrinsic.NONE,
-                a -> compute.applyAsLong((Long) a[0]))
-            .expr(),
-        type,
-        this);
+    return new Typed(Calls.onLong(name, argument, type, compute).expr(), type, this);
   }
 
   static Typed apply(String name, Typed operand, SparkType type, LongUnaryOperator function) {

@@ -1,17 +1,22 @@
 package turntable.kernel.eval;
 
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.hash.Dictionary;
 import turntable.kernel.hash.KeyTable;
 import turntable.kernel.runtime.Rows;
 import turntable.kernel.runtime.Run;
+import turntable.kernel.vector.Batch;
+import turntable.kernel.vector.Batches;
 import turntable.kernel.vector.Form;
 import turntable.kernel.vector.RowOrder;
 import turntable.kernel.vector.Vector;
 import turntable.kernel.vector.VectorBuilder;
 import turntable.kernel.vector.Vectors;
+import turntable.sql.SqlException;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.type.Environment;
 import turntable.sql.type.SqlType;
@@ -22,6 +27,7 @@ final class BoxedCall implements Evaluator {
   private static final int MIN_ROWS_TO_SHARE = 128;
 
   private static final int SAMPLE_ROWS = 64;
+  private static final int MIN_ROWS_FOR_LOOP = 4;
 
   private final ScalarFunction function;
   private final List<Evaluator> arguments;
@@ -50,6 +56,14 @@ final class BoxedCall implements Evaluator {
   }
 
   Vector apply(Vector[] vectors, int size, Run run) {
+    LongUnaryOperator loop =
+        varying >= 0 && size >= MIN_ROWS_FOR_LOOP && vectors[varying] instanceof Vector.Longs
+            ? loop(vectors, run)
+            : null;
+    Vector looped = loop == null ? null : applyLoop(loop, (Vector.Longs) vectors[varying]);
+    if (looped != null) {
+      return looped;
+    }
     if (varying < 0 || size < MIN_ROWS_TO_SHARE || !repeats(vectors[varying])) {
       return applyToEach(vectors, size, run);
     }
@@ -76,6 +90,38 @@ final class BoxedCall implements Evaluator {
     Dictionary sample = Dictionary.of(type, true);
     int[] _ = sample.ids(Vectors.slice(vector, 0, SAMPLE_ROWS), true);
     return sample.size() < SAMPLE_ROWS * 7 / 8;
+  }
+
+  private @Nullable LongUnaryOperator loop(Vector[] vectors, Run run) {
+    @Nullable Object[] first = Batches.row(new Batch(vectors, 1), 0);
+    first[varying] = 0L;
+    if (!(function.body() instanceof ScalarFunction.LongBody body)
+        || Arrays.asList(first).contains(null)) {
+      return null;
+    }
+    try {
+      return body.over(varying, first, run.environment());
+    } catch (SqlException _) {
+      // The body raises this again if any row is not NULL.
+      return null;
+    }
+  }
+
+  private @Nullable Vector applyLoop(LongUnaryOperator loop, Vector.Longs argument) {
+    long[] values = argument.values();
+    boolean[] nulls = argument.nulls();
+    if (!LongLoops.within(values, Long.MAX_VALUE - 1, argument.size())) {
+      return null;
+    }
+    long[] results = new long[argument.size()];
+    for (int row = 0; row < results.length; row++) {
+      if (nulls == null || !nulls[row]) {
+        results[row] = loop.applyAsLong(values[row]);
+      }
+    }
+    return form == Form.DECIMALS
+        ? new Vector.Decimals(results, 0, nulls, results.length)
+        : new Vector.Longs(results, nulls, results.length);
   }
 
   private Vector applyToEach(Vector[] vectors, int size, Run run) {

@@ -129,7 +129,8 @@ public final class LongLoops {
   static boolean within(long[] values, long limit, int size) {
     long outside = 0;
     for (int row = 0; row < size; row++) {
-      outside |= (limit - values[row]) | (limit + values[row]);
+      long magnitude = Math.abs(values[row]);
+      outside |= magnitude | (limit - magnitude);
     }
     return outside >= 0;
   }

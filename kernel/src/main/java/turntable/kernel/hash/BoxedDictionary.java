@@ -3,6 +3,7 @@ package turntable.kernel.hash;
 import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenCustomHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -15,14 +16,19 @@ import turntable.sql.type.Types;
 /** A dictionary of values of any type, equal as the type says. */
 final class BoxedDictionary extends Dictionary {
   private static final int ENTRY_BYTES = 64;
+  private static final int RECENT_BITS = 8;
+  private static final int RECENT_VALUES = 1 << RECENT_BITS;
+  private static final int SPREAD = 0x9E3779B9;
 
   private final TypeCodec codec;
+  private final boolean plain;
   private final Object2IntOpenCustomHashMap<Object> table;
 
   BoxedDictionary(SqlType type, boolean nullIsValue) {
     super(nullIsValue);
     codec = Types.codec(type);
-    table = new Object2IntOpenCustomHashMap<>(new Equality(codec, RowOrder.hasPlainEquality(type)));
+    plain = RowOrder.hasPlainEquality(type);
+    table = new Object2IntOpenCustomHashMap<>(new Equality(codec, plain));
     table.defaultReturnValue(ABSENT);
   }
 
@@ -47,17 +53,61 @@ final class BoxedDictionary extends Dictionary {
 
   @Override
   public int[] ids(Vector vector, boolean add) {
+    if (vector instanceof Vector.Decimals decimals && vector.size() >= RECENT_VALUES) {
+      return byUnscaledValue(decimals, add);
+    }
     int[] ids = new int[vector.size()];
-    for (int row = 0; row < ids.length; row++) {
-      Object value = vector.get(row);
-      int id = value == null ? idOfNull(add) : table.getInt(value);
-      if (id == ABSENT && add && value != null) {
-        id = seen(size());
-        table.put(value, id);
-      }
-      ids[row] = id;
+    if (plain && ids.length >= RECENT_VALUES && vector instanceof Vector.Boxed boxed) {
+      byInstance(boxed.values(), ids, add);
+    } else {
+      Arrays.setAll(ids, row -> idOf(vector.get(row), add));
     }
     return ids;
+  }
+
+  /** Boxes each distinct value once. */
+  private int[] byUnscaledValue(Vector.Decimals decimals, boolean add) {
+    int[] ids =
+        new LongDictionary(true)
+            .ids(new Vector.Longs(decimals.unscaled(), decimals.nulls(), decimals.size()), true);
+    int[] translated = new int[ids.length];
+    for (int row = 0, known = 0; row < ids.length; row++) {
+      if (ids[row] == known) {
+        translated[known++] = idOf(decimals.get(row), add);
+      }
+      ids[row] = translated[ids[row]];
+    }
+    return ids;
+  }
+
+  /**
+   * Stored strings that repeat are mostly the same instance, which can be recognised without
+   * reading it.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  private void byInstance(@Nullable Object[] values, int[] ids, boolean add) {
+    @Nullable Object[] recent = new Object[RECENT_VALUES];
+    int[] recentIds = new int[RECENT_VALUES];
+    for (int row = 0; row < ids.length; row++) {
+      Object value = values[row];
+      int place =
+          (value instanceof String text ? text.hashCode() * SPREAD : 0)
+              >>> (Integer.SIZE - RECENT_BITS);
+      if (value == null || recent[place] != value) {
+        recent[place] = value;
+        recentIds[place] = idOf(value, add);
+      }
+      ids[row] = recentIds[place];
+    }
+  }
+
+  private int idOf(@Nullable Object value, boolean add) {
+    int id = value == null ? idOfNull(add) : table.getInt(value);
+    if (id == ABSENT && add && value != null) {
+      id = seen(size());
+      table.put(value, id);
+    }
+    return id;
   }
 
   @Override

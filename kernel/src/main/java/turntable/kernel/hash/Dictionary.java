@@ -29,6 +29,16 @@ public abstract sealed class Dictionary permits LongDictionary, BoxedDictionary 
    */
   public abstract int[] ids(Vector vector, boolean add);
 
+  /** For each row, false only if its value is absent. No value may be added afterwards. */
+  public boolean[] mayContain(Vector vector) {
+    int[] ids = ids(vector, false);
+    boolean[] found = new boolean[ids.length];
+    for (int row = 0; row < ids.length; row++) {
+      found[row] = ids[row] != ABSENT;
+    }
+    return found;
+  }
+
   /** The values other than NULL, in ascending order. */
   public abstract List<Object> sortedValues();
 

@@ -3,6 +3,7 @@ package turntable.kernel.hash;
 import java.util.Arrays;
 import java.util.List;
 import turntable.kernel.runtime.Rows;
+import turntable.kernel.vector.Vector;
 import turntable.sql.type.SqlType;
 
 /**
@@ -10,16 +11,16 @@ import turntable.sql.type.SqlType;
  * columns so far are paired with those of the next, so every step is a tight loop over one array.
  */
 public final class KeyTable {
+  private static final int NEAR_BITS = 4;
+
   private final Dictionary[] columns;
-  private final LongIds[] pairs;
-  private final int[] pairCounts;
+  private final LongDictionary[] pairs;
 
   public KeyTable(List<SqlType> types, boolean nullIsValue) {
     columns = new Dictionary[types.size()];
     Arrays.setAll(columns, i -> Dictionary.of(types.get(i), nullIsValue));
-    pairs = new LongIds[Math.max(0, columns.length - 1)];
-    Arrays.setAll(pairs, _ -> new LongIds());
-    pairCounts = new int[pairs.length];
+    pairs = new LongDictionary[Math.max(0, columns.length - 1)];
+    Arrays.setAll(pairs, _ -> new LongDictionary(false));
   }
 
   /**
@@ -32,33 +33,35 @@ public final class KeyTable {
     }
     int[] ids = columns[0].ids(rows.column(0), add);
     for (int step = 0; step < pairs.length; step++) {
-      pair(step, ids, columns[step + 1].ids(rows.column(step + 1), add), add);
+      ids = pairs[step].ids(pair(ids, columns[step + 1].ids(rows.column(step + 1), add)), add);
     }
     return ids;
   }
 
-  private void pair(int step, int[] ids, int[] next, boolean add) {
-    LongIds table = pairs[step];
-    for (int row = 0; row < ids.length; row++) {
-      long key = (long) ids[row] << Integer.SIZE | next[row];
-      if (key < 0) {
-        ids[row] = Dictionary.ABSENT;
-      } else if (add) {
-        ids[row] = table.add(key, pairCounts[step]);
-        if (ids[row] == pairCounts[step]) {
-          pairCounts[step]++;
-        }
-      } else {
-        ids[row] = table.find(key);
-      }
+  /**
+   * One long for each pair of ids, or NULL if either is absent. While the second ids are small, the
+   * longs lie close together.
+   */
+  private static Vector pair(int[] first, int[] second) {
+    long[] codes = new long[first.length];
+    boolean[] absent = new boolean[first.length];
+    int all = 0;
+    for (int row = 0; row < codes.length; row++) {
+      codes[row] =
+          ((long) (second[row] >>> NEAR_BITS) << (Integer.SIZE + NEAR_BITS))
+              | ((long) first[row] << NEAR_BITS)
+              | (second[row] & ((1 << NEAR_BITS) - 1));
+      absent[row] = (first[row] | second[row]) < 0;
+      all |= first[row] | second[row];
     }
+    return new Vector.Longs(codes, all < 0 ? absent : null, codes.length);
   }
 
   public int size() {
     return switch (columns.length) {
       case 0 -> 1;
       case 1 -> columns[0].size();
-      default -> pairCounts[pairs.length - 1];
+      default -> pairs[pairs.length - 1].size();
     };
   }
 
@@ -89,7 +92,7 @@ public final class KeyTable {
     for (Dictionary column : columns) {
       bytes += column.bytes();
     }
-    for (LongIds pair : pairs) {
+    for (Dictionary pair : pairs) {
       bytes += pair.bytes();
     }
     return bytes;

@@ -1,15 +1,37 @@
 package turntable.kernel.hash;
 
-import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import turntable.kernel.runtime.Lazy;
 import turntable.kernel.vector.Vector;
 
-/** A dictionary of integers, dates or times. */
+/**
+ * A dictionary of integers, dates or times. It indexes an array while the values lie close
+ * together, and hashes them otherwise.
+ */
 public final class LongDictionary extends Dictionary {
-  private final LongIds table = new LongIds();
+  /**
+   * The array is taken up below this many cells for each value, and given up only well above it.
+   */
+  private static final int DENSE_CELLS = 8;
+
+  private static final int SPARSE_CELLS = 32;
+  private static final int MAX_CELLS = 1 << 28;
+
+  /** A bitmap is worth clearing if it has at most this many bits for each value. */
+  private static final int BITS_PER_VALUE = 4096;
+
+  private @Nullable LongIds hashed;
+
+  /** While nothing is hashed: for each value from {@code base}, its id plus one. */
+  private int[] direct = {};
+
+  private long base;
   private long min = Long.MAX_VALUE;
   private long max = Long.MIN_VALUE;
+  private final Lazy<BitSet> members = new Lazy<>(this::bitmap);
 
   LongDictionary(boolean nullIsValue) {
     super(nullIsValue);
@@ -23,44 +45,136 @@ public final class LongDictionary extends Dictionary {
     return max;
   }
 
+  /** How many values lie from the least to the greatest. */
+  public double span() {
+    return min > max ? 0 : max - min < 0 ? Double.MAX_VALUE : (double) (max - min) + 1;
+  }
+
   @Override
   public int[] ids(Vector vector, boolean add) {
     var longs = (Vector.Longs) vector;
+    if (add) {
+      makeRoom(longs);
+    }
     long[] values = longs.values();
     boolean[] nulls = longs.nulls();
     int[] ids = new int[longs.size()];
-    for (int row = 0; row < ids.length; row++) {
-      if (nulls != null && nulls[row]) {
-        ids[row] = idOfNull(add);
-      } else {
-        ids[row] = add ? add(values[row]) : table.find(values[row]);
+    LongIds table = hashed;
+    if (table != null) {
+      for (int row = 0; row < ids.length; row++) {
+        if (nulls != null && nulls[row]) {
+          ids[row] = idOfNull(add);
+        } else {
+          ids[row] = add ? seen(table.add(values[row], size())) : table.find(values[row]);
+        }
       }
+      return ids;
+    }
+    int[] cells = direct;
+    for (int row = 0; row < ids.length; row++) {
+      long cell = values[row] - base;
+      int id =
+          (nulls != null && nulls[row])
+              ? idOfNull(add)
+              : (cell >= 0 && cell < cells.length) ? cells[(int) cell] - 1 : ABSENT;
+      if (add && id == ABSENT && (nulls == null || !nulls[row])) {
+        id = seen(size());
+        cells[(int) cell] = id + 1;
+      }
+      ids[row] = id;
     }
     return ids;
   }
 
-  private int add(long value) {
-    int id = table.add(value, size());
-    if (id == size()) {
-      min = Math.min(min, value);
-      max = Math.max(max, value);
+  /** A bitmap stays in the processor's cache, and a miss in it costs no mispredicted branch. */
+  @Override
+  public boolean[] mayContain(Vector vector) {
+    if (span() > Math.min(MAX_CELLS, (double) BITS_PER_VALUE * size())) {
+      return super.mayContain(vector);
     }
-    return seen(id);
+    BitSet bits = members.get();
+    long[] values = ((Vector.Longs) vector).values();
+    boolean[] found = new boolean[vector.size()];
+    for (int row = 0; row < found.length; row++) {
+      found[row] = bits.get((int) (values[row] - min) & Integer.MAX_VALUE);
+    }
+    return found;
+  }
+
+  private BitSet bitmap() {
+    BitSet bits = new BitSet((int) span());
+    forEach((value, _) -> bits.set((int) (value - min)));
+    return bits;
+  }
+
+  private void makeRoom(Vector.Longs added) {
+    long low = min;
+    long high = max;
+    long[] values = added.values();
+    boolean[] nulls = added.nulls();
+    for (int row = 0; row < added.size(); row++) {
+      if (nulls == null || !nulls[row]) {
+        low = Math.min(low, values[row]);
+        high = Math.max(high, values[row]);
+      }
+    }
+    min = low;
+    max = high;
+    double cellsAllowed =
+        Math.min(
+            MAX_CELLS,
+            ((double) size() + added.size()) * (hashed == null ? SPARSE_CELLS : DENSE_CELLS));
+    if (span() > cellsAllowed) {
+      hash();
+    } else if (span() > 0 && (hashed != null || !isCell(min) || !isCell(max))) {
+      index();
+    }
+  }
+
+  private boolean isCell(long value) {
+    return value - base >= 0 && value - base < direct.length;
+  }
+
+  private void hash() {
+    if (hashed == null) {
+      LongIds table = new LongIds();
+      forEach((value, id) -> table.add(value, id));
+      hashed = table;
+      direct = new int[0];
+    }
+  }
+
+  /** An array that has been outgrown once gets room to grow at both ends. */
+  private void index() {
+    int slack = size() == 0 ? 0 : (int) span() / 2;
+    int[] cells = new int[(int) span() + 2 * slack];
+    long first = min - slack;
+    forEach((value, id) -> cells[(int) (value - first)] = id + 1);
+    hashed = null;
+    direct = cells;
+    base = first;
+  }
+
+  private void forEach(LongIds.Visitor visitor) {
+    if (hashed != null) {
+      hashed.forEach(visitor);
+    }
+    for (int cell = 0; cell < direct.length; cell++) {
+      if (direct[cell] != 0) {
+        visitor.visit(base + cell, direct[cell] - 1);
+      }
+    }
   }
 
   @Override
   public List<Object> sortedValues() {
-    long[] keys = table.keys();
-    Arrays.sort(keys);
-    List<Object> values = new ArrayList<>(keys.length);
-    for (long key : keys) {
-      values.add(key);
-    }
-    return values;
+    LongStream.Builder values = LongStream.builder();
+    forEach((value, _) -> values.add(value));
+    return values.build().sorted().<Object>mapToObj(Long::valueOf).toList();
   }
 
   @Override
   public long bytes() {
-    return table.bytes();
+    return hashed != null ? hashed.bytes() : (long) Integer.BYTES * direct.length;
   }
 }

@@ -30,15 +30,16 @@ final class LongIds {
     return fresh;
   }
 
-  long[] keys() {
-    long[] keys = new long[size];
-    int count = 0;
+  interface Visitor {
+    void visit(long key, int id);
+  }
+
+  void forEach(Visitor visitor) {
     for (int cell = 0; cell < cells.length; cell += 2) {
       if (cells[cell + 1] != 0) {
-        keys[count++] = cells[cell];
+        visitor.visit(cells[cell], (int) cells[cell + 1] - 1);
       }
     }
-    return keys;
   }
 
   long bytes() {

@@ -7,6 +7,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.eval.Selection;
 import turntable.kernel.hash.KeyTable;
+import turntable.kernel.runtime.Gathering;
 import turntable.kernel.runtime.KeyHint;
 import turntable.kernel.runtime.Lazy;
 import turntable.kernel.runtime.Operator;
@@ -37,6 +38,9 @@ public record LookupJoin(
     double scannedShare,
     double expectedProbes)
     implements Operator {
+  /** The more keys are sought together, the more of them share a page. */
+  private static final int MAX_SEEKS_AT_ONCE = 32_768;
+
   @Override
   public List<RowStream> open(Run run, List<KeyHint> hints, int maxStreams) {
     Lookups lookups = new Lookups(run, HashJoin.buildHints(spec, hints));
@@ -46,7 +50,8 @@ public record LookupJoin(
       return table.probeAll(HashJoin.openProbe(probe, table, run, probeHints, maxStreams), run);
     }
     return Operator.each(
-        probe.open(run, probeHints, maxStreams), stream -> stream.flatMap(lookups::join));
+        probe.open(run, probeHints, maxStreams),
+        stream -> new Gathering(stream, MAX_SEEKS_AT_ONCE).flatMap(lookups::join));
   }
 
   private final class Lookups {

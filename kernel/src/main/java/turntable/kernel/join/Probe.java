@@ -69,7 +69,10 @@ final class Probe implements RowStream {
 
   private Pairs candidates() {
     int capacity =
-        (int) Math.min((long) cursors.length * table.size, Math.max(cursors.length, Batches.ROWS));
+        (int)
+            Math.min(
+                (long) cursors.length * table.size,
+                Math.clamp(cursors.length, Batches.ROWS, 4 * Batches.ROWS));
     int[] probeRows = new int[capacity];
     int[] buildRows = new int[capacity];
     int[] next = table.next;

@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.eval.Compiler;
@@ -21,6 +22,9 @@ import turntable.sql.type.SqlType;
 
 /** Turns subqueries that depend on the outer row only through their WHERE clause into joins. */
 final class Decorrelator {
+  private static final Set<SqlType> TIMES =
+      Set.of(SqlType.DATE, SqlType.TIMESTAMP, SqlType.TIMESTAMPTZ);
+
   private Decorrelator() {}
 
   /**
@@ -152,6 +156,15 @@ final class Decorrelator {
             .noneMatch(call -> call.function().intrinsic() == AggregateFunction.Intrinsic.NONE)
         && Plans.expressions(aggregate).stream()
             .noneMatch(argument -> Terms.reads(argument).intersects(outer))
-        && !Plans.anyExpression(aggregate, Terms::mayFail);
+        && !Plans.anyExpression(aggregate, node -> Terms.canFailItself(node) && !isOnTimes(node));
+  }
+
+  /** Such a call fails only for every row, or hundreds of thousands of years from now. */
+  private static boolean isOnTimes(Expr node) {
+    return node instanceof Expr.Call call
+        && !Compiler.isVolatile(call)
+        && call.arguments().stream()
+            .allMatch(argument ->
+                Terms.reads(argument).isEmpty() || TIMES.contains(argument.type().unmodified()));
   }
 }

@@ -71,6 +71,9 @@ final class GroupPlanner {
     BitSet read = Terms.with(new BitSet(), arguments);
     Planned input =
         planner.plan(aggregate.input(), new Demand(pushed, Terms.with(read, keys), null));
+    if (keys.isEmpty() && calls.size() == 1) {
+      input = new OrderPlanner(planner).decisiveRow(input, calls.getFirst());
+    }
     Planned keyed = planner.keysFirst(input, keys, read);
     List<Column> layout =
         new ArrayList<>(aggregate.keys().stream().map(Assignment::column).toList());

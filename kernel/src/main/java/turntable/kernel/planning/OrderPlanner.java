@@ -5,17 +5,23 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.eval.Compiler;
+import turntable.kernel.eval.Evaluator;
 import turntable.kernel.operator.Limit;
 import turntable.kernel.operator.Unique;
 import turntable.kernel.runtime.Operator;
+import turntable.kernel.runtime.Run;
 import turntable.kernel.sort.Ordering;
+import turntable.kernel.sort.ReversedScan;
 import turntable.kernel.sort.Sort;
 import turntable.kernel.sort.Sorter;
 import turntable.kernel.window.Window;
 import turntable.kernel.window.WindowFunction;
+import turntable.sql.function.AggregateFunction;
+import turntable.sql.plan.AggregateCall;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Plan;
@@ -57,12 +63,11 @@ final class OrderPlanner {
       return keyed;
     }
     boolean reversed = counts != null && order.byKey() && order.reversed().satisfies(keys);
+    ToLongFunction<Run> wanted = counts == null ? _ -> Sorter.ALL : counts::total;
     Operator sort =
-        new Sort(
-            keyed.operator(),
-            ordering(keys, 0),
-            counts == null ? _ -> Sorter.ALL : counts::total,
-            reversed);
+        reversed
+            ? new ReversedScan(keyed.operator(), ordering(keys, 0), wanted)
+            : new Sort(keyed.operator(), ordering(keys, 0), wanted);
     List<SortKey> repeatable =
         keys.stream().takeWhile(key -> !Terms.isVolatile(key.value())).toList();
     return keyed
@@ -108,6 +113,29 @@ final class OrderPlanner {
             new Limit(input.operator(), counts, ties.isEmpty() ? null : ordering(limit.ties(), 0)));
     return planner.filter(
         limited.with(traits.withoutSeek()), demand.filters(), demand.columns(), true);
+  }
+
+  /**
+   * For the minimum or maximum of a key that the rows are sorted by, just the row at that end.
+   * Otherwise all the rows.
+   */
+  Planned decisiveRow(Planned input, AggregateCall call) {
+    Traits.Order order = input.traits().order();
+    AggregateFunction.Intrinsic kind = call.function().intrinsic();
+    boolean last = kind == AggregateFunction.Intrinsic.MAX;
+    if ((!last && kind != AggregateFunction.Intrinsic.MIN)
+        || call.filter() != null
+        || !order.byKey()
+        || order.keys().isEmpty()
+        || !order.keys().getFirst().value().equals(call.arguments().getFirst())) {
+      return input;
+    }
+    Operator rows =
+        last
+            ? new ReversedScan(input.operator(), new Ordering(List.of()), _ -> 1)
+            : input.operator();
+    Evaluator one = planner.compiler(List.of()).compile(new Expr.Constant(1L, SqlType.INT8));
+    return input.over(new Limit(rows, new Limit.Counts(one, null), null));
   }
 
   Planned distinctOn(Plan.DistinctOn distinct, Demand demand) {

@@ -83,7 +83,7 @@ final class ScanPlanner {
         new Scan(
             scan.slot(), indexes, fields, bounds, keyPlaces, source.role() == Source.Role.SYSTEM);
     return new Planned(
-        new HintFilter(NodePlanner.filter(rows, terms, compiler)), layout, traits(key, terms));
+        NodePlanner.filter(new HintFilter(rows), terms, compiler), layout, traits(key, terms));
   }
 
   /** In a correlated subquery, replaces a scan for each outer row by a probe of a hash table. */

@@ -77,13 +77,14 @@ final class Terms {
 
   /** Whether some row's values could make the expression raise an error. */
   static boolean mayFail(Expr expr) {
-    return Exprs.any(
-        expr,
-        node ->
-            Exprs.subquery(node) != null
-                || (node instanceof Expr.Call call
-                    && !isTotal(call.function())
-                    && (Compiler.isVolatile(call) || !reads(call).isEmpty())));
+    return Exprs.any(expr, Terms::canFailItself);
+  }
+
+  static boolean canFailItself(Expr node) {
+    return Exprs.subquery(node) != null
+        || (node instanceof Expr.Call call
+            && !isTotal(call.function())
+            && (Compiler.isVolatile(call) || !reads(call).isEmpty()));
   }
 
   private static boolean isTotal(ScalarFunction function) {

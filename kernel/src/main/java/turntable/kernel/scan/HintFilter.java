@@ -43,7 +43,7 @@ public record HintFilter(Operator input) implements Operator {
         return rows;
       }
       Selection found =
-          Selection.whereFound(hint.keys().ids(rows.column(hint.column()), false), true);
+          Selection.where(hint.keys().mayContain(rows.column(hint.column())), true, rows.size());
       tested += rows.size();
       passed += found.count();
       return found.of(rows);

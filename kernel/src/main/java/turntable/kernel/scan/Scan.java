@@ -44,6 +44,8 @@ public record Scan(
   /** A longer list would take too much memory, and too long to sort. */
   private static final int MAX_SEEKS = 200_000;
 
+  private static final int SEEKS_PER_STREAM = 2048;
+
   /**
    * Keys this close together, on average, share pages, and reading past the rows between them is
    * cheap.
@@ -69,6 +71,50 @@ public record Scan(
         restrictions.add(restriction);
       }
     }
+    Restriction.OneOf sought = maxStreams == 1 ? null : firstKeyList(byColumn);
+    return sought == null || sought.values().size() < 2 * SEEKS_PER_STREAM
+        ? read(run, source, restrictions, maxStreams)
+        : readInParts(run, source, restrictions, sought, maxStreams);
+  }
+
+  /**
+   * The list of several values that comes first in the key, whose parts therefore cover consecutive
+   * key ranges.
+   */
+  private Restriction.@Nullable OneOf firstKeyList(@Nullable Restriction[] byColumn) {
+    for (int column : key) {
+      if (!(byColumn[column] instanceof Restriction.OneOf listed)) {
+        return null;
+      }
+      if (listed.values().size() > 1) {
+        return listed;
+      }
+    }
+    return null;
+  }
+
+  private List<RowStream> readInParts(
+      Run run,
+      DataSource source,
+      List<Restriction> restrictions,
+      Restriction.OneOf sought,
+      int maxStreams) {
+    List<Object> values = sought.values();
+    int share = Math.max(SEEKS_PER_STREAM, Math.ceilDiv(values.size(), maxStreams));
+    List<RowStream> streams = new ArrayList<>();
+    for (int start = 0; start < values.size(); start += share) {
+      Restriction part =
+          new Restriction.OneOf(
+              sought.field(), values.subList(start, Math.min(values.size(), start + share)));
+      List<Restriction> narrowed =
+          restrictions.stream().map(it -> it.field() == sought.field() ? part : it).toList();
+      streams.add(RowStream.deferred(() -> RowStream.concat(read(run, source, narrowed, 1))));
+    }
+    return streams;
+  }
+
+  private List<RowStream> read(
+      Run run, DataSource source, List<Restriction> restrictions, int maxStreams) {
     List<RowStream> streams = new ArrayList<>();
     for (BatchStream batches : source.scan(fieldIndexes, restrictions, maxStreams)) {
       streams.add(new Reader(run, batches));
@@ -125,7 +171,7 @@ public record Scan(
   private static boolean isDense(Dictionary keys) {
     return keys.size() > 1
         && keys instanceof LongDictionary longs
-        && (double) longs.max() - (double) longs.min() < (double) keys.size() * DENSE_GAP;
+        && longs.span() < (double) keys.size() * DENSE_GAP;
   }
 
   private static final class Reader implements RowStream, Run.Held {

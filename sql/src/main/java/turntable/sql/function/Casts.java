@@ -2,12 +2,16 @@ package turntable.sql.function;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongUnaryOperator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.function.ScalarFunction.Intrinsic;
 import turntable.sql.function.ScalarFunction.Volatility;
+import turntable.sql.type.DateTimes;
 import turntable.sql.type.Environment;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
@@ -24,7 +28,20 @@ public final class Casts {
 
   /** Equal when the types are, so that two resolutions of one cast are equal. */
   private record Body(SqlType from, SqlType to, Conversions.Conversion conversion)
-      implements ScalarFunction.Body {
+      implements ScalarFunction.LongBody {
+    @Override
+    public @Nullable LongUnaryOperator over(
+        int varying, @Nullable Object[] arguments, Environment environment) {
+      ZoneId zone = from.kind() == TypeKind.TIMESTAMPTZ ? environment.timeZone() : ZoneOffset.UTC;
+      if (from.equals(SqlType.DATE)) {
+        return to.equals(SqlType.TIMESTAMP) ? DateTimes::midnight : null;
+      }
+      boolean timestamp = from.kind() == TypeKind.TIMESTAMP || from.kind() == TypeKind.TIMESTAMPTZ;
+      return timestamp && to.equals(SqlType.DATE)
+          ? moment -> DateTimes.date(DateTimes.toLocal(moment, zone))
+          : null;
+    }
+
     @Override
     public @Nullable Object apply(@Nullable Object[] arguments, Environment environment) {
       return conversion.apply(requireNonNull(arguments[0]), environment);

@@ -13,6 +13,7 @@ import java.time.ZoneOffset;
 import java.time.temporal.IsoFields;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -46,14 +47,19 @@ final class DateTimeFields {
       r.add(
           "extract(text, " + type + "): numeric",
           volatility,
-          a -> extract(a, a.type(1).kind(), a.get(1)));
+          new Registry.Looping(
+              a -> extract(a, a.type(1).kind(), a.get(1)), DateTimeFields::extraction));
       r.add("date_part(text, " + type + "): float8", volatility, DateTimeFields::datePart);
     }
-    r.add("date_trunc(text, timestamp): timestamp", a -> truncate(a, ZoneOffset.UTC));
-    r.zoned("date_trunc(text, timestamptz): timestamptz", a -> truncate(a, a.zone()));
+    r.add(
+        "date_trunc(text, timestamp): timestamp",
+        Registry.Looping.of(a -> truncation(a, ZoneOffset.UTC)));
+    r.zoned(
+        "date_trunc(text, timestamptz): timestamptz",
+        Registry.Looping.of(a -> truncation(a, a.zone())));
     r.add(
         "date_trunc(text, timestamptz, text): timestamptz",
-        a -> truncate(a, Zones.parse(a.text(2))));
+        Registry.Looping.of(a -> truncation(a, Zones.parse(a.text(2)))));
     r.add("date_trunc(text, interval): interval", DateTimeFields::truncateInterval);
   }
 
@@ -171,17 +177,54 @@ final class DateTimeFields {
   }
 
   /** Units up to an hour keep the offset from UTC; longer ones find it again. */
-  private static long truncate(Arguments a, ZoneId zone) {
-    long moment = a.int8(1);
-    if (!DateTimes.isFinite(moment)) {
-      return moment;
+  private static LongUnaryOperator truncation(Arguments a, ZoneId zone) {
+    if (!DateTimes.isFinite(a.int8(1))) {
+      return LongUnaryOperator.identity();
     }
     TimeField unit = unit(a);
-    long local = DateTimes.toLocal(moment, zone);
     if (unit.compareTo(TimeField.DAY) < 0) {
-      return moment - Math.floorMod(local, microsIn(unit));
+      long micros = microsIn(unit);
+      return moment -> moment - Math.floorMod(DateTimes.toLocal(moment, zone), micros);
     }
-    LocalDate date = DateTimes.calendarDate(local);
+    return byLocalDate(zone, date -> startOf(unit, LocalDate.ofEpochDay(date), zone));
+  }
+
+  /** A function of the local date, which is computed again only when that changes. */
+  private static LongUnaryOperator byLocalDate(ZoneId zone, LongUnaryOperator function) {
+    return new LongUnaryOperator() {
+      private long lastDate = DateTimes.INFINITY;
+      private long lastResult;
+
+      @Override
+      public long applyAsLong(long moment) {
+        long date = DateTimes.date(DateTimes.toLocal(moment, zone));
+        if (date != lastDate) {
+          lastResult = function.applyAsLong(date);
+          lastDate = date;
+        }
+        return lastResult;
+      }
+    };
+  }
+
+  /** The extraction of a field that is a whole number, or null for any other. */
+  private static @Nullable LongUnaryOperator extraction(Arguments a) {
+    TimeField field = field(a);
+    TypeKind kind = a.type(1).kind();
+    ZoneId zone = kind == TypeKind.TIMESTAMPTZ ? a.zone() : ZoneOffset.UTC;
+    LongUnaryOperator ofDate =
+        date -> supported(ofDate(field, LocalDate.ofEpochDay(date)), a).longValue();
+    if (kind == TypeKind.DATE || kind == TypeKind.TIME) {
+      return kind == TypeKind.DATE ? ofDate : null;
+    }
+    return switch (field) {
+      case HOUR -> moment -> DateTimes.timeOfDay(DateTimes.toLocal(moment, zone)) / HOUR;
+      case DAY, WEEK, MONTH, QUARTER, YEAR, DOW, ISODOW, DOY -> byLocalDate(zone, ofDate);
+      default -> null;
+    };
+  }
+
+  private static long startOf(TimeField unit, LocalDate date, ZoneId zone) {
     int years = monthsIn(unit) / 12;
     LocalDate first =
         switch (unit) {

@@ -35,10 +35,16 @@ final class DateTimeFunctions {
     registerIntervals(r);
     r.add(
         "timezone(text, timestamptz): timestamp",
-        a -> DateTimes.toLocal(a.int8(1), Zones.parse(a.text(0))));
+        Registry.Looping.of(a -> {
+          ZoneId zone = Zones.parse(a.text(0));
+          return moment -> DateTimes.toLocal(moment, zone);
+        }));
     r.add(
         "timezone(text, timestamp): timestamptz",
-        a -> DateTimes.toInstant(a.int8(1), Zones.parse(a.text(0))));
+        Registry.Looping.of(a -> {
+          ZoneId zone = Zones.parse(a.text(0));
+          return moment -> DateTimes.toInstant(moment, zone);
+        }));
     r.add(
         "timezone(interval, timestamptz): timestamp",
         a -> DateTimes.toLocal(a.int8(1), zoneOf(a.interval(0))));

@@ -47,6 +47,12 @@ final class LikePatterns {
         return false;
       } else {
         retryText += Character.charCount(text.codePointAt(retryText));
+        char next = pattern.charAt(retryPattern);
+        retryText =
+            next == '_' || next == '\\' || next == '%' ? retryText : text.indexOf(next, retryText);
+        if (retryText < 0) {
+          return false;
+        }
         t = retryText;
         p = retryPattern;
       }

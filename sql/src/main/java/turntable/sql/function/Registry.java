@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.function.AggregateFunction.Accumulator;
 import turntable.sql.function.Functions.Kind;
@@ -23,6 +24,23 @@ final class Registry {
   @FunctionalInterface
   interface Implementation {
     @Nullable Object apply(Arguments arguments);
+  }
+
+  /**
+   * A meaning with a faster form for many values of its second argument, as {@link
+   * ScalarFunction.LongBody} describes.
+   */
+  record Looping(Implementation single, Function<Arguments, @Nullable LongUnaryOperator> loop)
+      implements Implementation {
+    /** A function that is its faster form, for every value. */
+    static Looping of(Function<Arguments, LongUnaryOperator> loop) {
+      return new Looping(a -> loop.apply(a).applyAsLong(a.int8(1)), loop::apply);
+    }
+
+    @Override
+    public @Nullable Object apply(Arguments arguments) {
+      return single.apply(arguments);
+    }
   }
 
   /** A set-returning function's rows: bare values if it has one column, else arrays of values. */
@@ -74,7 +92,16 @@ final class Registry {
       implements Overload {}
 
   /** A record, so that two resolutions of one call are equal, as GROUP BY needs. */
-  record Body(Implementation implementation, List<SqlType> types) implements ScalarFunction.Body {
+  record Body(Implementation implementation, List<SqlType> types)
+      implements ScalarFunction.LongBody {
+    @Override
+    public @Nullable LongUnaryOperator over(
+        int varying, @Nullable Object[] arguments, Environment environment) {
+      return varying == 1 && implementation instanceof Looping looping
+          ? looping.loop.apply(new Arguments(arguments, types, environment))
+          : null;
+    }
+
     @Override
     public @Nullable Object apply(@Nullable Object[] arguments, Environment environment) {
       return implementation.apply(new Arguments(arguments, types, environment));

@@ -1,6 +1,7 @@
 package turntable.sql.function;
 
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.type.Environment;
 import turntable.sql.type.SqlType;
@@ -56,5 +57,15 @@ public record ScalarFunction(
   @FunctionalInterface
   public interface Body {
     @Nullable Object apply(@Nullable Object[] arguments, Environment environment);
+  }
+
+  /** A strict body that may have a faster form when one argument, a Long, differs between rows. */
+  public interface LongBody extends Body {
+    /**
+     * The function of that argument, given the others, or null if there is no faster form. One
+     * thread uses it, and never on either end of {@code long}. A numeric result is a whole number.
+     */
+    @Nullable LongUnaryOperator over(
+        int varying, @Nullable Object[] arguments, Environment environment);
   }
 }

@@ -1,0 +1,51 @@
+package turntable.kernel.runtime;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import turntable.kernel.vector.Batch;
+import turntable.kernel.vector.Batches;
+
+/**
+ * Joins a stream's batches into ones that grow to a limit. A reader that stops early has then
+ * waited for few rows more than it took.
+ */
+public final class Gathering implements RowStream {
+  private static final int GROWTH = 8;
+  private static final long MAX_BYTES = 4 << 20;
+
+  private final RowStream input;
+  private final int maxRows;
+  private int enough = 1;
+
+  public Gathering(RowStream input, int maxRows) {
+    this.input = input;
+    this.maxRows = maxRows;
+  }
+
+  @Override
+  public @Nullable Rows next() {
+    Rows rows = input.next();
+    if (rows != null && rows.size() < enough) {
+      rows = withMore(rows);
+    }
+    if (rows != null) {
+      enough = (int) Math.min((long) GROWTH * rows.size(), maxRows);
+    }
+    return rows;
+  }
+
+  private Rows withMore(Rows first) {
+    List<Batch> parts = new ArrayList<>();
+    long size = 0;
+    long bytes = 0;
+    for (Rows rows = first;
+        rows != null;
+        rows = size < enough && bytes < MAX_BYTES ? input.next() : null) {
+      parts.add(rows.toBatch());
+      size += rows.size();
+      bytes += Batches.bytes(parts.getLast());
+    }
+    return Rows.of(Batches.concat(parts));
+  }
+}
