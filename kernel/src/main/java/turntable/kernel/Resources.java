@@ -14,6 +14,7 @@ public final class Resources implements AutoCloseable {
   /** More streams than threads even out streams of unequal cost. */
   private static final int STREAMS_PER_THREAD = 3;
 
+  private static final long MIN_VECTOR_BYTES = 16 << 20;
   private static final int IDLE_SECONDS = 30;
 
   private final long memoryBytes;
@@ -67,6 +68,14 @@ public final class Resources implements AutoCloseable {
 
   public int maxStreams() {
     return threads == 0 ? 1 : (threads + 1) * STREAMS_PER_THREAD;
+  }
+
+  /**
+   * The most that one computed column of a batch may take. Beyond it rows are computed singly, or
+   * the query fails.
+   */
+  public long maxVectorBytes() {
+    return Math.max(MIN_VECTOR_BYTES, memoryBytes / 8);
   }
 
   public long uncountedBytes() {

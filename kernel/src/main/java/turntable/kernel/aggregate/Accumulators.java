@@ -8,6 +8,7 @@ import turntable.kernel.vector.Vector;
 import turntable.kernel.vector.VectorBuilder;
 import turntable.sql.function.AggregateFunction;
 import turntable.sql.function.AggregateFunction.Accumulator;
+import turntable.sql.function.Functions;
 import turntable.sql.type.Environment;
 
 /** The function's own accumulator for each group, given every row in order. */
@@ -28,7 +29,8 @@ final class Accumulators implements States {
     this.environment = environment;
     collects =
         function.intrinsic() == AggregateFunction.Intrinsic.NONE
-            && Form.of(function.result()) == Form.BOXED;
+            && (Form.of(function.result()) == Form.BOXED
+                || Functions.kind(function.name()) == Functions.Kind.ORDERED_SET);
   }
 
   @Override

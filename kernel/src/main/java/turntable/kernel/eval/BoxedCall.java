@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.hash.Dictionary;
 import turntable.kernel.hash.KeyTable;
+import turntable.kernel.runtime.Reservation;
 import turntable.kernel.runtime.Rows;
 import turntable.kernel.runtime.Run;
 import turntable.kernel.vector.Batch;
@@ -128,6 +129,7 @@ final class BoxedCall implements Evaluator {
     VectorBuilder results = new VectorBuilder(form, size);
     ScalarFunction.Body body = function.body();
     Environment environment = run.environment();
+    long bytes = 0;
     @Nullable Object[] values = new Object[vectors.length];
     for (int row = 0; row < size; row++) {
       boolean anyNull = false;
@@ -135,7 +137,13 @@ final class BoxedCall implements Evaluator {
         values[i] = vectors[i].get(row);
         anyNull |= values[i] == null;
       }
-      results.append(anyNull && function.strict() ? null : body.apply(values, environment));
+      Object result = anyNull && function.strict() ? null : body.apply(values, environment);
+      results.append(result);
+      if (form == Form.BOXED
+          && size > 1
+          && (bytes += Vectors.valueBytes(result)) > run.resources().maxVectorBytes()) {
+        throw Reservation.exhausted("the results of " + function.name());
+      }
     }
     return results.build();
   }

@@ -9,13 +9,14 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.vector.RowOrder;
 import turntable.kernel.vector.Vector;
+import turntable.kernel.vector.Vectors;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeCodec;
 import turntable.sql.type.Types;
 
 /** A dictionary of values of any type, equal as the type says. */
 final class BoxedDictionary extends Dictionary {
-  private static final int ENTRY_BYTES = 64;
+  private static final int ENTRY_BYTES = 24;
   private static final int RECENT_BITS = 8;
   private static final int RECENT_VALUES = 1 << RECENT_BITS;
   private static final int SPREAD = 0x9E3779B9;
@@ -23,6 +24,7 @@ final class BoxedDictionary extends Dictionary {
   private final TypeCodec codec;
   private final boolean plain;
   private final Object2IntOpenCustomHashMap<Object> table;
+  private long bytes;
 
   BoxedDictionary(SqlType type, boolean nullIsValue) {
     super(nullIsValue);
@@ -106,6 +108,7 @@ final class BoxedDictionary extends Dictionary {
     if (id == ABSENT && add && value != null) {
       id = seen(size());
       table.put(value, id);
+      bytes += ENTRY_BYTES + Vectors.valueBytes(value);
     }
     return id;
   }
@@ -119,6 +122,6 @@ final class BoxedDictionary extends Dictionary {
 
   @Override
   public long bytes() {
-    return (long) size() * ENTRY_BYTES;
+    return bytes;
   }
 }

@@ -2,6 +2,7 @@ package turntable.kernel.join;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import turntable.kernel.runtime.KeyHint;
 import turntable.kernel.runtime.Operator;
@@ -60,7 +61,20 @@ public record HashJoin(JoinSpec spec, Operator probe, Operator build) implements
   }
 
   static Optional<JoinTable> tableIfItFits(JoinSpec spec, Run run, List<RowStream> builds) {
-    List<Spool> spools = spool(run, builds);
+    AtomicBoolean tooLarge = new AtomicBoolean();
+    List<RowStream> untilTooLarge =
+        Operator.each(builds, stream -> () -> tooLarge.get() ? null : stream.next());
+    List<Spool> spools =
+        Parallel.collect(
+            run,
+            untilTooLarge,
+            () -> new Spool(run),
+            (spool, rows) -> {
+              spool.add(rows);
+              if (spool.inMemory() == null) {
+                tooLarge.set(true);
+              }
+            });
     JoinTable table = JoinTable.tryBuild(spec, spools, run);
     spools.forEach(Spool::discard);
     return Optional.ofNullable(table);

@@ -111,7 +111,9 @@ public enum Pace {
     }
 
     private static boolean isAboutData(SqlState state) {
-      return state == SqlState.CARDINALITY_VIOLATION || state.code().startsWith("22");
+      return state == SqlState.CARDINALITY_VIOLATION
+          || state == SqlState.OUT_OF_MEMORY
+          || state.code().startsWith("22");
     }
   }
 }

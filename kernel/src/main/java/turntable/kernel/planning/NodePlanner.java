@@ -170,7 +170,11 @@ public final class NodePlanner {
       if (Terms.isVolatile(assignment.value())) {
         return List.of();
       }
-      costly.set(assignment.column().id(), Terms.hasSubquery(assignment.value()));
+      // A copy of a computed value would repeat its work, and could double in size at each level.
+      Expr value = assignment.value();
+      costly.set(
+          assignment.column().id(),
+          !Exprs.children(value).isEmpty() || Exprs.subquery(value) != null);
     }
     boolean[] blocked = {false};
     Map<Integer, Expr> values = Terms.definitions(assignments);

@@ -2,6 +2,7 @@ package turntable.kernel.planning;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import turntable.kernel.vector.Form;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.plan.Expr;
@@ -31,7 +32,13 @@ final class Simplifier {
       case Expr.And and when and.terms().contains(Exprs.FALSE) -> Exprs.FALSE;
       case Expr.Or or when or.terms().contains(Exprs.TRUE) -> Exprs.TRUE;
       case Expr.And and -> Exprs.and(Exprs.conjuncts(and));
-      case Expr.Or or -> factor(or);
+      case Expr.Or or ->
+          factor(
+              new Expr.Or(
+                  or.terms().stream()
+                      .flatMap(term ->
+                          term instanceof Expr.Or inner ? inner.terms().stream() : Stream.of(term))
+                      .toList()));
       case Expr.Not(Expr.Not(var operand)) -> operand;
       case Expr.InList(var value, var candidates) when candidates.size() == 1 ->
           new Expr.Compare(Comparison.EQUAL, value, candidates.getFirst());

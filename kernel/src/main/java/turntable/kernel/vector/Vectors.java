@@ -179,7 +179,8 @@ public final class Vectors {
         };
   }
 
-  private static long valueBytes(@Nullable Object value) {
+  /** About how much heap a boxed value takes. */
+  public static long valueBytes(@Nullable Object value) {
     return switch (value) {
       case null -> 0;
       case String text -> OBJECT_BYTES + text.length();

@@ -34,7 +34,7 @@ final class Registry {
       implements Implementation {
     /** A function that is its faster form, for every value. */
     static Looping of(Function<Arguments, LongUnaryOperator> loop) {
-      return new Looping(a -> loop.apply(a).applyAsLong(a.int8(1)), loop::apply);
+      return new Looping(a -> loop.apply(a).applyAsLong(a.int8(1)), a -> loop.apply(a));
     }
 
     @Override

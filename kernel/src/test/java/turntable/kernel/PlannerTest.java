@@ -1,0 +1,226 @@
+package turntable.kernel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import turntable.kernel.vector.BatchStream;
+import turntable.kernel.vector.Batches;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.bind.Binder;
+import turntable.sql.parse.Parser;
+import turntable.sql.plan.BoundStatement;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Program;
+import turntable.sql.schema.Definition;
+import turntable.sql.schema.Namespace;
+import turntable.sql.schema.Relation;
+import turntable.sql.syntax.Statement;
+import turntable.sql.type.Environment;
+import turntable.sql.type.SqlType;
+
+/**
+ * How much a query reads and holds. Its answers are checked against PostgreSQL in the system tests.
+ */
+class PlannerTest {
+  private static final Definition.Table TABLE =
+      new Definition.Table(
+          List.of(column(1, "id"), column(2, "digit")),
+          new Definition.Key("pkey", List.of(1)),
+          List.of(),
+          List.of(),
+          3);
+
+  private final Map<String, Numbers> tables =
+      Map.of(
+          "huge",
+          new Numbers(1_000_000_000),
+          "large",
+          new Numbers(300_000),
+          "tiny",
+          new Numbers(5));
+  private final Numbers huge = tables.get("huge");
+  private final Numbers large = tables.get("large");
+  private final AtomicInteger checksUntilCancelled = new AtomicInteger(Integer.MAX_VALUE);
+  private Resources resources = Resources.serial();
+  @TempDir private Path spill;
+
+  private static Definition.TableColumn column(int id, String name) {
+    return new Definition.TableColumn(
+        id, name, SqlType.INT8, true, null, Definition.Identity.NONE, null);
+  }
+
+  @AfterEach
+  void nothingIsLeftHeld() {
+    assertThat(resources.reservedBytes()).isZero();
+    assertThat(tables.values()).allSatisfy(table -> assertThat(table.openStreams).hasValue(0));
+    resources.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT digit FROM huge WHERE id = 41 + 1                                             | 2        | 1
+          SELECT sum(digit) FROM huge WHERE id = 7 OR id IN (18, 29)                           | 24       | 3
+          SELECT count(*) FROM (SELECT id::int8 AS k FROM huge) t WHERE k BETWEEN 5 AND 104    | 100      | 100
+          SELECT id FROM huge WHERE id >= 70 ORDER BY id LIMIT 1                               | 70       | 1000
+          SELECT id FROM huge WHERE id < 500000 ORDER BY id DESC LIMIT 1                       | 499999   | 2000
+          SELECT max(id) FROM huge WHERE id <= 500000                                          | 500000   | 2000
+          SELECT sum(h.id) FROM tiny t JOIN huge h ON h.id = t.id * 1000                       | 10000    | 5
+          SELECT sum(h.id) FROM huge h RIGHT JOIN tiny t ON h.id = t.id * 1000                 | 10000    | 5
+          SELECT b.id FROM huge a JOIN huge b ON a.id = b.id WHERE a.id = 9                    | 9        | 2
+          SELECT b.id FROM huge a JOIN huge b ON b.id = a.id * 1000 + 3 ORDER BY a.id LIMIT 1  | 3        | 2000
+          SELECT count(*) FROM huge WHERE id IN (SELECT id * 1000 FROM tiny)                   | 5        | 5
+          SELECT count(*) FROM tiny t WHERE NOT EXISTS (SELECT FROM huge WHERE id = t.id)      | 0        | 5
+          SELECT sum((SELECT count(*) FROM huge WHERE id = t.id)) FROM tiny t                  | 5        | 5
+          SELECT sum((SELECT digit FROM huge WHERE id > t.id ORDER BY id LIMIT 1)) FROM tiny t | 15       | 5000
+          SELECT count(*) FROM huge WHERE 1 = 2                                                | 0        | 0
+          SELECT g FROM generate_series(1, 1000000000000) g LIMIT 1                            | 1        | 0
+          """)
+  void readsOnlyWhatItNeeds(String sql, String answer, long mostRows) {
+    assertThat(value(sql)).hasToString(answer);
+    assertThat(huge.rowsRead.get()).isLessThanOrEqualTo(mostRows);
+  }
+
+  @Test
+  void parametersBecomeRestrictions() {
+    Batches.drain(
+        open(
+            "SELECT * FROM huge WHERE id > $1 AND id <= $1 + 10 AND digit = ANY (ARRAY[3, 1, NULL]::int8[])",
+            20L));
+    assertThat(huge.requests)
+        .containsExactly(
+            List.of(
+                new Restriction.Range(0, 20L, false, 30L, true),
+                new Restriction.OneOf(1, List.of(1L, 3L))));
+  }
+
+  @Test
+  void aCorrelatedSubqueryDoesNotScanForEachRow() {
+    assertThat(value("SELECT sum((SELECT min(id / 1) FROM large WHERE digit = t.id)) FROM tiny t"))
+        .hasToString("10");
+    assertThat(large.requests).hasSize(2);
+  }
+
+  @Test
+  void deeplyNestedProjectionsDoNotMultiply() {
+    String sql = "SELECT id AS x FROM tiny";
+    for (int level = 0; level < 50; level++) {
+      sql = "SELECT x + x AS x FROM (" + sql + ") t";
+    }
+    assertThat(value("SELECT count(*) FROM (" + sql + ") t WHERE x > 0")).isEqualTo(4L);
+  }
+
+  @Test
+  void callsWithEffectsAreMadeOnlyForRowsThatAreReturned() {
+    assertThat(
+            Batches.rows(
+                open(
+                    "SELECT pg_sleep(CASE WHEN digit = 0 THEN 0 ELSE 1000 END) FROM large ORDER BY digit LIMIT 3")))
+        .hasSize(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT id FROM large ORDER BY digit DESC, id OFFSET 299999                       | 299990
+          SELECT count(*) FROM (SELECT id * 7 FROM large GROUP BY 1) t                     | 300000
+          SELECT count(DISTINCT id::text) FROM large                                       | 300000
+          SELECT count(*) FROM large a FULL JOIN large b ON a.id * 2 = b.id + 0            | 450000
+          WITH w AS (SELECT id FROM large) SELECT count(*) FROM (TABLE w EXCEPT TABLE w) t | 0
+          SELECT sum(length(s)) FROM (SELECT concat(repeat('x', 20000), id) AS s FROM large WHERE id < 1000 OFFSET 0) t WHERE s <> '' | 20002890
+          """)
+  void largeWorkFitsInLittleMemory(String sql, String answer) {
+    resources = new Resources(1 << 20, spill, 3);
+    assertThat(value(sql)).hasToString(answer);
+    assertThat(spill).isEmptyDirectory();
+  }
+
+  @Test
+  void stateThatCannotSpillFailsOnlyItsQuery() {
+    resources = new Resources(1 << 20, spill, 0);
+    assertFails("SELECT array_agg(id) FROM huge", SqlState.OUT_OF_MEMORY);
+    assertFails("SELECT sum(id) OVER () FROM huge", SqlState.OUT_OF_MEMORY);
+    assertFails("SELECT id NOT IN (SELECT id * 1000 FROM huge) FROM tiny", SqlState.OUT_OF_MEMORY);
+  }
+
+  @Test
+  void cancellingStopsTheHelpersToo() {
+    resources = new Resources(1 << 20, spill, 3);
+    checksUntilCancelled.set(2000);
+    assertFails("SELECT id, count(*) FROM huge GROUP BY digit, id", SqlState.QUERY_CANCELED);
+    assertThat(huge.readers).hasSizeBetween(2, 4);
+  }
+
+  @Test
+  void closingEarlyFreesEverything() {
+    resources = new Resources(1 << 26, spill, 0);
+    try (BatchStream stream = open("SELECT * FROM large ORDER BY digit")) {
+      assertThat(stream.next()).isNotNull();
+      assertThat(resources.reservedBytes()).isPositive();
+    }
+  }
+
+  private void assertFails(String sql, SqlState state) {
+    assertThatThrownBy(() -> value(sql))
+        .isInstanceOfSatisfying(SqlException.class, e -> assertThat(e.state()).isEqualTo(state));
+  }
+
+  private Object value(String sql) {
+    return Batches.rows(open(sql)).getFirst()[0];
+  }
+
+  private BatchStream open(String sql, Object... parameters) {
+    Namespace namespace =
+        new Namespace() {
+          @Override
+          public Relation find(String schema, String name) {
+            return new Relation(name.hashCode(), schema, name, TABLE);
+          }
+
+          @Override
+          public List<String> searchPath() {
+            return List.of("public");
+          }
+        };
+    BoundStatement bound =
+        Binder.bind((Statement.Plannable) Parser.parseStatement(sql), namespace, List.of());
+    IntFunction<DataSource> sources = slot -> tables.get(bound.relations().get(slot).name());
+    return Planner.prepare(
+            ((Program.Read<Plan>) bound.program()).query(),
+            bound.sources(),
+            slot -> sources.apply(slot).estimatedRows(),
+            resources)
+        .open(
+            sources,
+            List.of(parameters),
+            new Cancellable(ZoneOffset.UTC, 0, 0, checksUntilCancelled));
+  }
+
+  private record Cancellable(
+      ZoneId timeZone, long transactionTime, long statementTime, AtomicInteger checksLeft)
+      implements Environment {
+    @Override
+    public void checkCancelled() {
+      if (checksLeft.decrementAndGet() < 0) {
+        throw new SqlException(SqlState.QUERY_CANCELED, "canceled");
+      }
+    }
+  }
+}
