@@ -3,8 +3,10 @@ package turntable.sql.function.format;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.stream.Collectors;
+import turntable.sql.SqlException;
 import turntable.sql.function.format.Template.Item;
 import turntable.sql.type.Floats;
+import turntable.sql.type.Integers;
 import turntable.sql.type.NonFinite;
 import turntable.sql.type.Numerics;
 import turntable.sql.type.TypeKind;
@@ -29,6 +31,7 @@ public final class NumberWriter {
   private final int slots;
   private boolean signPending;
   private boolean afterDigit;
+  private boolean ended;
   private int slot;
   private int next;
 
@@ -72,11 +75,16 @@ public final class NumberWriter {
       return scientific(exact, template, mode);
     }
     if (!(exact instanceof BigDecimal number)) {
+      if (template.has("RN")) {
+        throw SqlException.unsupported("a Roman numeral for " + Numerics.toText(exact));
+      }
       return new NumberWriter(template, Numerics.toText(exact), template.before + template.shift)
           .write();
     }
     if (template.has("RN")) {
-      return roman(number.setScale(0, mode).doubleValue(), template);
+      double whole = number.setScale(0, mode).doubleValue();
+      return roman(
+          value instanceof Double ? whole : Integers.check((long) whole, TypeKind.INT4), template);
     }
     BigDecimal shifted = number.movePointRight(template.shift);
     if (value instanceof Double) {
@@ -118,6 +126,9 @@ public final class NumberWriter {
 
   private String write() {
     for (Item item : template.items) {
+      if (ended) {
+        break;
+      }
       switch (item.keyword()) {
         case "" -> out.append(item.text());
         case "9", "0", ".", "D" -> position(item.keyword().equals("0"));
@@ -165,6 +176,10 @@ public final class NumberWriter {
         afterDigit = c != '.';
       }
       next++;
+    } else if (template.after > 0) {
+      // NaN has no decimals, and PostgreSQL's output ends where they would be.
+      ended = true;
+      return;
     }
     slot++;
     if (slot == slots && template.has("PR")) {

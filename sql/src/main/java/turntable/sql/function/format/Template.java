@@ -3,6 +3,8 @@ package turntable.sql.function.format;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 import turntable.sql.type.Texts;
 
 /** A template split into keywords and literal characters. */
@@ -91,6 +93,10 @@ final class Template {
 
   /** The st, nd, rd or th after these digits, in the case of {@code sample}. */
   static String ordinalSuffix(String digits, String sample) {
+    if (!Texts.isDigit(digits.charAt(digits.length() - 1))) {
+      throw new SqlException(
+          SqlState.INVALID_TEXT_REPRESENTATION, "\"" + digits + "\" is not a number");
+    }
     int last =
         digits.length() > 1 && digits.charAt(digits.length() - 2) == '1'
             ? 0
