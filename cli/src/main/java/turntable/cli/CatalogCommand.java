@@ -22,6 +22,15 @@ final class CatalogCommand {
   private static final Duration MAX_WAIT = Duration.ofMinutes(2);
 
   @Command(
+      name = "create",
+      description =
+          "Make this machine's catalog members founders of a new, empty cluster. Never run it again for that cluster.")
+  int create(@Mixin DirectoryOption where) throws IOException {
+    where.directory().foundCatalog(where.directory().description(), where.cluster().nodes());
+    return 0;
+  }
+
+  @Command(
       name = "add",
       description =
           "Make a running catalog node, already in cluster.json and with an empty directory, a member.")

@@ -27,6 +27,7 @@ import turntable.net.RpcException;
       BlobCommand.class,
       CheckCommand.class,
       DownCommand.class,
+      DeployCommand.class,
       BenchCommand.class
     })
 public final class Main {

@@ -46,7 +46,7 @@ final class StatusCommand implements Callable<Integer> {
     LocalCluster cluster = where.cluster();
     CatalogStatus catalog = cluster.catalogStatus();
     List<NodeStatus> nodes = new ArrayList<>();
-    for (NodeDescription node : cluster.description().nodes()) {
+    for (NodeDescription node : cluster.nodes()) {
       Long pid = cluster.process(node).map(ProcessHandle::pid).orElse(null);
       String health =
           catalog.members().stream()

@@ -21,9 +21,7 @@ public interface Server extends AutoCloseable {
 
   /** Connects as the same user on another port. */
   default Connection connect(int port) throws SQLException {
-    Endpoint usual = endpoint();
-    return new Endpoint(usual.hosts(), port, usual.database(), usual.user(), usual.password())
-        .connect();
+    return endpoint().at(List.of("127.0.0.1:" + port)).connect();
   }
 
   /** Runs a client program, such as psql, against it. */

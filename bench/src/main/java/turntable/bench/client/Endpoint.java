@@ -4,6 +4,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -17,7 +18,12 @@ import java.util.stream.Collectors;
 
 /** A PostgreSQL server. With several hosts, connections are spread over them. */
 public record Endpoint(
-    List<String> hosts, int port, String database, String user, String password) {
+    List<String> hosts,
+    int port,
+    String database,
+    String user,
+    String password,
+    Map<String, String> tls) {
   private static final int WORKERS =
       Math.clamp(Runtime.getRuntime().availableProcessors() * 3L / 4, 4, 24);
   private static final int ATTEMPTS = 10;
@@ -29,13 +35,26 @@ public record Endpoint(
 
   /** Reads the variables that libpq reads. */
   public static Endpoint fromEnvironment(Map<String, String> variables) {
+    Map<String, String> tls = new HashMap<>();
+    Map.of("PGSSLMODE", "sslmode", "PGSSLROOTCERT", "sslrootcert")
+        .forEach((variable, setting) -> {
+          if (variables.containsKey(variable)) {
+            tls.put(setting, variables.get(variable));
+          }
+        });
     String user = variables.getOrDefault("PGUSER", System.getProperty("user.name"));
     return new Endpoint(
         List.of(variables.getOrDefault("PGHOST", "127.0.0.1").split(",", -1)),
         Integer.parseInt(variables.getOrDefault("PGPORT", "5432")),
         variables.getOrDefault("PGDATABASE", user),
         user,
-        variables.getOrDefault("PGPASSWORD", ""));
+        variables.getOrDefault("PGPASSWORD", ""),
+        tls);
+  }
+
+  /** The same server and user at other addresses, each a host:port. */
+  public Endpoint at(List<String> addresses) {
+    return new Endpoint(addresses, port, database, user, password, tls);
   }
 
   public Connection connect() throws SQLException {
@@ -56,6 +75,7 @@ public record Endpoint(
             "turntable",
             "loadBalanceHosts",
             "true"));
+    properties.putAll(tls);
     properties.putAll(driverSettings);
     return DriverManager.getConnection(
         hosts.stream()

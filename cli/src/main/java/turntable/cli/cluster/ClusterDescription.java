@@ -1,12 +1,14 @@
 package turntable.cli.cluster;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Member;
 import turntable.net.Address;
 
 /**
  * What cluster.json holds.
  *
+ * @param endpointHost the load balancer, if there is one
  * @param endpointPort the port that clients connect to, which the proxies on one machine share
  * @param consolePort the controller's port for browsers
  */
@@ -14,6 +16,7 @@ public record ClusterDescription(
     int format,
     String database,
     String administrator,
+    @Nullable String endpointHost,
     int endpointPort,
     int consolePort,
     List<NodeDescription> nodes) {
@@ -30,11 +33,35 @@ public record ClusterDescription(
     if (nodes.stream().map(NodeDescription::name).distinct().count() != nodes.size()) {
       throw new IllegalArgumentException("nodes must have different names");
     }
+    for (String role : List.of("catalog", "blob", "proxy")) {
+      if (nodes.stream().noneMatch(node -> node.role().equals(role))) {
+        throw new IllegalArgumentException("nodes has no " + role);
+      }
+    }
+    if (nodes.stream().map(NodeDescription::address).distinct().count() != nodes.size()) {
+      throw new IllegalArgumentException("nodes must have different addresses");
+    }
+    if (endpointPort < 1 || consolePort < 1 || Math.max(endpointPort, consolePort) > 65_535) {
+      throw new IllegalArgumentException("endpoint_port and console_port must be from 1 to 65535");
+    }
+    if (endpointHost != null) {
+      NodeDescription.requireHostName("endpoint_host", endpointHost);
+    }
     nodes = List.copyOf(nodes);
   }
 
   public List<NodeDescription> withRole(Member.Role role) {
     return nodes.stream().filter(node -> node.memberRole() == role).toList();
+  }
+
+  /** The host that clients connect to. */
+  public String clientHost() {
+    return endpointHost != null ? endpointHost : withRole(Member.Role.PROXY).getFirst().machine();
+  }
+
+  /** Whether any node listens beyond loopback, so that all traffic must be encrypted. */
+  public boolean needsTls() {
+    return nodes.stream().anyMatch(node -> !node.host().matches("localhost|127(\\.[0-9]+){3}"));
   }
 
   public NodeDescription node(String name) {

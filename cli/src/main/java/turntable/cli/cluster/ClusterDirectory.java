@@ -1,11 +1,16 @@
 package turntable.cli.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -17,6 +22,7 @@ import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -24,7 +30,7 @@ import turntable.catalog.CatalogNode;
 import turntable.catalog.api.Member;
 import turntable.net.Credentials;
 
-/** The files of one cluster. Only the directory's owner can read any of them. */
+/** The files of one cluster on one machine. Only the directory's owner can read any of them. */
 public record ClusterDirectory(Path root) {
   public static final ObjectMapper JSON =
       JsonMapper.builder()
@@ -35,16 +41,20 @@ public record ClusterDirectory(Path root) {
                   JsonInclude.Include.NON_NULL, JsonInclude.Include.NON_NULL))
           .build();
 
+  static final String DESCRIPTION = "cluster.json";
+  static final String SECRET = "secret";
+  static final String PASSWORD = "password";
+  static final String MACHINE = "machine";
+  static final String AUTHORITY = "ca.crt";
+  static final String CERTIFICATE = "machine.crt";
+  static final String PRIVATE_KEY = "machine.key";
+
   public ClusterDirectory {
     root = root.toAbsolutePath().normalize();
   }
 
   public boolean exists() {
-    return Files.exists(descriptionFile());
-  }
-
-  private Path descriptionFile() {
-    return root.resolve("cluster.json");
+    return has(DESCRIPTION);
   }
 
   public ClusterDescription description() throws IOException {
@@ -52,11 +62,15 @@ public record ClusterDirectory(Path root) {
       throw new IllegalArgumentException(
           "there is no cluster in " + root + "; make one with: turntable up --dir " + root);
     }
+    return readDescription(root.resolve(DESCRIPTION));
+  }
+
+  public static ClusterDescription readDescription(Path file) throws IOException {
     try {
-      return JSON.readValue(descriptionFile().toFile(), ClusterDescription.class);
+      return JSON.readValue(file.toFile(), ClusterDescription.class);
     } catch (JsonProcessingException e) {
       throw new IllegalArgumentException(
-          descriptionFile()
+          file
               + ": "
               + (e.getCause() instanceof IllegalArgumentException wrong
                   ? wrong.getMessage()
@@ -66,25 +80,30 @@ public record ClusterDirectory(Path root) {
   }
 
   /**
-   * Makes the secrets and the catalog's first disks. It writes the description last, so that a
-   * directory with one is complete.
+   * Makes a whole new cluster here. The description is written last, so that a directory with one
+   * is complete.
    */
   public void create(ClusterDescription description) throws IOException {
-    Files.createDirectories(root);
-    try (Stream<Path> present = Files.list(root)) {
-      if (present.anyMatch(
-          file -> List.of("data", "env", "secret").contains(file.getFileName().toString()))) {
-        throw new IllegalArgumentException(
-            root
-                + " has a cluster's files but no cluster.json; restore that file, or choose another directory");
+    if (Stream.of("data", "env", SECRET).anyMatch(this::has)) {
+      throw new IllegalArgumentException(
+          root
+              + " has a cluster's files but no cluster.json; restore that file, or choose another directory");
+    }
+    makeSecrets(description);
+    foundCatalog(description, description.nodes());
+    describe(description);
+  }
+
+  /** Keeps the secrets that are already there. */
+  void makeSecrets(ClusterDescription description) throws IOException {
+    for (String name : List.of(SECRET, PASSWORD)) {
+      if (!has(name)) {
+        write(name, randomText());
       }
     }
-    String password = randomText();
-    writePrivate(root.resolve("secret"), randomText());
-    writePrivate(root.resolve("password"), password);
-    writePrivate(
-        root.resolve("env"),
-        environment(description, password).entrySet().stream()
+    write(
+        "env",
+        environment(description, description.administrator(), firstPassword()).entrySet().stream()
             .map(variable ->
                 "export "
                     + variable.getKey()
@@ -92,62 +111,111 @@ public record ClusterDirectory(Path root) {
                     + variable.getValue().replace("'", "'\\''")
                     + "'\n")
             .collect(Collectors.joining()));
+  }
+
+  /** Gives the catalog members among {@code nodes} the disks of a new, empty cluster. */
+  public void foundCatalog(ClusterDescription description, List<NodeDescription> nodes)
+      throws IOException {
     for (NodeDescription member : description.withRole(Member.Role.CATALOG)) {
-      CatalogNode.create(dataDirectory(member), description.catalogAddresses());
+      if (nodes.contains(member)) {
+        CatalogNode.create(dataDirectory(member), description.catalogAddresses());
+      }
     }
-    describe(description);
   }
 
   public void describe(ClusterDescription description) throws IOException {
-    writePrivate(descriptionFile(), JSON.writeValueAsString(description) + "\n");
+    write(DESCRIPTION, JSON.writeValueAsString(description) + "\n");
+  }
+
+  /** Which of the cluster's machines this is. Empty if all nodes run here. */
+  Optional<String> machine() throws IOException {
+    return has(MACHINE) ? Optional.of(read(MACHINE)) : Optional.empty();
   }
 
   public Credentials credentials() throws IOException {
-    return new Credentials(Files.readAllBytes(root.resolve("secret")), null);
+    return new Credentials(read(SECRET).getBytes(UTF_8), description().needsTls() ? tls() : null);
+  }
+
+  /**
+   * Any certificate from the cluster's own authority marks a member, so host names are not
+   * compared.
+   */
+  private Credentials.Tls tls() throws IOException {
+    if (!Stream.of(AUTHORITY, CERTIFICATE, PRIVATE_KEY).allMatch(this::has)) {
+      throw new IllegalArgumentException(
+          "nodes listen beyond loopback, so "
+              + root
+              + " needs certificates; make it with: turntable deploy");
+    }
+    File authority = root.resolve(AUTHORITY).toFile();
+    return new Credentials.Tls(
+        SslContextBuilder.forServer(certificate().toFile(), privateKey().toFile())
+            .trustManager(authority)
+            .clientAuth(ClientAuth.REQUIRE)
+            .build(),
+        SslContextBuilder.forClient()
+            .keyManager(certificate().toFile(), privateKey().toFile())
+            .trustManager(authority)
+            .endpointIdentificationAlgorithm(null)
+            .build());
+  }
+
+  Path certificate() {
+    return root.resolve(CERTIFICATE);
+  }
+
+  Path privateKey() {
+    return root.resolve(PRIVATE_KEY);
   }
 
   /** The password that the first administrator was made with. */
   public String firstPassword() throws IOException {
-    return Files.readString(root.resolve("password"));
+    return read(PASSWORD);
   }
 
   /** The PG* variables that reach the endpoint as the first administrator. */
   public Map<String, String> environment() throws IOException {
-    return environment(description(), firstPassword());
+    ClusterDescription description = description();
+    return environment(description, description.administrator(), firstPassword());
   }
 
-  private static Map<String, String> environment(ClusterDescription description, String password) {
-    return new TreeMap<>(
-        Map.of(
-            "PGHOST",
-            description.withRole(Member.Role.PROXY).getFirst().address().host(),
-            "PGPORT",
-            String.valueOf(description.endpointPort()),
-            "PGUSER",
-            description.administrator(),
-            "PGPASSWORD",
-            password,
-            "PGDATABASE",
-            description.database()));
+  Map<String, String> environment(ClusterDescription description, String user, String password) {
+    Map<String, String> variables =
+        new TreeMap<>(
+            Map.of(
+                "PGHOST",
+                description.clientHost(),
+                "PGPORT",
+                String.valueOf(description.endpointPort()),
+                "PGUSER",
+                user,
+                "PGPASSWORD",
+                password,
+                "PGDATABASE",
+                description.database()));
+    if (description.needsTls()) {
+      variables.putAll(
+          Map.of("PGSSLMODE", "verify-full", "PGSSLROOTCERT", root.resolve(AUTHORITY).toString()));
+    }
+    return variables;
   }
 
   public Path dataDirectory(NodeDescription node) throws IOException {
-    return privateDirectory("data").resolve(node.name());
+    return privateDirectory(root.resolve("data")).resolve(node.name());
   }
 
   public Path logFile(NodeDescription node) throws IOException {
-    return privateDirectory("logs").resolve(node.name() + ".log");
+    return privateDirectory(root.resolve("logs")).resolve(node.name() + ".log");
   }
 
   /** A running node holds a lock on this file, which has its process id. */
   Path lockFile(NodeDescription node) throws IOException {
-    return privateDirectory("run").resolve(node.name() + ".pid");
+    return privateDirectory(root.resolve("run")).resolve(node.name() + ".pid");
   }
 
-  private Path privateDirectory(String name) throws IOException {
+  private static Path privateDirectory(Path path) throws IOException {
     return Files.createDirectories(
-        root.resolve(name),
-        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
   }
 
   private static String randomText() {
@@ -156,10 +224,18 @@ public record ClusterDirectory(Path root) {
     return HexFormat.of().formatHex(bytes);
   }
 
-  private void writePrivate(Path file, String text) throws IOException {
-    Path draft = Files.createTempFile(root, ".draft", null);
+  boolean has(String name) {
+    return Files.exists(root.resolve(name));
+  }
+
+  String read(String name) throws IOException {
+    return Files.readString(root.resolve(name));
+  }
+
+  void write(String name, String text) throws IOException {
+    Path draft = Files.createTempFile(privateDirectory(root), ".draft", null);
     Files.writeString(draft, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    Files.move(draft, root.resolve(name), StandardCopyOption.ATOMIC_MOVE);
     try (FileChannel directory = FileChannel.open(root)) {
       directory.force(true);
     }

@@ -47,6 +47,14 @@ public final class LocalCluster {
     return description;
   }
 
+  /** The nodes that belong on this machine. */
+  public List<NodeDescription> nodes() throws IOException {
+    Optional<String> machine = directory.machine();
+    return description.nodes().stream()
+        .filter(node -> machine.isEmpty() || machine.get().equals(node.machine()))
+        .toList();
+  }
+
   public Optional<ProcessHandle> process(NodeDescription node) throws IOException {
     return NodeLock.holder(directory, node);
   }
@@ -57,7 +65,7 @@ public final class LocalCluster {
    */
   public void up() throws IOException {
     Map<NodeDescription, Process> started = new LinkedHashMap<>();
-    for (NodeDescription node : description.nodes()) {
+    for (NodeDescription node : nodes()) {
       if (process(node).isEmpty()) {
         started.put(node, launch(node));
       }
@@ -97,6 +105,9 @@ public final class LocalCluster {
   }
 
   private Process launch(NodeDescription node) throws IOException {
+    if (!nodes().contains(node)) {
+      throw new IllegalArgumentException(node.name() + " belongs on " + node.machine());
+    }
     // A session of its own keeps the node alive when the terminal that started it closes.
     List<String> command =
         Stream.concat(
@@ -147,7 +158,7 @@ public final class LocalCluster {
 
   public void down() throws IOException {
     for (Set<Role> roles : STOP_ORDER) {
-      stop(description.nodes().stream().filter(node -> roles.contains(node.memberRole())).toList());
+      stop(nodes().stream().filter(node -> roles.contains(node.memberRole())).toList());
     }
   }
 

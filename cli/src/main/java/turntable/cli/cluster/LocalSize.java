@@ -89,6 +89,6 @@ public final class LocalSize {
       }
     }
     return new ClusterDescription(
-        ClusterDescription.FORMAT, "turntable", "admin", port, port + 1, nodes);
+        ClusterDescription.FORMAT, "turntable", "admin", null, port, port + 1, nodes);
   }
 }

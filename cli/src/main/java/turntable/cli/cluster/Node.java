@@ -95,13 +95,16 @@ public final class Node implements AutoCloseable {
                   new ProxySettings(
                       member,
                       self.host(),
-                      cluster.endpointPort(),
+                      cluster.endpointHost() == null ? cluster.endpointPort() : 0,
                       self.sqlPort(),
                       cluster.database(),
                       cluster.administrator(),
                       directory.firstPassword(),
                       ProxySettings.DEFAULT_MAX_CONNECTIONS,
-                      null)));
+                      cluster.needsTls()
+                          ? new ProxySettings.Tls(
+                              directory.certificate(), directory.privateKey(), true)
+                          : null)));
       case CONTROLLER -> {
         Catalog catalog = awaitCatalog();
         own(
@@ -115,7 +118,9 @@ public final class Node implements AutoCloseable {
             new Console(
                 cluster.consolePort(),
                 (user, password) ->
-                    new Endpoint(proxies, 0, cluster.database(), user, password).connect()));
+                    Endpoint.fromEnvironment(directory.environment(cluster, user, password))
+                        .at(proxies)
+                        .connect()));
       }
       case RELAY ->
           throw new IllegalArgumentException(self.name() + ": this release has no relays");

@@ -35,8 +35,9 @@ public record NodeDescription(
         .noneMatch(each -> each.equals(role))) {
       throw new IllegalArgumentException(name + ": there is no role \"" + role + "\"");
     }
-    if (host == null || host.isEmpty()) {
-      throw new IllegalArgumentException(name + ": host is missing");
+    requireHostName(name + ": host", host);
+    if (advertised != null) {
+      requireHostName(name + ": advertised", Address.parse(advertised).host());
     }
     if (port < 1 || port > 65_535) {
       throw new IllegalArgumentException(name + ": port must be from 1 to 65535");
@@ -48,6 +49,19 @@ public record NodeDescription(
     if (memoryMb < LEAST_MEMORY_MB) {
       throw new IllegalArgumentException(name + ": memory_mb must be at least " + LEAST_MEMORY_MB);
     }
+  }
+
+  /** Host names go into file names, certificates and other programs' settings. */
+  static void requireHostName(String setting, @Nullable String host) {
+    if (host == null || !host.matches("[A-Za-z0-9][A-Za-z0-9.-]{0,252}")) {
+      throw new IllegalArgumentException(
+          setting + " must be a host name or an IPv4 address, not \"" + host + "\"");
+    }
+  }
+
+  /** The machine that it runs on, as the others name it. */
+  public String machine() {
+    return address().host();
   }
 
   public static String roleName(Member.Role role) {

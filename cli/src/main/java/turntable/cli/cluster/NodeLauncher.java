@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Scanner;
+import java.util.stream.Stream;
 
 /** The command line of a node's process. */
 public final class NodeLauncher {
@@ -18,20 +19,22 @@ public final class NodeLauncher {
           "-XX:-UsePerfData",
           "--enable-native-access=ALL-UNNAMED",
           "-Dorg.slf4j.simpleLogger.showDateTime=true",
-          "-Dorg.slf4j.simpleLogger.dateTimeFormat=yyyy-MM-dd'T'HH:mm:ss.SSSX",
+          "-Dorg.slf4j.simpleLogger.dateTimeFormat=yyyy-MM-dd_HH:mm:ss.SSSX",
           "-Dorg.slf4j.simpleLogger.showShortLogName=true",
           "-Dorg.slf4j.simpleLogger.log.io.microraft=error",
           "-Dio.netty.leakDetection.level=disabled");
 
   private NodeLauncher() {}
 
+  static List<String> jvmOptions(NodeDescription node) {
+    return Stream.concat(Stream.of("-Xmx" + node.memoryMb() + "m"), JVM_OPTIONS.stream()).toList();
+  }
+
   public static List<String> command(ClusterDirectory directory, NodeDescription node) {
     List<String> command =
         new ArrayList<>(
-            List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx" + node.memoryMb() + "m"));
-    command.addAll(JVM_OPTIONS);
+            List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
+    command.addAll(jvmOptions(node));
     command.addAll(
         new Scanner(System.getenv().getOrDefault("TURNTABLE_JAVA_OPTIONS", "")).tokens().toList());
     command.addAll(

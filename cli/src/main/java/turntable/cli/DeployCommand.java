@@ -1,0 +1,39 @@
+package turntable.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import turntable.cli.cluster.ClusterDirectory;
+import turntable.cli.cluster.Deployment;
+
+@Command(
+    name = "deploy",
+    description =
+        "Make each machine's settings, certificate and systemd units, and HAProxy's settings, from one description.")
+final class DeployCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "DESCRIPTION", description = "A JSON file; see docs/deployment.md.")
+  private Path description = Path.of("");
+
+  @Option(
+      names = "--out",
+      required = true,
+      paramLabel = "DIR",
+      description = "Where to write. It keeps the cluster's secrets for later runs.")
+  private Path out = Path.of("");
+
+  @Override
+  public Integer call() throws IOException, GeneralSecurityException {
+    Set<String> machines =
+        new Deployment(ClusterDirectory.readDescription(description), new ClusterDirectory(out))
+            .write();
+    System.out.printf(
+        "Wrote %d machines' directories in %s, and %s.%n",
+        machines.size(), out.resolve("machines"), out.resolve("haproxy.cfg"));
+    return 0;
+  }
+}

@@ -1,0 +1,121 @@
+package turntable.cli.cluster;
+
+import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import turntable.catalog.api.Member;
+
+/**
+ * Turns one description into a directory for each machine. Run again, it keeps the secrets and the
+ * authority that it made.
+ */
+public record Deployment(ClusterDescription cluster, ClusterDirectory out) {
+  private static final String AUTHORITY_KEY = "ca.key";
+
+  /** Returns the machines' names. */
+  public Set<String> write() throws IOException, GeneralSecurityException {
+    if (cluster.endpointHost() == null
+        && cluster.withRole(Member.Role.PROXY).stream()
+                .map(NodeDescription::machine)
+                .distinct()
+                .count()
+            > 1) {
+      throw new IllegalArgumentException(
+          "endpoint_host must name the load balancer, as the proxies are on several machines");
+    }
+    out.makeSecrets(cluster);
+    if (!out.has(AUTHORITY_KEY)) {
+      Authority made = Authority.create();
+      out.write(ClusterDirectory.AUTHORITY, made.certificate());
+      out.write(AUTHORITY_KEY, made.privateKey());
+    }
+    Authority authority =
+        new Authority(out.read(ClusterDirectory.AUTHORITY), out.read(AUTHORITY_KEY));
+    Map<String, List<NodeDescription>> machines =
+        cluster.nodes().stream()
+            .collect(
+                Collectors.groupingBy(NodeDescription::machine, TreeMap::new, Collectors.toList()));
+    for (Map.Entry<String, List<NodeDescription>> machine : machines.entrySet()) {
+      write(machine.getKey(), machine.getValue(), authority);
+    }
+    out.write("haproxy.cfg", haproxy());
+    return machines.keySet();
+  }
+
+  private void write(String machine, List<NodeDescription> nodes, Authority authority)
+      throws IOException, GeneralSecurityException {
+    ClusterDirectory directory =
+        new ClusterDirectory(out.root().resolve("machines").resolve(machine));
+    boolean servesClients = nodes.stream().anyMatch(node -> node.memberRole() == Member.Role.PROXY);
+    directory.write(ClusterDirectory.MACHINE, machine);
+    directory.write(ClusterDirectory.SECRET, out.read(ClusterDirectory.SECRET));
+    directory.write(ClusterDirectory.AUTHORITY, authority.certificate());
+    if (servesClients) {
+      directory.write(ClusterDirectory.PASSWORD, out.firstPassword());
+    }
+    Authority.Issued issued =
+        authority.issue(
+            Stream.of(machine, servesClients ? cluster.clientHost() : machine).distinct().toList());
+    directory.write(ClusterDirectory.PRIVATE_KEY, issued.privateKey());
+    directory.write(ClusterDirectory.CERTIFICATE, issued.certificate());
+    for (NodeDescription node : nodes) {
+      directory.write("turntable-" + node.name() + ".service", unit(node));
+    }
+    directory.describe(cluster);
+  }
+
+  private static String unit(NodeDescription node) {
+    return """
+    [Unit]
+    Description=Turntable %1$s
+    Wants=network-online.target
+    After=network-online.target
+
+    [Service]
+    User=turntable
+    Environment="JDK_JAVA_OPTIONS=%2$s"
+    ExecStart=/opt/turntable/turntable node run %1$s --dir /var/lib/turntable
+    SuccessExitStatus=143
+    Restart=on-failure
+    LimitNOFILE=262144
+    NoNewPrivileges=true
+
+    [Install]
+    WantedBy=multi-user.target
+    """
+        .formatted(node.name(), String.join(" ", NodeLauncher.jvmOptions(node)));
+  }
+
+  /** The check asks for TLS, which a proxy answers at once unless it is frozen or dead. */
+  private String haproxy() {
+    return """
+    global
+      maxconn 9500
+
+    listen turntable
+      mode tcp
+      bind :%d
+      balance leastconn
+      timeout connect 1s
+      timeout client 7d
+      timeout server 7d
+      timeout check 500ms
+      retries 3
+      option redispatch 1
+      option tcp-check
+      tcp-check send-binary 0000000804d2162f
+      tcp-check expect rstring ^[SN]
+      default-server check inter 500ms fastinter 200ms fall 3 rise 2 on-marked-down shutdown-sessions
+    """
+            .formatted(cluster.endpointPort())
+        + cluster.withRole(Member.Role.PROXY).stream()
+            .map(proxy ->
+                "  server " + proxy.name() + " " + proxy.machine() + ":" + proxy.sqlPort() + "\n")
+            .collect(Collectors.joining());
+  }
+}
