@@ -25,7 +25,7 @@
       <dependency>
         <groupId>com.fasterxml.jackson.core</groupId>
         <artifactId>jackson-databind</artifactId>
-        <version>2.20.0</version>
+        <version>2.21.2</version>
       </dependency>
     </dependencies>
   </dependencyManagement>

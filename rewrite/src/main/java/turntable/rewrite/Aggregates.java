@@ -29,7 +29,7 @@ record Aggregates(PlanPrinter plans) {
     if (!aggregate.sets().isEmpty()) {
       return groupingSets(aggregate);
     }
-    Select select = plans.select(aggregate.input()).open();
+    Select select = plans.openFor(aggregate, plans.select(aggregate.input()));
     Map<Integer, Sql> columns = plans.assign(select, aggregate.keys());
     String positions =
         IntStream.rangeClosed(1, columns.size())
@@ -72,7 +72,7 @@ record Aggregates(PlanPrinter plans) {
 
   /** Each key is first made a column of its own, so that equal expressions stay distinct keys. */
   private Unions.Branch keyedSets(Plan.Aggregate aggregate, List<List<Integer>> sets) {
-    Select input = plans.select(aggregate.input()).open();
+    Select input = plans.openFor(aggregate, plans.select(aggregate.input()));
     Map<Integer, Sql> withKeys = new LinkedHashMap<>(input.columns());
     for (int i = 0; i < aggregate.keys().size(); i++) {
       withKeys.put(-1 - i, plans.exprs(input).print(aggregate.keys().get(i).value()));
@@ -101,7 +101,7 @@ record Aggregates(PlanPrinter plans) {
 
   private Unions.Branch grandTotal(Plan.Aggregate aggregate) {
     plans.context().use(Rule.GRAND_TOTAL);
-    Select input = plans.select(aggregate.input()).open();
+    Select input = plans.openFor(aggregate, plans.select(aggregate.input()));
     Map<Integer, Sql> calls = new LinkedHashMap<>();
     addCalls(aggregate, input, calls);
     Select totals = input.compute(calls, "").nest();

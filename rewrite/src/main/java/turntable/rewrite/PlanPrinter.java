@@ -27,7 +27,7 @@ record PlanPrinter(Context context, Scope outer) {
       case Plan.Values values -> new Unions(this).values(values);
       case Plan.FunctionScan scan -> functionScan(scan);
       case Plan.Filter(var input, var condition) -> {
-        Select select = handDown(select(input).open(), subqueries(List.of(condition)));
+        Select select = openFor(plan, select(input));
         yield select
             .where(exprs(select).filter(condition), condition instanceof Expr.Or)
             .keep(plan.output());
@@ -63,6 +63,11 @@ record PlanPrinter(Context context, Scope outer) {
   Select sort(Select input, List<SortKey> keys) {
     Select select = input.sortable(keys.stream().allMatch(key -> isColumnOf(input, key.value())));
     return select.orderBy(exprs(select).keys(keys));
+  }
+
+  /** The node's input, ready for the node's expressions. */
+  Select openFor(Plan node, Select input) {
+    return handDown(input.open(), subqueries(Plans.expressions(node)));
   }
 
   private static List<Plan> subqueries(List<Expr> exprs) {
@@ -145,10 +150,7 @@ record PlanPrinter(Context context, Scope outer) {
             .equals(List.copyOf(input.columns().keySet()))) {
       return input.rename(assign(input, project.assignments()));
     }
-    Select select =
-        renames
-            ? input.renamable()
-            : handDown(input.open(), subqueries(Plans.expressions(project)));
+    Select select = renames ? input.renamable() : openFor(project, input);
     Map<Integer, Sql> columns = assign(select, project.assignments());
     return renames ? select.rename(columns) : select.compute(columns, "");
   }

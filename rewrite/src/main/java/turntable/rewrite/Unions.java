@@ -41,7 +41,8 @@ record Unions(PlanPrinter plans) {
           IntStream.range(0, output.size())
               .mapToObj(i -> new Plan.Assignment(output.get(i), rows.getFirst().get(i)))
               .toList();
-      return row.isEmpty() ? noTable : noTable.compute(plans.assign(noTable, row), "");
+      Select input = plans.openFor(values, noTable);
+      return row.isEmpty() ? input : input.compute(plans.assign(input, row), "");
     }
     List<ExprPrinter.Merged> columns =
         IntStream.range(0, output.size())

@@ -25,7 +25,7 @@ import turntable.sql.type.SqlType;
 /** Prints window functions. */
 record Windows(PlanPrinter plans) {
   Select print(Plan.Window window) {
-    Select select = plans.select(window.input()).open();
+    Select select = plans.openFor(window, plans.select(window.input()));
     ExprPrinter exprs = plans.exprs(select);
     Map<Integer, Sql> columns = new LinkedHashMap<>(select.columns());
     List<Select.Key> order = exprs.keys(window.order());
@@ -38,7 +38,7 @@ record Windows(PlanPrinter plans) {
               ? own
               : packed(exprs, new WindowShape.Call(window.partition(), window.order(), call)));
     }
-    return select.compute(columns, "");
+    return select.compute(columns, "").keep(window.output());
   }
 
   /** An OVER clause without its frame and closing parenthesis. Spark's ranks insist on an order. */

@@ -54,9 +54,9 @@ public final class Case {
     }
   }
 
-  /** The statements of {@code cases.sql}, one to a line. */
-  public static List<String> written() {
-    return Warehouse.resource("cases.sql")
+  /** The statements of a file, one to a line. */
+  public static List<String> written(String file) {
+    return Warehouse.resource(file)
         .lines()
         .filter(line -> !line.isBlank() && !line.startsWith("--"))
         .toList();

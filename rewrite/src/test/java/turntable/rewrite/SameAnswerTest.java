@@ -14,7 +14,8 @@ class SameAnswerTest {
 
   @TestFactory
   Stream<DynamicTest> writtenCases() {
-    return Case.written().stream()
+    return Stream.of("cases.sql", "beyond-spark.sql")
+        .flatMap(file -> Case.written(file).stream())
         .map(sql ->
             DynamicTest.dynamicTest(sql, () -> Case.ZONES.forEach(zone -> check(sql, zone))));
   }

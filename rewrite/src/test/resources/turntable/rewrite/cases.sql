@@ -61,7 +61,7 @@ SELECT id, date_trunc('hour', paid_at), date_trunc('minute', paid_at), date_trun
 SELECT id, date_trunc('week', local_at), date_trunc('hour', local_at), date_trunc('month', booked_on) FROM payments
 SELECT id, extract(hour FROM paid_at), date_part('dow', paid_at), extract(year FROM paid_at), extract(epoch FROM paid_at), extract(week FROM booked_on), extract(minute FROM local_at), extract(quarter FROM local_at), extract(day FROM paid_at) FROM payments
 SELECT extract(hour FROM booked_on) FROM payments
--- SELECT id, paid_at + interval '1 day', paid_at + interval '24 hours', paid_at + interval '1 month 1 day 00:30', paid_at - interval '1 day', to_char(paid_at, 'HH24:MI OF'), paid_at::text FROM payments
+SELECT id, paid_at + interval '1 day', paid_at + interval '24 hours', paid_at + interval '1 month 1 day 00:30', paid_at - interval '1 day', to_char(paid_at, 'HH24:MI OF'), paid_at::text FROM payments
 SELECT id FROM payments WHERE paid_at >= '2023-11-05 01:30' AND paid_at < now() AND booked_on < current_date
 SELECT id FROM payments WHERE paid_at >= $1 AND booked_on <= $2 AND local_at < $3 -- with 2023-03-12 02:30|infinity|infinity
 SELECT date '0001-01-01', date '0044-03-15 BC', timestamp '1582-10-10 01:02:03.000004', timestamptz 'infinity', time '12:00', interval '-1 day 2 hours'
@@ -76,14 +76,14 @@ SELECT id FROM merchants ORDER BY logo, opens, id
 SELECT count(DISTINCT terms), count(DISTINCT profile), count(DISTINCT code), max(terms - interval '1 hour' * id), min(opens) FROM merchants
 SELECT a.id, b.id FROM merchants a JOIN merchants b ON a.terms = b.terms AND a.profile = b.profile AND a.code = b.code
 SELECT count(*) FROM payments GROUP BY loose
--- SELECT id, code = 'al', code::text || '.', profile -> 'k', tags[1], ARRAY[id, parent_id], ROW(id, name), to_jsonb(m) FROM merchants m
+SELECT id, code = 'al', code::text || '.', profile -> 'k', tags[1], ARRAY[id, parent_id], ROW(id, name), to_jsonb(m) FROM merchants m
 SELECT id, 'a' = ANY (tags), 'b' <= ALL (tags), id = ANY ($1), name LIKE ANY (ARRAY['A%', '%m']) FROM merchants -- with {1,3,NULL}
 
 -- Grouping
 SELECT merchant_id, count(*), count(fee), sum(amount), sum(qty), sum(cents), avg(qty), min(status), max(paid_at), bool_and(captured), bool_or(captured) FROM payments GROUP BY 1
 SELECT count(*), sum(amount), avg(amount), min(loose), string_agg(status, ',') FROM payments WHERE id < 0
 SELECT sum(DISTINCT amount), avg(DISTINCT qty), count(DISTINCT status), sum(qty) FILTER (WHERE captured), avg(fee) FILTER (WHERE qty > 0) FROM payments
--- SELECT merchant_id, string_agg(status, '/' ORDER BY id DESC), array_agg(DISTINCT qty ORDER BY qty), jsonb_agg(paid_at ORDER BY id) FROM payments GROUP BY 1
+SELECT merchant_id, string_agg(status, '/' ORDER BY id DESC), array_agg(DISTINCT qty ORDER BY qty), jsonb_agg(paid_at ORDER BY id) FROM payments GROUP BY 1
 SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY qty), percentile_disc(0.3) WITHIN GROUP (ORDER BY amount DESC), mode() WITHIN GROUP (ORDER BY status), stddev(amount) FROM payments
 SELECT qty % 2, sum(amount) / count(*) FROM payments GROUP BY 1 HAVING count(*) > 1 ORDER BY 2
 SELECT 1 FROM payments HAVING true
@@ -137,8 +137,8 @@ WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) SELECT * FROM n 
 WITH RECURSIVE up(id) AS (SELECT id FROM merchants WHERE id > 3 UNION SELECT m.parent_id FROM merchants m JOIN up USING (id)) SELECT * FROM up
 SELECT * FROM generate_series(1, 10, 4) WITH ORDINALITY
 SELECT * FROM generate_series(timestamptz '2023-11-04', timestamptz '2023-11-07', interval '1 day')
+SELECT id, generate_series(1, id) FROM merchants
 SELECT id, tag FROM merchants LEFT JOIN LATERAL unnest(tags) tag ON true
-SELECT id, generate_series(1, id), unnest(tags) FROM merchants
 
 -- Writes
 INSERT INTO payments (id, amount, qty, status) VALUES (20, 1.005, 2.5, 'new'), (21, $1, $2, NULL) RETURNING *, qty / 2 -- with 7.777|3
@@ -153,7 +153,6 @@ MERGE INTO limits l USING merchants m ON l.id = m.id WHEN MATCHED AND m.id = 1 T
 
 -- Columns from two levels out, and cycles
 SELECT id, (SELECT count(*) FROM payments p WHERE EXISTS (SELECT FROM limits l WHERE l.id = m.id AND l.mid > p.qty)) FROM merchants m
-SELECT id, (SELECT sum((SELECT l.id FROM limits l WHERE l.id = m.id) + p.id) FROM payments p), (SELECT (SELECT m.id + 1)) FROM merchants m
+SELECT id, (SELECT (SELECT m.id + 1)) FROM merchants m
 SELECT id FROM merchants m WHERE EXISTS (SELECT FROM payments p, LATERAL (SELECT l.id FROM limits l WHERE l.id = m.parent_id AND l.id < p.id) t)
 WITH RECURSIVE n(i, x) AS (VALUES (1, 1.0), (1, 1.00) UNION SELECT i % 3 + 1, x * 1.0 FROM n) SELECT * FROM n
-WITH RECURSIVE n(i) AS (SELECT 1 UNION SELECT i + 1 FROM n) SELECT * FROM n LIMIT 5

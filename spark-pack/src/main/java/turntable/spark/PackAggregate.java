@@ -1,5 +1,6 @@
 package turntable.spark;
 
+import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -16,7 +17,8 @@ import scala.collection.immutable.Seq;
 import turntable.sql.plan.Expr;
 
 /** An aggregate call of the pack. It gathers a group's rows, since our states cannot be merged. */
-public final class PackAggregate extends TypedImperativeAggregate<List<@Nullable Object[]>> {
+public final class PackAggregate extends TypedImperativeAggregate<List<@Nullable Object[]>>
+    implements Serializable {
   private final Routine<List<List<Expr.Constant>>> routine;
   private final Seq<Expression> children;
   private final int bufferOffset;

@@ -6,12 +6,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.expressions.Ascending$;
+import org.apache.spark.sql.catalyst.expressions.Collate;
 import org.apache.spark.sql.catalyst.expressions.Descending$;
 import org.apache.spark.sql.catalyst.expressions.ElementAt;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.expressions.NullsFirst$;
 import org.apache.spark.sql.catalyst.expressions.NullsLast$;
+import org.apache.spark.sql.catalyst.expressions.ResolvedCollation;
 import org.apache.spark.sql.catalyst.expressions.RowFrame$;
 import org.apache.spark.sql.catalyst.expressions.RowNumber;
 import org.apache.spark.sql.catalyst.expressions.SortOrder;
@@ -24,6 +26,7 @@ import org.apache.spark.sql.catalyst.expressions.WindowSpecDefinition;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.sql.types.StringType;
 import scala.collection.immutable.Seq;
 import scala.jdk.javaapi.CollectionConverters;
 import turntable.sql.pack.Directions;
@@ -196,8 +199,15 @@ public final class SparkPack {
   }
 
   private Expression scalar(DataType type, Routine.Start<List<Constant>> start) {
-    return new PackScalar(
-        new Routine<>(name + literals, type, !name.equals("pg_volatile"), start), seq(operands));
+    Expression call =
+        new PackScalar(
+            new Routine<>(name + literals, type, !name.equals("pg_volatile"), start),
+            seq(operands));
+    // Spark would otherwise derive the result's collation from the operands.
+    return type instanceof StringType text
+        ? new Collate(
+            call, new ResolvedCollation(text.collationId() == 0 ? "UTF8_BINARY" : "UTF8_LCASE"))
+        : call;
   }
 
   private PackAggregate aggregate(DataType type, Routine.Start<List<List<Constant>>> start) {

@@ -28,11 +28,20 @@ public final class SparkQueries {
   /** The settings under which the rewriter's text has PostgreSQL's meaning. */
   public static final Map<String, String> SETTINGS =
       Map.of(
-          "spark.sql.ansi.enabled", "true",
-          "spark.sql.session.timeZone", "UTC",
-          "spark.sql.cteRecursionRowLimit", "-1",
+          "spark.sql.ansi.enabled",
+          "true",
+          "spark.sql.session.timeZone",
+          "UTC",
+          "spark.sql.cteRecursionRowLimit",
+          "-1",
+          // In Spark 4.1 the first breaks some unions of limited queries, and the second overflows
+          // on an infinite date.
+          "spark.sql.optimizer.excludedRules",
+          "org.apache.spark.sql.catalyst.optimizer.RemoveRedundantAliases,"
+              + "org.apache.spark.sql.catalyst.optimizer.UnwrapCastInBinaryComparison",
           // Otherwise parameters are pasted in as text, and lose their exact types.
-          "spark.sql.legacy.parameterSubstitution.constantsOnly", "true");
+          "spark.sql.legacy.parameterSubstitution.constantsOnly",
+          "true");
 
   private final SparkSession session;
 

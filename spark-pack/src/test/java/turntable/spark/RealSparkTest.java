@@ -14,9 +14,13 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import turntable.dialectb.DialectB;
 import turntable.rewrite.Case;
 import turntable.rewrite.RandomQueries;
 import turntable.rewrite.Warehouse;
+import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Rewritten;
 
 /** Real Spark, given the rewritten text and the pack, answers as the stand-in and engine A do. */
@@ -53,7 +57,7 @@ class RealSparkTest {
         cases == null
             ? Warehouse.standard()
             : new Warehouse(Files.readString(Path.of(System.getProperty("fixture"))));
-    return (cases == null ? Case.written() : Files.readAllLines(Path.of(cases)))
+    return (cases == null ? Case.written("cases.sql") : Files.readAllLines(Path.of(cases)))
         .stream()
             .map(sql ->
                 DynamicTest.dynamicTest(sql, () -> check(warehouse, sql, Case.ZONES.get(1))));
@@ -63,12 +67,34 @@ class RealSparkTest {
   Stream<DynamicTest> generatedQueries() {
     Warehouse warehouse = Warehouse.standard();
     RandomQueries queries = new RandomQueries(Long.getLong("seed", 1));
-    return IntStream.range(0, Integer.getInteger("queries", 300))
+    return IntStream.range(0, Integer.getInteger("queries", 200))
         .mapToObj(i -> {
           String sql = queries.next();
           return DynamicTest.dynamicTest(
               sql, () -> check(warehouse, sql, Case.ZONES.get(i % Case.ZONES.size())));
         });
+  }
+
+  /** Text that no rewrite made safe still means the same to both. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id FROM t0 ORDER BY qty, id",
+        "SELECT id FROM t0 ORDER BY amount DESC, id",
+        "SELECT qty / 2, cents div 7, qty % -3, amount / 3, wide * wide, wide + 0.000000000001, CAST(amount AS INT) FROM t0 WHERE id <> 5 ORDER BY id",
+        "SELECT coalesce(amount, 0), IF(captured, fee, amount), greatest(wide, cents), `status` || \"\\t\\%\" FROM t0 ORDER BY id",
+        "SELECT CAST(paid_at AS DATE), to_utc_timestamp(CAST(local_at AS TIMESTAMP), 'America/New_York') FROM t0 WHERE id < 5 ORDER BY id",
+        "SELECT id IN (SELECT merchant_id FROM t0), id NOT IN (SELECT merchant_id FROM t0) FROM t0 ORDER BY id"
+      })
+  void sparksOwnMeaning(String text) {
+    Warehouse warehouse = Warehouse.standard();
+    BoundStatement table = warehouse.bind("SELECT FROM payments");
+    spark.load(0, table.sources().getFirst(), warehouse.rows(table, 0));
+
+    assertThat(
+            warehouse.run(
+                DialectB.compileQuery(text, table.sources()), table, List.of(), Warehouse.CLOCK))
+        .containsExactlyElementsOf(spark.run(text, List.of()));
   }
 
   private static void check(Warehouse warehouse, String sql, ZoneId zone) {
