@@ -10,11 +10,11 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import turntable.engineapi.witness.Answer;
-import turntable.sql.SqlState;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.plan.AggregateCall;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
+import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
 import turntable.sql.plan.Source;
@@ -28,10 +28,17 @@ import turntable.sql.type.TypeKind;
  *
  * @param sameRows whether the rows are fixed, in some order
  * @param sameCount whether at least their number is
+ * @param sameErrors whether every expression must be evaluated, so that an error in the data cannot
+ *     be avoided
  * @param ordered the columns whose values must come in the same order
  * @param floats the columns that may differ by rounding
  */
-record Comparison(boolean sameRows, boolean sameCount, List<Integer> ordered, Set<Integer> floats) {
+record Comparison(
+    boolean sameRows,
+    boolean sameCount,
+    boolean sameErrors,
+    List<Integer> ordered,
+    Set<Integer> floats) {
   private static final double FLOAT_TOLERANCE = 1e-9;
   private static final double REAL_TOLERANCE = 1e-4;
   private static final int ROWS_SHOWN = 10;
@@ -79,7 +86,7 @@ record Comparison(boolean sameRows, boolean sameCount, List<Integer> ordered, Se
             && parts.expressions().stream().noneMatch(Comparison::unpredictable)
             && onlyPassedOn(sums, parts);
     if (!steady) {
-      return new Comparison(false, false, List.of(), floats);
+      return new Comparison(false, false, false, List.of(), floats);
     }
     List<Integer> all = IntStream.range(0, query.output().size()).boxed().toList();
     if (!sums.isEmpty()) {
@@ -91,8 +98,43 @@ record Comparison(boolean sameRows, boolean sameCount, List<Integer> ordered, Se
     return new Comparison(
         open.isEmpty(),
         true,
+        evaluatesEverything(parts),
         uniqueness.fullyOrdered(query) ? all : sortedColumns(query, outputs),
         floats);
+  }
+
+  /**
+   * A planner may order conditions as it likes, and skip rows and columns that the result does not
+   * need.
+   */
+  private static boolean evaluatesEverything(PlanParts parts) {
+    List<Plan> computing =
+        parts.nodes().stream()
+            .filter(node ->
+                Plans.expressions(node).stream()
+                    .anyMatch(expr -> Exprs.any(expr, Expr.Call.class::isInstance)))
+            .toList();
+    return parts.nodes().stream()
+            .allMatch(node ->
+                node instanceof Plan.Scan
+                    || node instanceof Plan.Project
+                    || node instanceof Plan.Filter
+                    || node instanceof Plan.Sort)
+        && parts.nodes().stream().filter(node -> node instanceof Plan.Scan).count() == 1
+        && parts.nodes().stream().filter(node -> node instanceof Plan.Project).count() <= 2
+        && computing.size() == 1
+        && computing.getFirst() instanceof Plan.Project project
+        && isSeen(project, parts.nodes().getFirst());
+  }
+
+  private static boolean isSeen(Plan.Project project, Plan query) {
+    List<Expr> shown =
+        query instanceof Plan.Project top && !top.equals(project)
+            ? Plans.expressions(top)
+            : query.output().stream().<Expr>map(Expr.Reference::new).toList();
+    return project.assignments().stream()
+        .allMatch(
+            each -> each.value() instanceof Expr.Reference || Uniqueness.has(shown, each.column()));
   }
 
   private static boolean unpredictable(Expr expr) {
@@ -204,12 +246,12 @@ record Comparison(boolean sameRows, boolean sameCount, List<Integer> ordered, Se
       return Optional.empty();
     }
     if (expected.error() != null || actual.error() != null) {
-      // Which of two bad rows fails first is open, and so is whether a LIMIT ever reaches one.
+      // Which of two bad rows fails first is open, and often so is whether either is reached.
       boolean agree =
-          (expected.error() != null
-                  && actual.error() != null
-                  && errorClass(expected.error()).equals(errorClass(actual.error())))
-              || !sameRows;
+          expected.error() == actual.error()
+              || (dependsOnData(expected)
+                  && dependsOnData(actual)
+                  && (!sameErrors || (expected.error() != null && actual.error() != null)));
       return agree
           ? Optional.empty()
           : Optional.of(new Difference(show(expected, 0), show(actual, 0)));
@@ -225,8 +267,9 @@ record Comparison(boolean sameRows, boolean sameCount, List<Integer> ordered, Se
                 : Optional.empty());
   }
 
-  private static String errorClass(SqlState state) {
-    return state.code().substring(0, 2);
+  /** Whether it is rows, or an error that some rows cause and others do not. */
+  private static boolean dependsOnData(Answer answer) {
+    return answer.error() == null || answer.error().code().matches("2[12]...");
   }
 
   private Answer sorted(Answer answer, List<Integer> columns) {
