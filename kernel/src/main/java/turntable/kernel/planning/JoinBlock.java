@@ -225,7 +225,10 @@ final class JoinBlock {
         Collections.min(
             candidates,
             Comparator.<Candidate, Boolean>comparing(it -> !it.connected)
-                .thenComparingDouble(Candidate::rows).thenComparingDouble(it -> parts.get(it.left).planned.traits().cost() + parts.get(it.right).planned.traits().cost()));
+                .thenComparingDouble(Candidate::rows)
+                .thenComparingDouble(it ->
+                    parts.get(it.left).planned.traits().cost()
+                        + parts.get(it.right).planned.traits().cost()));
     BitSet joined = union(parts.get(best.left), parts.remove(best.right));
     terms.removeIf(term -> isWithin(term, joined));
     parts.set(best.left, new Part(best.choice.plan(stillRead(needed, joined)), joined));

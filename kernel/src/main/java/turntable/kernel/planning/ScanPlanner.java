@@ -1,7 +1,5 @@
 package turntable.kernel.planning;
 
-import turntable.sql.type.TypeKind;
-
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -26,6 +24,7 @@ import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.SortKey;
 import turntable.sql.plan.Source;
+import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
 
 /** Plans a scan with its filters, from which it derives the source's restrictions. */
@@ -34,11 +33,12 @@ final class ScanPlanner {
   private static final double KEY_RANGE_ROWS = 5000;
 
   private static final double KEY_LIST_ROWS = 10;
- /** A system view builds each row from the catalog's objects. */
- private static final double SYSTEM_ROW_COST = 20;
- private static final double NAME_SHARE = 0.001;
- private static final double PATTERN_SHARE = 0.01;
 
+  /** A system view builds each row from the catalog's objects. */
+  private static final double SYSTEM_ROW_COST = 20;
+
+  private static final double NAME_SHARE = 0.001;
+  private static final double PATTERN_SHARE = 0.01;
 
   private final NodePlanner planner;
   private final Plan.Scan scan;
@@ -160,7 +160,10 @@ final class ScanPlanner {
     List<Column> free = key.stream().filter(column -> !fixed.get(column.id())).toList();
     List<Expr> unused = new ArrayList<>(terms);
     boolean system = source.role() == Source.Role.SYSTEM;
- double scanned = Math.max(1, tableRows * (system ? systemShare(unused) : keyShare(key, fixed, unused, tableRows)));
+    double scanned =
+        Math.max(
+            1,
+            tableRows * (system ? systemShare(unused) : keyShare(key, fixed, unused, tableRows)));
     double rows = Math.max(1, scanned * Selectivity.of(unused));
     BitSet seekable = system ? own : Terms.ids(free.subList(0, Math.min(1, free.size())));
     List<SortKey> order =
@@ -197,18 +200,31 @@ final class ScanPlanner {
     return share;
   }
 
-  /** The share of a system view that its most telling term leaves. Names and object ids find a few objects; kinds and flags do not. Empties the list. */
- private double systemShare(List<Expr> terms) {
- double share = 1;
- for (Column column : scan.output()) {
- boolean identifies = Simplifier.isPlainText(column.type()) || column.type().kind() == TypeKind.OID;
- for (Expr term : terms) {
- if (term instanceof Expr.Call call && isLike(call, column)) { share = Math.min(share, PATTERN_SHARE); }
- else if (identifies && isBound(term, column) && !(term instanceof Expr.Compare compare && compare.comparison() != Comparison.EQUAL)) { share = NAME_SHARE; } } }
- terms.clear();
- return share; }
+  /**
+   * The share of a system view that its most telling term leaves. Names and object ids find a few
+   * objects; kinds and flags do not. Empties the list.
+   */
+  private double systemShare(List<Expr> terms) {
+    double share = 1;
+    for (Column column : scan.output()) {
+      boolean identifies =
+          Simplifier.isPlainText(column.type()) || column.type().kind() == TypeKind.OID;
+      for (Expr term : terms) {
+        if (term instanceof Expr.Call call && isLike(call, column)) {
+          share = Math.min(share, PATTERN_SHARE);
+        } else if (identifies
+            && isBound(term, column)
+            && !(term instanceof Expr.Compare compare
+                && compare.comparison() != Comparison.EQUAL)) {
+          share = NAME_SHARE;
+        }
+      }
+    }
+    terms.clear();
+    return share;
+  }
 
- private boolean isBound(Expr term, Column column) {
+  private boolean isBound(Expr term, Column column) {
     return switch (withColumnFirst(term)) {
       case Expr.Compare(var comparison, Expr.Reference(var read), _) ->
           read.id() == column.id()

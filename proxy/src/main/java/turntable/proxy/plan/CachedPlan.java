@@ -2,6 +2,7 @@ package turntable.proxy.plan;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.ReadPoint;
@@ -132,21 +133,23 @@ public final class CachedPlan {
   }
 
   /** The read as the proxy's own kernel runs it. */
-  public PreparedQuery local(Resources resources) {
+  public PreparedQuery local(Resources resources, IntToLongFunction estimatedRows) {
     PreparedQuery query = local;
     if (query == null) {
-      query = prepare(bound(), resources);
+      query = prepare(bound(), resources, estimatedRows);
       local = query;
     }
     return query;
   }
 
   public static PreparedQuery prepare(BoundStatement read, Resources resources) {
+    return prepare(read, resources, _ -> Batches.ROWS);
+  }
+
+  private static PreparedQuery prepare(
+      BoundStatement read, Resources resources, IntToLongFunction estimatedRows) {
     return Planner.prepare(
-        ((Program.Read<Plan>) read.program()).query(),
-        read.sources(),
-        _ -> Batches.ROWS,
-        resources);
+        ((Program.Read<Plan>) read.program()).query(), read.sources(), estimatedRows, resources);
   }
 
   private boolean reads(long tableId) {

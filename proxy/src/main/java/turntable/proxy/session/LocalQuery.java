@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -53,11 +54,12 @@ final class LocalQuery {
   }
 
   RowSource open(List<@Nullable Object> arguments, List<Field> fields) {
+    IntFunction<DataSource> data = slot -> sources.computeIfAbsent(slot, this::source);
     BatchStream batches =
         confirmed
             .plan()
-            .local(session.services().kernel())
-            .open(slot -> sources.computeIfAbsent(slot, this::source), arguments, context);
+            .local(session.services().kernel(), slot -> data.apply(slot).estimatedRows())
+            .open(data, arguments, context);
     RowFormat format = new RowFormat(fields, context);
     return RowSource.of(
         () -> {
