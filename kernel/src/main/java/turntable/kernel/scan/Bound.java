@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.kernel.Restriction;
 import turntable.kernel.eval.Evaluator;
 import turntable.kernel.runtime.Run;
+import turntable.sql.function.Functions;
 import turntable.sql.plan.Expr.Comparison;
 
 /** What a condition implies about one field, once the values in it are known. */
@@ -45,7 +46,7 @@ public interface Bound {
   /** The strings that start with the literal prefix of a LIKE pattern. */
   static Bound like(Evaluator pattern) {
     return (run, field) -> {
-      String prefix = pattern.value(run) instanceof String text ? text.split("[%_\\\\]", 2)[0] : "";
+      String prefix = pattern.value(run) instanceof String text ? Functions.likePrefix(text) : "";
       if (prefix.isEmpty()) {
         return null;
       }

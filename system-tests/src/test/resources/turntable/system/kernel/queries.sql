@@ -83,3 +83,7 @@ SELECT sum(j) OVER (ORDER BY id RANGE -1 PRECEDING) FROM small
 SELECT ntile(0) OVER () FROM small
 SELECT id, sum(n::float8) OVER w, string_agg(s, '') OVER w, bool_and(j > 0) OVER w FROM medium WINDOW w AS (ORDER BY id ROWS 3 PRECEDING) ORDER BY id
 SELECT id, k, sum(n) OVER (), count(*) OVER (ORDER BY id, k ROWS BETWEEN 9223372036854775807 PRECEDING AND 5 FOLLOWING) FROM large ORDER BY id, k
+
+-- A pattern's literal prefix restricts the scan.
+SELECT id FROM medium WHERE s LIKE 's\1_' OR s LIKE 's2%' ORDER BY id
+SELECT id FROM medium WHERE s LIKE 's\1' ORDER BY id
