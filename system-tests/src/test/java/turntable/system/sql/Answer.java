@@ -1,5 +1,7 @@
 package turntable.system.sql;
 
+import java.util.Set;
+
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
@@ -21,7 +23,10 @@ record Answer(String state, String head, List<String> rows) {
   private static final int TIMEOUT_SECONDS = 60;
   private static final int MAX_SHOWN = 400;
 
-  static Answer of(Connection connection, String sql, boolean ordered) {
+  /** PostgreSQL gives these one type modifier when it describes a statement, and may give another once it has folded their constants. */
+private static final Set<String> FOLDED_AWAY = Set.of("case", "coalesce");
+
+static Answer of(Connection connection, String sql, boolean ordered) {
     try (var statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
       statement.setQueryTimeout(TIMEOUT_SECONDS);
@@ -37,13 +42,9 @@ record Answer(String state, String head, List<String> rows) {
     StringJoiner head = new StringJoiner(", ");
     ResultSetMetaData columns = result.getMetaData();
     for (int i = 1; i <= columns.getColumnCount(); i++) {
-      head.add(
-          "%s %d(%d,%d)"
-              .formatted(
-                  columns.getColumnLabel(i),
-                  result.unwrap(PgResultSet.class).getColumnOID(i),
-                  columns.getPrecision(i),
-                  columns.getScale(i)));
+      String label = columns.getColumnLabel(i);
+String modifier = FOLDED_AWAY.contains(label) ? "" : "(" + columns.getPrecision(i) + "," + columns.getScale(i) + ")";
+head.add(label + " " + result.unwrap(PgResultSet.class).getColumnOID(i) + modifier);
     }
     List<String> rows = new ArrayList<>();
     while (result.next()) {
