@@ -146,7 +146,7 @@ final class NewTables {
         column =
             draft.withSequence(
                 column,
-                new SequenceOptions(null, old.start(), old.increment(), old.min(), old.max()),
+                new SequenceOptions(null, null, old.start(), old.increment(), old.min(), old.max()),
                 from.identity());
       }
       draft.put(column);

@@ -21,7 +21,7 @@ import turntable.sql.type.Types;
  * its id has counted.
  */
 final class StoredSequences {
-  static final SequenceOptions NO_OPTIONS = new SequenceOptions(null, null, null, null, null);
+  static final SequenceOptions NO_OPTIONS = new SequenceOptions(null, null, null, null, null, null);
 
   private final Editor editor;
 

@@ -192,7 +192,8 @@ final class TableDraft {
   }
 
   TableColumn withSequence(TableColumn column, SequenceOptions options, Identity identity) {
-    String sequenceName = freeRelationName(List.of(column.name()), "seq");
+    String sequenceName =
+        options.name() != null ? options.name() : freeRelationName(List.of(column.name()), "seq");
     Item sequence =
         editor.createRelation(
             schema.id(),

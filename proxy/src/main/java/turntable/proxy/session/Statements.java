@@ -41,7 +41,7 @@ final class Statements {
     if (cached != null) {
       return List.of(() -> withoutParameters(cached));
     }
-    List<Sourced<Statement>> script = Parser.parse(text);
+    List<Sourced<Statement>> script = Parser.parse(text, session.services().settings().database());
     return script.stream()
         .<Supplier<Prepared>>map(each ->
             () ->
@@ -56,7 +56,8 @@ final class Statements {
   Prepared prepare(String text, List<SqlType> declared) {
     Prepared prepared = transaction.failed() ? null : planning.find(text, declared);
     if (prepared == null) {
-      List<Sourced<Statement>> script = Parser.parse(text);
+      List<Sourced<Statement>> script =
+          Parser.parse(text, session.services().settings().database());
       if (script.size() > 1) {
         throw new SqlException(
             SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");

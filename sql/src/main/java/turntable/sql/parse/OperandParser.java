@@ -179,23 +179,24 @@ final class OperandParser {
     parts.add(call ? in.label() : in.name());
     while (in.accept(".")) {
       if (in.accept("*")) {
-        return new Star(parts, first.position());
+        return new Star(
+            in.withoutDatabase(parts, MAX_NAME_PARTS - 1, first.position()), first.position());
       }
       parts.add(in.label());
     }
     if (call || (parts.size() > 1 && in.at("("))) {
-      return callOrTypedLiteral(in, Tokens.qualified(parts, first.position()));
+      return callOrTypedLiteral(in, in.qualified(parts, first.position()));
     }
     if (in.at(Token.Kind.STRING)) {
       return new Cast(
           string(in),
-          new TypeName(Tokens.qualified(parts, first.position()), List.of(), null, false),
+          new TypeName(in.qualified(parts, first.position()), List.of(), null, false),
           first.position());
     }
-    if (parts.size() > MAX_NAME_PARTS) {
-      throw SqlException.unsupported("a name qualified by its database").at(first.position());
-    }
-    return indirections(in, new ColumnName(parts, first.position()));
+    return indirections(
+        in,
+        new ColumnName(
+            in.withoutDatabase(parts, MAX_NAME_PARTS, first.position()), first.position()));
   }
 
   private static Expression callOrTypedLiteral(Tokens in, QualifiedName name) {

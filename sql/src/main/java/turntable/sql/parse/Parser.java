@@ -3,6 +3,7 @@ package turntable.sql.parse;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.syntax.Expression;
@@ -17,7 +18,15 @@ public final class Parser {
 
   /** Parses statements separated by semicolons, leaving out empty ones. */
   public static List<Sourced<Statement>> parse(String text) {
-    Tokens in = new Tokens(text);
+    return parse(text, null);
+  }
+
+  /**
+   * Parses a client's text, in which no name may be qualified by a database other than the
+   * session's.
+   */
+  public static List<Sourced<Statement>> parse(String text, @Nullable String database) {
+    Tokens in = new Tokens(text, database);
     List<Sourced<Statement>> statements = new ArrayList<>();
     while (!in.at(Token.Kind.END)) {
       if (in.accept(";")) {
@@ -60,7 +69,7 @@ public final class Parser {
         parts.add(in.label());
       } while (in.accept("."));
       if (in.at(Token.Kind.END)) {
-        return Tokens.qualified(parts, 0);
+        return in.qualified(parts, 0);
       }
     } catch (SqlException e) {
       if (e.state() != SqlState.SYNTAX_ERROR) {

@@ -147,6 +147,7 @@ final class SchemaParser {
   }
 
   static SequenceOptions sequenceOptions(Tokens in) {
+    String name = null;
     TypeName type = null;
     Map<String, Long> numbers = new HashMap<>();
     while (!in.atStatementEnd() && !in.at(")")) {
@@ -158,7 +159,10 @@ final class SchemaParser {
       switch (word) {
         case "as" -> type = TypeParser.type(in);
         case "no" -> in.expectAny("minvalue", "maxvalue", "cycle");
-        case "sequence" -> throw in.unsupported("SEQUENCE NAME");
+        case "sequence" -> {
+          in.expect("name");
+          name = in.qualifiedName().name();
+        }
         default -> {
           in.acceptAny("with", "by");
           int position = in.position();
@@ -169,6 +173,7 @@ final class SchemaParser {
       }
     }
     return new SequenceOptions(
+        name,
         type,
         numbers.get("start"),
         numbers.get("increment"),
@@ -211,7 +216,7 @@ final class SchemaParser {
       throw Tokens.syntaxError("column name must be qualified", position);
     }
     String column = parts.removeLast();
-    return new ColumnOf(Tokens.qualified(parts, position), column);
+    return new ColumnOf(in.qualified(parts, position), column);
   }
 
   private static @Nullable String commentText(Tokens in) {

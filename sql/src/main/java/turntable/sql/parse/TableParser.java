@@ -205,7 +205,7 @@ final class TableParser {
         always,
         in.at("(")
             ? in.parenthesized(SchemaParser::sequenceOptions)
-            : new SequenceOptions(null, null, null, null, null));
+            : new SequenceOptions(null, null, null, null, null, null));
   }
 
   static boolean atConstraint(Tokens in) {

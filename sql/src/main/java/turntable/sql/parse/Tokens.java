@@ -22,12 +22,19 @@ final class Tokens {
       Keywords.words(") union intersect except order limit offset fetch for");
 
   private final String source;
+  private final @Nullable String database;
   private final List<Token> tokens = new ArrayList<>();
   private int @Nullable [] closers;
   private int index;
   private int nesting;
 
   Tokens(String source) {
+    this(source, null);
+  }
+
+  /** A name may be qualified by {@code database} alone, or by any database if that is null. */
+  Tokens(String source, @Nullable String database) {
+    this.database = database;
     this.source = source;
     Lexer lexer = new Lexer(source);
     do {
@@ -175,16 +182,28 @@ final class Tokens {
     return qualified(parts, position);
   }
 
-  static QualifiedName qualified(List<String> parts, int position) {
-    if (parts.size() > 3) {
+  QualifiedName qualified(List<String> written, int position) {
+    List<String> parts = withoutDatabase(written, 2, position);
+    return new QualifiedName(
+        parts.size() == 2 ? parts.getFirst() : null, parts.getLast(), position);
+  }
+
+  /** Drops the database from a name that has at most {@code most} parts without one. */
+  List<String> withoutDatabase(List<String> parts, int most, int position) {
+    if (parts.size() <= most) {
+      return parts;
+    }
+    if (parts.size() > most + 1) {
       throw syntaxError(
           "improper qualified name (too many dotted names): " + String.join(".", parts), position);
     }
-    if (parts.size() == 3) {
-      throw SqlException.unsupported("a name qualified by its database").at(position);
+    if (database != null && !database.equals(parts.getFirst())) {
+      throw new SqlException(
+              SqlState.FEATURE_NOT_SUPPORTED,
+              "cross-database references are not implemented: " + String.join(".", parts))
+          .at(position);
     }
-    return new QualifiedName(
-        parts.size() == 2 ? parts.getFirst() : null, parts.getLast(), position);
+    return parts.subList(1, parts.size());
   }
 
   long signedInteger() {

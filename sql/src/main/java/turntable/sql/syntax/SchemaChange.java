@@ -31,6 +31,7 @@ public sealed interface SchemaChange extends Statement {
 
   /** A null means that the option was not stated, or was NO MINVALUE or NO MAXVALUE. */
   record SequenceOptions(
+      @Nullable String name,
       @Nullable TypeName type,
       @Nullable Long start,
       @Nullable Long increment,
@@ -81,7 +82,7 @@ public sealed interface SchemaChange extends Statement {
       List<LikeTable> likes)
       implements SchemaChange {}
 
-  /** CREATE TABLE AS. */
+  /** CREATE TABLE AS, or SELECT INTO. */
   record CreateTableAs(
       TableHeader header, List<String> columns, Sourced<Query> query, boolean withData)
       implements SchemaChange {}

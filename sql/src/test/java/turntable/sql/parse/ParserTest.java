@@ -23,6 +23,14 @@ class ParserTest {
   }
 
   @Test
+  void aNameMayBeQualifiedByItsOwnDatabase() {
+    var drop = (SchemaChange.Drop) Parser.parse("DROP TABLE here.s.t", "here").getFirst().tree();
+    assertThat(drop.names().getFirst()).hasToString("s.t");
+    assertThatThrownBy(() -> Parser.parse("DROP TABLE there.s.t", "here"))
+        .hasMessageStartingWith("cross-database references");
+  }
+
+  @Test
   void defaultsAndChecksKeepTheirText() {
     var table =
         (SchemaChange.CreateTable)

@@ -1,7 +1,5 @@
 package turntable.system.sql;
 
-import java.util.Set;
-
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
@@ -10,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.StringJoiner;
 import org.postgresql.jdbc.PgResultSet;
 
@@ -23,10 +22,13 @@ record Answer(String state, String head, List<String> rows) {
   private static final int TIMEOUT_SECONDS = 60;
   private static final int MAX_SHOWN = 400;
 
-  /** PostgreSQL gives these one type modifier when it describes a statement, and may give another once it has folded their constants. */
-private static final Set<String> FOLDED_AWAY = Set.of("case", "coalesce");
+  /**
+   * PostgreSQL gives these one type modifier when it describes a statement, and may give another
+   * once it has folded their constants.
+   */
+  private static final Set<String> FOLDED_AWAY = Set.of("case", "coalesce");
 
-static Answer of(Connection connection, String sql, boolean ordered) {
+  static Answer of(Connection connection, String sql, boolean ordered) {
     try (var statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
       statement.setQueryTimeout(TIMEOUT_SECONDS);
@@ -43,8 +45,11 @@ static Answer of(Connection connection, String sql, boolean ordered) {
     ResultSetMetaData columns = result.getMetaData();
     for (int i = 1; i <= columns.getColumnCount(); i++) {
       String label = columns.getColumnLabel(i);
-String modifier = FOLDED_AWAY.contains(label) ? "" : "(" + columns.getPrecision(i) + "," + columns.getScale(i) + ")";
-head.add(label + " " + result.unwrap(PgResultSet.class).getColumnOID(i) + modifier);
+      String modifier =
+          FOLDED_AWAY.contains(label)
+              ? ""
+              : "(" + columns.getPrecision(i) + "," + columns.getScale(i) + ")";
+      head.add(label + " " + result.unwrap(PgResultSet.class).getColumnOID(i) + modifier);
     }
     List<String> rows = new ArrayList<>();
     while (result.next()) {

@@ -28,11 +28,11 @@ class GeneratedStatementsTest {
   private static final int STATEMENTS = Integer.getInteger("turntable.generated.statements", 1500);
   private static final int THREADS = Integer.getInteger("turntable.generated.threads", 2);
   private static final long SEED = Long.getLong("turntable.generated.seed", 1);
-  
-/** Also reports each data error that PostgreSQL's order of evaluation avoids. */
-private static final boolean STRICT = Boolean.getBoolean("turntable.generated.strict");
 
-private static final int MAX_FAILURES = 25;
+  /** Also reports each data error that PostgreSQL's order of evaluation avoids. */
+  private static final boolean STRICT = Boolean.getBoolean("turntable.generated.strict");
+
+  private static final int MAX_FAILURES = 25;
   private static final int MAX_DEPTH = 3;
   private static final List<String> ZONES =
       List.of("UTC", "America/New_York", "Asia/Kolkata", "Europe/London");
@@ -84,10 +84,14 @@ private static final int MAX_FAILURES = 25;
             "a",
             random);
     ThreeWays.Result result = ways.attempt(statement.text());
-Verdict verdict = result.verdict();
+    Verdict verdict = result.verdict();
     counts.computeIfAbsent(verdict, _ -> new LongAdder()).increment();
-    if (verdict != Verdict.SAME && (single || verdict != Verdict.EVALUATION_ORDER || (STRICT && !result.postgresFailed()))) {
-Grammar.Node small = grammar.shrink(statement, variant -> ways.attempt(variant.text()).isLike(result));
+    if (verdict != Verdict.SAME
+        && (single
+            || verdict != Verdict.EVALUATION_ORDER
+            || (STRICT && !result.postgresFailed()))) {
+      Grammar.Node small =
+          grammar.shrink(statement, variant -> ways.attempt(variant.text()).isLike(result));
       failures.add(verdict + " in " + zone + ": " + ways.attempt(small.text()).report());
     }
   }

@@ -35,8 +35,10 @@ final class ThreeWays implements AutoCloseable {
   }
 
   record Result(Verdict verdict, boolean postgresFailed, String report) {
-boolean isLike(Result other) { return verdict == other.verdict && postgresFailed == other.postgresFailed; }
-}
+    boolean isLike(Result other) {
+      return verdict == other.verdict && postgresFailed == other.postgresFailed;
+    }
+  }
 
   private static final Pattern CREATE_TABLE = Pattern.compile("(?is)CREATE TABLE (\\w+).*");
   private static final Pattern WRITE =
