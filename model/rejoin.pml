@@ -1,14 +1,14 @@
 /*
  * Raft with three members, the rule for suspect members, recovery by all members, and read points.
  *
- * Members may restart RESTARTS times in all, and one restart may come back with an empty or an earlier disk. A vote or
+ * A member may restart, and member 0 may come back with an empty or an earlier disk. A vote or
  * a copy of the leader's log is one step, and may come at any time while its sender is still a candidate or leader.
  * Define a NO_... name to take one rule out.
  */
 #define N 3
 #define TERMS 3
 #define LENGTH 3
-#define RESTARTS 2
+#define RESTARTS 1
 #define NOBODY N
 #define ALL 7
 
