@@ -2,22 +2,18 @@ package turntable.system.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import turntable.system.EmbeddedCluster;
-import turntable.system.Postgres;
+import org.junit.jupiter.api.io.TempDir;
 import turntable.system.sql.ThreeWays.Verdict;
 
 /**
@@ -33,6 +29,8 @@ class GeneratedStatementsTest {
   private static final boolean STRICT = Boolean.getBoolean("turntable.generated.strict");
 
   private static final int MAX_FAILURES = 25;
+  private static final int PER_SESSION = 750;
+  private static final int SESSIONS_PER_CLUSTER = 40;
   private static final int MAX_DEPTH = 3;
   private static final List<String> ZONES =
       List.of("UTC", "America/New_York", "Asia/Kolkata", "Europe/London");
@@ -41,30 +39,27 @@ class GeneratedStatementsTest {
   private final Set<String> failures = ConcurrentHashMap.newKeySet();
 
   @Test
-  void bothEnginesAnswerAsPostgresDoes() throws Exception {
+  void bothEnginesAnswerAsPostgresDoes(@TempDir Path directory) throws Exception {
     Grammar grammar = new Grammar();
-    try (Postgres postgres = new Postgres();
-        ExecutorService threads = Executors.newFixedThreadPool(THREADS)) {
-      List<Callable<Void>> shares =
-          IntStream.range(0, THREADS)
-              .<Callable<Void>>mapToObj(share ->
-                  () -> {
-                    try (ThreeWays ways = new ThreeWays(postgres, EmbeddedCluster.shared())) {
-                      ways.loadEdgeValues();
-                      for (int i = share;
-                          i < STATEMENTS && failures.size() < MAX_FAILURES;
-                          i += THREADS) {
-                        check(grammar, ways, i);
-                      }
-                    }
-                    return null;
-                  })
-              .toList();
-      for (Future<Void> share : threads.invokeAll(shares)) {
-        share.get();
-      }
-    }
-    System.out.println("generated statements: " + counts);
+    List<Sessions.Task> tasks =
+        IntStream.range(0, Math.ceilDiv(STATEMENTS, PER_SESSION))
+            .<Sessions.Task>mapToObj(session ->
+                ways -> {
+                  ways.loadEdgeValues();
+                  for (int i = session * PER_SESSION;
+                      i < Math.min(STATEMENTS, (session + 1) * PER_SESSION)
+                          && failures.size() < MAX_FAILURES;
+                      i++) {
+                    check(grammar, ways, i);
+                  }
+                })
+            .toList();
+    Sessions.run(
+        tasks,
+        THREADS,
+        SESSIONS_PER_CLUSTER,
+        directory,
+        () -> System.out.println("generated statements: " + counts));
     assertThat(String.join("\n", failures)).isEmpty();
   }
 
@@ -92,7 +87,9 @@ class GeneratedStatementsTest {
             || (STRICT && !result.postgresFailed()))) {
       Grammar.Node small =
           grammar.shrink(statement, variant -> ways.attempt(variant.text()).isLike(result));
-      failures.add(verdict + " in " + zone + ": " + ways.attempt(small.text()).report());
+      String failure = verdict + " in " + zone + ": " + ways.attempt(small.text()).report();
+      System.out.println(failure);
+      failures.add(failure);
     }
   }
 }

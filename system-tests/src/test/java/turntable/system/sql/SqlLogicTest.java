@@ -7,17 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.JarURLConnection;
-import java.sql.SQLException;
+import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
@@ -26,8 +20,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
-import turntable.system.EmbeddedCluster;
-import turntable.system.Postgres;
+import org.junit.jupiter.api.io.TempDir;
 import turntable.system.sql.ThreeWays.Verdict;
 
 /**
@@ -40,46 +33,39 @@ class SqlLogicTest {
   private static final int THREADS = Integer.getInteger("sqllogictest.threads", 4);
   private static final int RECORDS_PER_SCRIPT =
       Integer.getInteger("sqllogictest.records", Integer.MAX_VALUE);
+  private static final int RECORDS_PER_CLUSTER = 60_000;
   private static final int MAX_REPORTS_PER_SCRIPT = 2;
 
   private final Map<Verdict, LongAdder> counts = new ConcurrentSkipListMap<>();
-  private final Queue<String> reports = new ConcurrentLinkedQueue<>();
 
   @Test
-  void noAnswerIsWrongAndNearlyAllRun() throws Exception {
+  void noAnswerIsWrongAndNearlyAllRun(@TempDir Path directory) throws Exception {
     Pattern wanted = Pattern.compile(System.getProperty("sqllogictest"));
     JarFile jar =
         ((JarURLConnection)
                 requireNonNull(getClass().getResource("/test/select1.test")).openConnection())
             .getJarFile();
-    try (Postgres postgres = new Postgres();
-        ExecutorService threads = Executors.newFixedThreadPool(THREADS)) {
-      List<Callable<Void>> scripts =
-          jar.stream()
-              .filter(entry ->
-                  entry.getName().endsWith(".test") && wanted.matcher(entry.getName()).find())
-              .<Callable<Void>>map(entry ->
-                  () -> {
-                    run(jar, entry, postgres);
-                    return null;
-                  })
-              .toList();
-      for (Future<Void> script : threads.invokeAll(scripts)) {
-        script.get();
-      }
-    }
-    reports.forEach(System.out::println);
-    System.out.println("of the records that PostgreSQL passes: " + counts);
+    List<Sessions.Task> scripts =
+        jar.stream()
+            .filter(entry ->
+                entry.getName().endsWith(".test") && wanted.matcher(entry.getName()).find())
+            .<Sessions.Task>map(entry -> ways -> run(jar, entry, ways))
+            .toList();
+    int scriptsPerCluster = Math.max(THREADS, RECORDS_PER_CLUSTER / RECORDS_PER_SCRIPT);
+    Sessions.run(
+        scripts,
+        THREADS,
+        scriptsPerCluster,
+        directory,
+        () -> System.out.println("of the records that PostgreSQL passes: " + counts));
     assertThat(counts).doesNotContainKey(Verdict.WRONG);
     assertThat(counts.get(Verdict.SAME).sum())
         .isGreaterThanOrEqualTo(
             counts.values().stream().mapToLong(LongAdder::sum).sum() * 99 / 100);
   }
 
-  private void run(JarFile jar, JarEntry script, Postgres postgres)
-      throws IOException, SQLException {
-    try (InputStream in = jar.getInputStream(script);
-        ThreeWays ways = new ThreeWays(postgres, EmbeddedCluster.shared())) {
+  private void run(JarFile jar, JarEntry script, ThreeWays ways) throws IOException {
+    try (InputStream in = jar.getInputStream(script)) {
       Map<Verdict, Integer> seen = new EnumMap<>(Verdict.class);
       for (String sql : statements(new String(in.readAllBytes(), UTF_8))) {
         ThreeWays.Result result = ways.apply(sql);
@@ -89,7 +75,7 @@ class SqlLogicTest {
         counts.computeIfAbsent(result.verdict(), _ -> new LongAdder()).increment();
         if (result.verdict() != Verdict.SAME
             && seen.merge(result.verdict(), 1, Integer::sum) <= MAX_REPORTS_PER_SCRIPT) {
-          reports.add(result.verdict() + " in " + script.getName() + ": " + result.report());
+          System.out.println(result.verdict() + " in " + script.getName() + ": " + result.report());
         }
       }
     }
