@@ -7,13 +7,17 @@ import org.jspecify.annotations.Nullable;
  * One run of a statement.
  *
  * @param text left out if the node should have it
+ * @param slots as Slots encodes them
+ * @param shape a hash of the client's text, for the table's history
  * @param parameters as Values encodes them
  * @param binary the result formats: none for all text, one for all columns, or one for each
  * @param zone the session's time zone
  */
 public record Call(
-    StatementText.Hash hash,
+    PlanHash hash,
     @Nullable StatementText text,
+    byte[] slots,
+    long shape,
     byte[] parameters,
     List<Boolean> binary,
     String zone,

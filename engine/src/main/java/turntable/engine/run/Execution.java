@@ -31,6 +31,7 @@ public final class Execution {
   private final Job job;
   private final Call call;
   private final Compiled statement;
+  private final List<Relation> slots;
   private final List<@Nullable Object> parameters;
   private final ZoneId sessionZone;
   private final @Nullable View[] views;
@@ -44,9 +45,10 @@ public final class Execution {
     this.job = job;
     this.call = call;
     this.statement = services.plans().get(call);
+    this.slots = services.plans().slots(call);
     this.parameters = Values.decode(call.parameters());
     this.sessionZone = call.zone().equals("Z") ? ZoneOffset.UTC : ZoneId.of(call.zone());
-    this.views = new View[statement.slots().size()];
+    this.views = new View[slots.size()];
     if (statement.program() instanceof Program.Write<PlannedQuery> write) {
       for (PlannedQuery query : write.saved()) {
         saved.put(
@@ -72,6 +74,10 @@ public final class Execution {
         : view(slot).own();
   }
 
+  public Relation relation(int slot) {
+    return slots.get(slot);
+  }
+
   public Compiled statement() {
     return statement;
   }
@@ -89,9 +95,9 @@ public final class Execution {
   public View view(int slot) {
     View view = views[slot];
     if (view == null) {
-      Relation relation = statement.slots().get(slot);
+      Relation relation = slots.get(slot);
       for (int other = 0; other < views.length && view == null; other++) {
-        if (views[other] != null && statement.slots().get(other).equals(relation)) {
+        if (views[other] != null && slots.get(other).equals(relation)) {
           view = views[other];
         }
       }

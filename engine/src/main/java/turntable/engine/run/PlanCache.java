@@ -2,12 +2,15 @@ package turntable.engine.run;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
 import turntable.dialectb.DialectB;
 import turntable.engineapi.Call;
+import turntable.engineapi.PlanHash;
 import turntable.engineapi.Reply;
+import turntable.engineapi.Slots;
 import turntable.engineapi.StatementText;
 import turntable.kernel.Resources;
 import turntable.sql.bind.Binder;
@@ -23,86 +26,86 @@ import turntable.sql.schema.Relation;
 import turntable.sql.syntax.Query;
 import turntable.sql.syntax.Statement;
 
-/** Compiles statements in this engine's dialect, and keeps them by their hash. */
+/** Compiles statements in this engine's dialect, and keeps their plans by hash. */
 public final class PlanCache {
-  /** A guess at what a compiled statement takes, besides what grows with its text. */
+  /** A guess at what a plan takes, besides what grows with its text. */
   private static final int PLAN_BYTES = 8 << 10;
 
   private static final int BYTES_PER_CHARACTER = 32;
 
-  /**
-   * A statement of engine B holds only its relations, as all tables of one schema share its plans.
-   */
-  private static final int SHARING_BYTES = 1 << 10;
+  /** Decoded relations take about this many times their bytes. */
+  private static final int RELATION_GROWTH = 8;
 
   private record Cached(Compiled statement, int bytes) {}
 
   private final Engine engine;
   private final Resources resources;
-  private final Cache<StatementText.Hash, Cached> statements;
-  private final Cache<Rewritten, Compiled> sparkPlans;
-  private final Cache<Relation, Relation> relations =
-      Caffeine.newBuilder().maximumSize(100_000).executor(Runnable::run).build();
+  private final Cache<PlanHash, Cached> plans;
+  private final Cache<EncodedSlots, List<Relation>> slots;
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record EncodedSlots(byte[] bytes) {
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof EncodedSlots(byte[] others) && Arrays.equals(bytes, others);
+    }
+
+    @Override
+    public int hashCode() {
+      return Arrays.hashCode(bytes);
+    }
+  }
 
   public PlanCache(Engine engine, Resources resources, long maxBytes) {
     this.engine = engine;
     this.resources = resources;
-    this.statements =
+    this.plans =
         Caffeine.newBuilder()
             .maximumWeight(maxBytes)
-            .weigher((StatementText.Hash _, Cached cached) -> cached.bytes())
+            .weigher((PlanHash _, Cached cached) -> cached.bytes())
             .executor(Runnable::run)
             .build();
-    this.sparkPlans =
+    this.slots =
         Caffeine.newBuilder()
-            .maximumWeight(maxBytes)
-            .weigher((Rewritten text, Compiled _) -> weigh(text.program().toString()))
+            .maximumWeight(maxBytes / 4)
+            .weigher((EncodedSlots key, List<Relation> _) -> key.bytes().length * RELATION_GROWTH)
             .executor(Runnable::run)
             .build();
   }
 
-  public Compiled get(Call call) {
-    Cached cached = statements.getIfPresent(call.hash());
+  List<Relation> slots(Call call) {
+    return slots.get(new EncodedSlots(call.slots()), key -> Slots.decode(key.bytes()));
+  }
+
+  Compiled get(Call call) {
+    Cached cached = plans.getIfPresent(call.hash());
     if (cached == null) {
       if (call.text() == null) {
         throw new AgainException(Reply.Why.NOT_CACHED);
       }
-      cached = compile(call.text());
-      statements.put(call.hash(), cached);
+      cached = compile(call.hash(), call.text());
+      plans.put(call.hash(), cached);
     }
     return cached.statement();
   }
 
-  private Cached compile(StatementText text) {
-    List<Relation> slots =
-        text.slots().stream().map(relation -> relations.get(relation, same -> same)).toList();
-    return switch (text.dialect()) {
+  private Cached compile(PlanHash hash, StatementText text) {
+    return switch (text) {
       case StatementText.Postgres postgres -> {
         requireDialectOf(Engine.A);
         BoundStatement bound = SavedSources.split(bind(postgres));
-        if (!bound.relations().equals(slots)) {
+        if (!PlanHash.of(bound).equals(hash)) {
           throw new IllegalStateException(
-              "the statement names other relations here than at the proxy");
+              "the statement means something else here than at the proxy");
         }
         yield new Cached(
-            new Compiled(
-                plan(bound.program(), bound.sources()), bound.sources(), slots, text.shape()),
+            plan(bound.program(), bound.sources()),
             postgres.form() instanceof StatementText.Plain(String sql) ? weigh(sql) : PLAN_BYTES);
       }
-      case StatementText.Spark(Rewritten rewritten) -> {
+      case StatementText.Spark(Rewritten spark) -> {
         requireDialectOf(Engine.B);
-        Compiled shared =
-            sparkPlans.get(
-                rewritten,
-                spark ->
-                    new Compiled(
-                        plan(DialectB.compile(spark), spark.sources()),
-                        spark.sources(),
-                        List.of(),
-                        0));
-        int bytes = SHARING_BYTES + weigh(rewritten.program().toString()) / BYTES_PER_CHARACTER;
         yield new Cached(
-            new Compiled(shared.program(), shared.sources(), slots, text.shape()), bytes);
+            plan(DialectB.compile(spark), spark.sources()), weigh(spark.program().toString()));
       }
     };
   }
@@ -132,8 +135,8 @@ public final class PlanCache {
     };
   }
 
-  private Program<PlannedQuery> plan(Program<Plan> program, List<Source> sources) {
-    return program.map(query -> new PlannedQuery(query, sources, resources));
+  private Compiled plan(Program<Plan> program, List<Source> sources) {
+    return new Compiled(program.map(query -> new PlannedQuery(query, sources, resources)), sources);
   }
 
   /** Only what the statement named at the proxy, so that each name resolves as it did there. */

@@ -232,7 +232,7 @@ final class WriteRequest {
                         Changes.oldestFilePosition(change),
                         effect.rowDelta(),
                         operation,
-                        run.execution().statement().shape(),
+                        run.request().call().shape(),
                         encoded)));
     return outcome.thenApply(ended -> {
       head.settleSoon();

@@ -39,7 +39,7 @@ record WriteRun(
     long stamp) {
 
   Relation table() {
-    return execution.statement().slots().get(program.target());
+    return execution.relation(program.target());
   }
 
   long position() {
@@ -137,7 +137,7 @@ record WriteRun(
         expectations.toBytes(),
         rowDelta,
         operation(),
-        execution.statement().shape());
+        request.call().shape());
   }
 
   /** Stages a change to a table that the transaction has to itself. */

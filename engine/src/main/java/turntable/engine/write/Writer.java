@@ -69,7 +69,7 @@ public final class Writer {
   public CompletableFuture<Reply> write(Job job, Request.Write request, Execution execution) {
     Program.Write<PlannedQuery> program =
         (Program.Write<PlannedQuery>) execution.statement().program();
-    Relation table = execution.statement().slots().get(program.target());
+    Relation table = execution.relation(program.target());
     Definition.Table definition = (Definition.Table) table.definition();
     if (request.mode() == Request.Mode.ALONE || request.mode() == Request.Mode.REPLACE) {
       boolean replaces = request.mode() == Request.Mode.REPLACE;
@@ -163,7 +163,7 @@ public final class Writer {
   public Reply recall(Request.Recall request, Execution execution) {
     Program.Write<PlannedQuery> program =
         (Program.Write<PlannedQuery>) execution.statement().program();
-    Relation table = execution.statement().slots().get(program.target());
+    Relation table = execution.relation(program.target());
     Layout layout = new Layout((Definition.Table) table.definition());
     Map<Long, Row> rows = new LinkedHashMap<>();
     new Changes(services.tables(), table.id(), layout)

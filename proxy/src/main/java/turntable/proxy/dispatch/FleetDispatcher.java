@@ -21,13 +21,11 @@ import turntable.catalog.api.TableHead;
 import turntable.catalog.api.TableLog;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Request;
-import turntable.engineapi.StatementText;
 import turntable.net.Address;
 import turntable.net.Deadline;
 import turntable.net.Method;
 import turntable.net.RpcException;
 import turntable.net.Transport;
-import turntable.sql.plan.Rewritten;
 import turntable.sql.schema.Relation;
 
 /**
@@ -57,6 +55,7 @@ public final class FleetDispatcher implements Dispatcher {
             new Nodes(transport, catalog),
             new OpenWork(transport),
             new Admission(Admission.Limits.DEFAULT),
+            new Shipments(),
             onBlocker);
   }
 
@@ -151,19 +150,15 @@ public final class FleetDispatcher implements Dispatcher {
             : committed
                 ? new Reading(links, statement, invocation, Scope.of(point)).preferredEngine()
                 : requireNonNullElse(invocation.forced(), Engine.A);
-    Statement.ForB forB =
-        engine == Engine.B ? statement.forB(invocation.zone()) : new Statement.ForB(null, null);
+    Shipments.ForB forB =
+        engine == Engine.B
+            ? links.shipments().forB(statement, invocation.zone())
+            : new Shipments.ForB(null, null);
     if (forB.blocker() != null) {
       return new Routing(
           invocation.forced() == Engine.B ? Engine.B : Engine.A, null, forB.blocker().getMessage());
     }
-    return new Routing(
-        engine,
-        forB.shipment() != null
-                && forB.shipment().text().dialect() instanceof StatementText.Spark(Rewritten text)
-            ? text
-            : null,
-        null);
+    return new Routing(engine, forB.shipment() == null ? null : forB.shipment().rewritten(), null);
   }
 
   @Override

@@ -26,6 +26,7 @@ record Links(
     Nodes nodes,
     OpenWork open,
     Admission admission,
+    Shipments shipments,
     Consumer<Blocker> onBlocker) {
   /** A commit that takes longer is resolved, while there is time left to do so. */
   private static final Duration COMMIT_WAIT = Duration.ofSeconds(4);

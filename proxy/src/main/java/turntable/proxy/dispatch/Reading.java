@@ -138,7 +138,7 @@ final class Reading {
   }
 
   private boolean startOn(Engine engine, long owner) {
-    Shipment shipment = engine == Engine.A ? statement.forA() : shipmentForB();
+    Shipment shipment = engine == Engine.A ? links.shipments().forA(statement) : shipmentForB();
     List<Member> avoided =
         attempts.isEmpty() ? List.of() : List.of(attempts.getFirst().exchange().node());
     Member node =
@@ -158,7 +158,7 @@ final class Reading {
   }
 
   private @Nullable Shipment shipmentForB() {
-    Statement.ForB forB = statement.forB(invocation.zone());
+    Shipments.ForB forB = links.shipments().forB(statement, invocation.zone());
     if (forB.blocker() != null) {
       links.onBlocker().accept(new Blocker(statement, forB.blocker().getMessage()));
       if (invocation.forced() == Engine.B || links.nodes().all(Engine.A).isEmpty()) {

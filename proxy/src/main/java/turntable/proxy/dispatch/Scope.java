@@ -69,7 +69,9 @@ record Scope(ReadPoint point, ReadPoint snapshot, boolean pinned, @Nullable Stag
     }
     return new Call(
         shipment.hash(),
-        resend ? shipment.text() : shipment.textFor(node),
+        resend || !shipment.isCachedOn(node) ? shipment.textOf(statement) : null,
+        statement.slots(),
+        statement.shape(),
         Values.encode(invocation.parameters()),
         invocation.binary(),
         invocation.zone().getId(),

@@ -1,42 +1,55 @@
 package turntable.proxy.dispatch;
 
-import java.util.List;
-import java.util.stream.Stream;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Member;
+import turntable.engineapi.PlanHash;
 import turntable.engineapi.StatementText;
+import turntable.sql.plan.Rewritten;
 
-/** A statement in one engine's dialect, and the nodes that were last sent its text. */
+/** A plan in one engine's dialect, and the nodes that should have it. */
 final class Shipment {
-  private static final int REMEMBERED_NODES = 4;
+  /** Beyond this many, the text is simply sent to a node again. */
+  private static final int MAX_REMEMBERED_NODES = 64;
 
-  private final StatementText text;
-  private final StatementText.Hash hash;
+  private final PlanHash hash;
+  private final @Nullable Rewritten rewritten;
 
-  /** Races do no harm: a node that lacks the text says so. */
-  private volatile List<Member> sentTo = List.of();
+  /** Races do no harm: a node that lacks the plan says so. */
+  private final Set<Member> sentTo = ConcurrentHashMap.newKeySet(2);
 
-  Shipment(StatementText text) {
-    this.text = text;
-    this.hash = text.hash();
+  /**
+   * Without {@code rewritten} it is for engine A, which is sent the text of whichever statement
+   * needs it first.
+   */
+  Shipment(PlanHash hash, @Nullable Rewritten rewritten) {
+    this.hash = hash;
+    this.rewritten = rewritten;
   }
 
-  StatementText text() {
-    return text;
-  }
-
-  StatementText.Hash hash() {
+  PlanHash hash() {
     return hash;
   }
 
-  /** The text, unless the node should have it. */
-  @Nullable StatementText textFor(Member node) {
-    return sentTo.contains(node) ? null : text;
+  @Nullable Rewritten rewritten() {
+    return rewritten;
+  }
+
+  StatementText textOf(Statement statement) {
+    return rewritten != null ? new StatementText.Spark(rewritten) : statement.postgresText();
+  }
+
+  boolean isCachedOn(Member node) {
+    return sentTo.contains(node);
   }
 
   void noteCachedOn(Member node) {
     if (!sentTo.contains(node)) {
-      sentTo = Stream.concat(Stream.of(node), sentTo.stream()).limit(REMEMBERED_NODES).toList();
+      if (sentTo.size() >= MAX_REMEMBERED_NODES) {
+        sentTo.clear();
+      }
+      sentTo.add(node);
     }
   }
 }

@@ -1,16 +1,13 @@
 package turntable.proxy.dispatch;
 
 import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import turntable.engineapi.PlanHash;
+import turntable.engineapi.Slots;
 import turntable.engineapi.StatementText;
-import turntable.rewrite.Rewriter;
-import turntable.sql.SqlException;
-import turntable.sql.SqlState;
-import turntable.sql.function.ScalarFunction;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Program;
@@ -23,20 +20,15 @@ import turntable.sql.schema.Relation;
  * sessions.
  */
 public final class Statement {
-  private static final int MAX_ZONES = 8;
-
-  /** The statement for engine B, or else why there is none. */
-  record ForB(@Nullable Shipment shipment, @Nullable SqlException blocker) {}
-
   private final StatementText.Form form;
   private final String text;
   private final List<String> searchPath;
   private final BoundStatement bound;
   private final BoundStatement shipped;
   private final long[] tableIds;
-  private final Map<ZoneId, ForB> forB = new ConcurrentHashMap<>(1);
   private final Map<ZoneId, Object> notes = new ConcurrentHashMap<>(1);
-  private volatile @Nullable Shipment forA;
+  private volatile @Nullable PlanHash planHash;
+  private volatile byte @Nullable [] slots;
 
   /**
    * @param text what engine A binds again, with {@code bound}'s parameter types and dependencies
@@ -115,44 +107,29 @@ public final class Statement {
         : null;
   }
 
-  Shipment forA() {
-    Shipment shipment = forA;
-    if (shipment == null) {
-      forA =
-          shipment =
-              ship(
-                  new StatementText.Postgres(
-                      form, searchPath, bound.dependencies(), bound.parameters()));
+  /** The same for statements that differ only in their tables, if those have the same columns. */
+  public PlanHash planHash() {
+    PlanHash hash = planHash;
+    if (hash == null) {
+      planHash = hash = PlanHash.of(shipped);
     }
-    return shipment;
+    return hash;
   }
 
-  ForB forB(ZoneId sessionZone) {
-    ZoneId zone =
-        bound.volatility() == ScalarFunction.Volatility.IMMUTABLE ? ZoneOffset.UTC : sessionZone;
-    ForB known = forB.get(zone);
-    if (known == null) {
-      known = rewrite(zone);
-      if (forB.size() >= MAX_ZONES) {
-        forB.clear();
-      }
-      forB.put(zone, known);
+  byte[] slots() {
+    byte[] encoded = slots;
+    if (encoded == null) {
+      slots = encoded = Slots.encode(shipped.relations());
     }
-    return known;
+    return encoded;
   }
 
-  private ForB rewrite(ZoneId zone) {
-    try {
-      return new ForB(ship(new StatementText.Spark(Rewriter.rewrite(shipped, zone))), null);
-    } catch (SqlException refusal) {
-      if (refusal.state() != SqlState.FEATURE_NOT_SUPPORTED) {
-        throw refusal;
-      }
-      return new ForB(null, refusal);
-    }
+  /** As the engines run it. */
+  BoundStatement shipped() {
+    return shipped;
   }
 
-  private Shipment ship(StatementText.Dialect dialect) {
-    return new Shipment(new StatementText(dialect, shipped.relations(), shape()));
+  StatementText postgresText() {
+    return new StatementText.Postgres(form, searchPath, bound.dependencies(), bound.parameters());
   }
 }

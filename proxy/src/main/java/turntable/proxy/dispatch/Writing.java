@@ -83,8 +83,8 @@ final class Writing {
     }
     Shipment shipment =
         engine == Engine.A
-            ? statement.forA()
-            : requireNonNull(statement.forB(invocation.zone()).shipment());
+            ? links.shipments().forA(statement)
+            : requireNonNull(links.shipments().forB(statement, invocation.zone()).shipment());
     long id = links.newId();
     CommitId commitId = lone ? new CommitId(target.position(), id) : null;
     int step = owner.nextStep();
@@ -101,7 +101,7 @@ final class Writing {
       links.open().startSupplying(id, supplies);
     }
     Exchange exchange = owner.send(node, id, write);
-    Reply reply = await(exchange, id, commitId);
+    Reply reply = await(owner, exchange, id, commitId);
     if (lone
         && !exchange.reply().isCompletedExceptionally()
         && !(reply instanceof Reply.Written written && written.staged() != null)) {
@@ -134,7 +134,7 @@ final class Writing {
   }
 
   /** Waits for a reply that leaves no doubt about a commit. */
-  private Reply await(Exchange exchange, long id, @Nullable CommitId commitId) {
+  private Reply await(Owner owner, Exchange exchange, long id, @Nullable CommitId commitId) {
     try {
       Reply reply = exchange.await(invocation.cancellation(), patience);
       if (!(reply instanceof Reply.InDoubt(Reply.Written answer))) {
@@ -148,7 +148,7 @@ final class Writing {
           && failure.reason() != RpcException.Reason.NOT_SENT
           && exchange.mayCommit()
           && links.resolve(commitId, patience) instanceof Outcome.Committed committed) {
-        return recall(committed);
+        return recall(owner, committed);
       }
       return new Reply.Again(Reply.Why.UNAVAILABLE);
     } finally {
@@ -162,12 +162,12 @@ final class Writing {
   /**
    * The write committed, but its writer died before it answered. Any node can read the answer back.
    */
-  private Reply recall(Outcome.Committed committed) {
+  private Reply recall(Owner owner, Outcome.Committed committed) {
     do {
-      Shipment shipment = statement.forA();
+      Shipment shipment = links.shipments().forA(statement);
       Member node = links.nodes().writer(Engine.A, table.id());
       if (node == null) {
-        shipment = statement.forB(invocation.zone()).shipment();
+        shipment = links.shipments().forB(statement, invocation.zone()).shipment();
         node = links.nodes().writer(Engine.B, table.id());
       }
       if (node == null || shipment == null) {
@@ -180,8 +180,7 @@ final class Writing {
               committed.versions()[0],
               committed.position());
       try {
-        Reply reply =
-            Exchange.start(links, node, id, id, recall).await(new Cancellation(), patience);
+        Reply reply = owner.send(node, id, recall).await(new Cancellation(), patience);
         if (reply instanceof Reply.Written written && !written.returned().more()) {
           return reply;
         }
@@ -224,7 +223,9 @@ final class Writing {
    */
   private @Nullable Engine engineFor(TableHead head) {
     SqlException blocker =
-        head.route().engine() == Engine.B ? statement.forB(invocation.zone()).blocker() : null;
+        head.route().engine() == Engine.B
+            ? links.shipments().forB(statement, invocation.zone()).blocker()
+            : null;
     if (blocker == null) {
       return head.route().engine();
     }

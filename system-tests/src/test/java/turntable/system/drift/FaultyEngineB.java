@@ -52,11 +52,12 @@ final class FaultyEngineB implements BiFunction<String, Transport, Transport> {
   }
 
   private Call edit(Call call) {
-    StatementText text = call.text();
-    return text != null && text.dialect() instanceof StatementText.Spark(Rewritten right)
+    return call.text() instanceof StatementText.Spark(Rewritten right)
         ? new Call(
             call.hash(),
-            new StatementText(new StatementText.Spark(edit(right)), text.slots(), text.shape()),
+            new StatementText.Spark(edit(right)),
+            call.slots(),
+            call.shape(),
             call.parameters(),
             call.binary(),
             call.zone(),
