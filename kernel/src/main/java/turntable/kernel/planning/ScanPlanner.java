@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.eval.Comparer;
@@ -293,7 +294,7 @@ final class ScanPlanner {
         yield branches.size() == or.terms().size() ? Bound.anyOf(branches) : null;
       }
       case Expr.Call call when isLike(call, column) ->
-          Bound.like(compiler.compile(call.arguments().get(1)));
+          Bound.like(compiler.compile(call.arguments().get(1)), call.function().name().equals("~"));
       case Expr.Compare _ when isBound(term, column) -> {
         Expr.Compare compare = requireNonNull(withColumnFirst(term));
         yield Bound.compare(compare.comparison(), compiler.compile(compare.right()));
@@ -307,7 +308,7 @@ final class ScanPlanner {
   }
 
   private boolean isLike(Expr.Call call, Column column) {
-    return call.function().name().equals("~~")
+    return Set.of("~~", "~").contains(call.function().name())
         && Simplifier.isPlainText(column.type())
         && call.arguments().getFirst() instanceof Expr.Reference(var read)
         && read.id() == column.id()

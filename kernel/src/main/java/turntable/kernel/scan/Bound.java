@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.kernel.Restriction;
 import turntable.kernel.eval.Evaluator;
 import turntable.kernel.runtime.Run;
-import turntable.sql.function.Functions;
+import turntable.sql.function.LikePrefix;
 import turntable.sql.plan.Expr.Comparison;
 
 /** What a condition implies about one field, once the values in it are known. */
@@ -43,10 +43,18 @@ public interface Bound {
         field.oneOfAny(array.value(run) instanceof List<?> elements ? elements : List.of());
   }
 
-  /** The strings that start with the literal prefix of a LIKE pattern. */
-  static Bound like(Evaluator pattern) {
+  /** The strings that start with the literal prefix of a pattern. */
+  static Bound like(Evaluator pattern, boolean regularExpression) {
     return (run, field) -> {
-      String prefix = pattern.value(run) instanceof String text ? Functions.likePrefix(text) : "";
+      if (!(pattern.value(run) instanceof String text)) {
+        return null;
+      }
+      String like = regularExpression ? LikePrefix.covering(text) : text;
+      LikePrefix start = LikePrefix.of(like);
+      String prefix = start.literal();
+      if (start.rest().isEmpty()) {
+        return field.oneOf(List.of(prefix));
+      }
       if (prefix.isEmpty()) {
         return null;
       }
@@ -55,7 +63,7 @@ public interface Bound {
           last < Character.MIN_SURROGATE - 1
               ? prefix.substring(0, prefix.length() - 1) + (char) (last + 1)
               : null;
-      return new Restriction.Range(field.index(), prefix, true, beyond, false);
+      return new Restriction.Range(field.index(), prefix, true, beyond, false, like);
     };
   }
 

@@ -77,7 +77,7 @@ record Directory(SessionInfo session, Entries entries, Layouts layouts) {
   /** The schema's relations with names from {@code lowest} on, while they pass {@code within}. */
   Stream<RelationInfo> relationsFrom(SchemaInfo schema, String lowest, Predicate<String> within) {
     return schema.item() == null
-        ? layouts.in(schema)
+        ? layouts.from(schema, lowest).takeWhile(relation -> within.test(relation.name()))
         : entries
             .relationsFrom(schema.id(), lowest)
             .takeWhile(item -> within.test(item.name()))

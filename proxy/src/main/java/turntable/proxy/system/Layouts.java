@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -18,13 +19,15 @@ import org.jspecify.annotations.Nullable;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Definition.Identity;
 import turntable.sql.schema.Definition.TableColumn;
+import turntable.sql.type.Texts;
 import turntable.sql.type.Types;
 
 /**
  * The names, ids and columns of the system relations. PostgreSQL's own are listed in relations.txt.
  */
 final class Layouts {
-  private final Map<String, Map<String, RelationInfo>> bySchema = new ConcurrentHashMap<>();
+  private final Map<String, NavigableMap<String, RelationInfo>> bySchema =
+      new ConcurrentHashMap<>();
   private final NavigableMap<Long, RelationInfo> byId = new ConcurrentSkipListMap<>();
 
   Layouts() {
@@ -68,19 +71,26 @@ final class Layouts {
             new Definition.SystemView(List.copyOf(columns)),
             null);
     byId.put(id, relation);
-    bySchema.computeIfAbsent(schema, _ -> new ConcurrentHashMap<>()).put(name, relation);
+    bySchema
+        .computeIfAbsent(schema, _ -> new ConcurrentSkipListMap<>(Texts::compare))
+        .put(name, relation);
   }
 
   @Nullable RelationInfo find(String schema, String name) {
-    return bySchema.getOrDefault(schema, Map.of()).get(name);
+    return in(schema).get(name);
   }
 
   @Nullable RelationInfo find(long id) {
     return byId.get(id);
   }
 
-  Stream<RelationInfo> in(SchemaInfo schema) {
-    return byId.values().stream().filter(relation -> relation.schema().equals(schema));
+  /** In order of name. */
+  Stream<RelationInfo> from(SchemaInfo schema, String lowest) {
+    return in(schema.name()).tailMap(lowest).values().stream();
+  }
+
+  private NavigableMap<String, RelationInfo> in(String schema) {
+    return bySchema.getOrDefault(schema, Collections.emptyNavigableMap());
   }
 
   private static String read() {

@@ -1,11 +1,16 @@
 package turntable.proxy.system;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import turntable.kernel.Restriction;
+import turntable.sql.function.LikePrefix;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Texts;
 import turntable.sql.type.TypeCodec;
@@ -81,6 +86,7 @@ final class Seek {
       case Restriction.OneOf names ->
           names.values().stream()
               .flatMap(name -> Stream.ofNullable(directory.relation(schema, (String) name)));
+      case Restriction.Range range when range.like() != null -> matching(schema, "", range.like());
       case Restriction.Range range ->
           directory.relationsFrom(
               schema,
@@ -88,6 +94,35 @@ final class Seek {
               name -> !(range.high() instanceof String high) || Texts.compare(name, high) <= 0);
       case null -> directory.relationsFrom(schema, "", _ -> true);
     };
+  }
+
+  /**
+   * The relations named {@code known} and then {@code pattern}. Clients rarely escape the
+   * underscores in names, so at each one this tries just the characters that some name has there.
+   */
+  private Stream<RelationInfo> matching(SchemaInfo schema, String known, String pattern) {
+    LikePrefix next = LikePrefix.of(pattern);
+    String prefix = known + next.literal();
+    Predicate<String> fits = name -> name.startsWith(prefix);
+    if (next.rest().isEmpty()) {
+      return Stream.ofNullable(directory.relation(schema, prefix));
+    }
+    if (!next.rest().startsWith("_")) {
+      return directory.relationsFrom(schema, prefix, fits);
+    }
+    List<String> longer = new ArrayList<>();
+    int lowest = 1;
+    while (Character.isValidCodePoint(lowest)) {
+      Optional<RelationInfo> first =
+          directory.relationsFrom(schema, prefix + Character.toString(lowest), fits).findFirst();
+      if (first.isEmpty()) {
+        break;
+      }
+      int found = first.get().name().codePointAt(prefix.length());
+      longer.add(prefix + Character.toString(found));
+      lowest = found + 1 == Character.MIN_SURROGATE ? Character.MAX_SURROGATE + 1 : found + 1;
+    }
+    return longer.stream().flatMap(start -> matching(schema, start, next.rest().substring(1)));
   }
 
   static boolean admits(Restriction restriction, Object value, TypeCodec order) {

@@ -34,7 +34,7 @@ public final class SystemViews implements SystemCatalog {
     this.catalog = catalog;
     // What nothing fills below lists a kind of object that cannot exist here, such as triggers.
     SchemaInfo.SYSTEM.stream()
-        .flatMap(layouts::in)
+        .flatMap(schema -> layouts.from(schema, ""))
         .forEach(relation -> serve(relation, Contents.empty()));
     RelationCatalogs.register(into("pg_catalog"));
     TypeCatalogs.register(into("pg_catalog"));

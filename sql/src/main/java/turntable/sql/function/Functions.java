@@ -267,17 +267,6 @@ public final class Functions {
     return Sequences.NEXT_VALUE;
   }
 
-  /** The text with which every match of a LIKE pattern starts. */
-  public static String likePrefix(String pattern) {
-    StringBuilder prefix = new StringBuilder();
-    int at = 0;
-    while (at < pattern.length() && pattern.charAt(at) != '%' && pattern.charAt(at) != '_') {
-      at += pattern.charAt(at) == '\\' && at + 1 < pattern.length() ? 2 : 1;
-      prefix.append(pattern.charAt(at - 1));
-    }
-    return prefix.toString();
-  }
-
   /** The parameters of a function that takes named arguments; empty for the others. */
   public static List<NamedParameter> namedParameters(String name) {
     return switch (name) {

@@ -41,11 +41,7 @@ final class TextFunctions {
         a -> slice(a.text(0), 1, 1 + fromEitherEnd(a.text(0), a.int8(1))));
     r.add(
         "right(text, int4): text",
-        a ->
-            slice(
-                a.text(0),
-                1 + Texts.length(a.text(0)) - fromEitherEnd(a.text(0), a.int8(1)),
-                Long.MAX_VALUE));
+        a -> slice(a.text(0), rightStart(a.text(0), a.int4(1)), Long.MAX_VALUE));
     r.add("overlay(text, text, int4; int4): text", TextFunctions::overlay);
     r.add("position or strpos(text, text): int4", a -> position(a.text(0), a.text(1)));
     r.add("starts_with or ^@(text, text): bool", a -> a.text(0).startsWith(a.text(1)));
@@ -137,6 +133,13 @@ final class TextFunctions {
   /** A negative count means all but that many. */
   private static long fromEitherEnd(String text, long count) {
     return count < 0 ? Texts.length(text) + count : count;
+  }
+
+  /**
+   * PostgreSQL negates the count, which leaves the smallest integer negative and so skips nothing.
+   */
+  private static long rightStart(String text, int count) {
+    return 1L + (count < 0 ? -count : Texts.length(text) - count);
   }
 
   private static String overlay(Arguments a) {
