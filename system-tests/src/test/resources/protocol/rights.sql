@@ -62,6 +62,21 @@ SET ROLE rights_ann;
 EXECUTE early;
 INSERT INTO pay (amount) VALUES (1);
 RESET ROLE;
+CREATE TABLE audit (id int, who text DEFAULT current_user, tenant text DEFAULT current_setting('app.tenant', true));
+GRANT ALL ON audit TO PUBLIC;
+SET ROLE rights_ann;
+INSERT INTO audit (id) VALUES (1);
+SET app.tenant = 'acme';
+COPY audit (id) FROM STDIN;
+2
+\.
+SET ROLE rights_bob;
+INSERT INTO audit VALUES (3, upper(current_user), current_setting('app.' || 'tenant')) RETURNING *, current_user;
+UPDATE audit SET who = current_user WHERE tenant = current_setting('app.tenant') AND id = 2;
+SELECT *, random() < 2 FROM audit WHERE who <> current_user ORDER BY id;
+SELECT id, set_config('app.last', id::text, false), 'audit'::regclass FROM audit WHERE id = 2;
+SELECT current_user, random() < 2;
+RESET ROLE;
 DROP ROLE rights_bob;
 DROP TABLE pay, log CASCADE;
 REVOKE USAGE ON SCHEMA rights FROM PUBLIC;

@@ -13,8 +13,13 @@ import turntable.sql.schema.Definition;
  * @param id unique to this attempt
  * @param owner the transaction, or lone statement, that it is for. What an engine holds for an
  *     owner is freed once {@code caller} no longer vouches for it.
+ * @param lockTimeoutMillis the longest that it may wait for one lock, or zero for no limit
  */
-public record Request(long id, long owner, Address caller, Work work) {
+public record Request(long id, long owner, Address caller, Work work, int lockTimeoutMillis) {
+  public Request(long id, long owner, Address caller, Work work) {
+    this(id, owner, caller, work, 0);
+  }
+
   public sealed interface Work {}
 
   /**

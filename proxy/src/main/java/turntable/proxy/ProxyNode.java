@@ -38,6 +38,7 @@ import turntable.proxy.spi.Procedure;
 import turntable.proxy.spi.SystemCatalog;
 import turntable.proxy.system.SystemViews;
 import turntable.proxy.wire.Listener;
+import turntable.proxy.wire.MemoryBudget;
 import turntable.sql.SqlException;
 import turntable.sql.bind.Binder;
 import turntable.sql.parse.Parser;
@@ -88,6 +89,7 @@ public final class ProxyNode implements AutoCloseable {
             new ResultCache(Runtime.getRuntime().maxMemory() / 16),
             system,
             Resources.serial(),
+            new MemoryBudget(Runtime.getRuntime().maxMemory() / 3),
             new Sessions(transport, catalog, settings),
             Numbers.entryIds(catalog),
             Stream.concat(migrations.all().stream(), DriftProcedures.all(quarantines).stream())
@@ -96,7 +98,7 @@ public final class ProxyNode implements AutoCloseable {
     catalog.join(settings.self(), dispatcher::oldestOpenPosition);
     FirstEntries.ensure(services, Deadline.after(MAX_START_WAIT));
     TemporarySchema.discardOrphans(services);
-    listener = new Listener(tls, new Login(services)::serve);
+    listener = new Listener(tls, services.memory(), new Login(services)::serve);
     try {
       sqlPort = listener.listen(settings.host(), settings.sqlPort(), false);
       if (settings.endpointPort() != 0) {

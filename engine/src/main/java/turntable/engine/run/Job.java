@@ -1,6 +1,7 @@
 package turntable.engine.run;
 
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import turntable.engineapi.EngineProtocol;
@@ -30,6 +31,7 @@ public final class Job {
   private final long id;
   private final long owner;
   private final Address caller;
+  private final long lockTimeoutNanos;
   private final long arrived = System.nanoTime();
   private final AtomicReference<Commit> commit = new AtomicReference<>(Commit.UNDECIDED);
   private final AtomicReference<@Nullable DataRows> rest = new AtomicReference<>();
@@ -40,6 +42,7 @@ public final class Job {
     this.id = request.id();
     this.owner = request.owner();
     this.caller = request.caller();
+    this.lockTimeoutNanos = TimeUnit.MILLISECONDS.toNanos(request.lockTimeoutMillis());
   }
 
   public long id() {
@@ -52,6 +55,17 @@ public final class Job {
 
   public Address caller() {
     return caller;
+  }
+
+  /**
+   * Throws if a wait for a lock, which began at this reading of the nanosecond clock, has lasted
+   * too long.
+   */
+  public void checkLockTimeout(long waitingSince) {
+    if (lockTimeoutNanos != 0 && System.nanoTime() - waitingSince > lockTimeoutNanos) {
+      throw new SqlException(
+          SqlState.LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
+    }
   }
 
   public boolean olderThan(Duration age) {

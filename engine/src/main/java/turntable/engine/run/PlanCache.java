@@ -20,6 +20,7 @@ import turntable.sql.plan.Plan;
 import turntable.sql.plan.Program;
 import turntable.sql.plan.Rewritten;
 import turntable.sql.plan.SavedSources;
+import turntable.sql.plan.SessionValues;
 import turntable.sql.plan.Source;
 import turntable.sql.schema.Namespace;
 import turntable.sql.schema.Relation;
@@ -123,6 +124,11 @@ public final class PlanCache {
   }
 
   private static BoundStatement bind(StatementText.Postgres text) {
+    SessionValues session = SessionValues.of(bindAsWritten(text));
+    return session.asParameters(text.parameters().size() - session.calls().size());
+  }
+
+  private static BoundStatement bindAsWritten(StatementText.Postgres text) {
     Namespace names = new Names(text.names(), text.searchPath());
     return switch (text.form()) {
       case StatementText.Plain(String sql) ->

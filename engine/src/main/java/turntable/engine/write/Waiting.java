@@ -60,9 +60,11 @@ final class Waiting {
 
   private void repeat(BooleanSupplier waitABit, LongSupplier blocker) {
     boolean reported = false;
+    long since = System.nanoTime();
     try {
       for (int checks = 0; !waitABit.getAsBoolean(); checks++) {
         job.checkCancelled();
+        job.checkLockTimeout(since);
         // Nobody can be waiting for a transaction that holds nothing.
         if (checks % Deadlocks.CHECKS_PER_REPORT == 0 && (step > 1 || holder.holdsAny())) {
           reported = true;

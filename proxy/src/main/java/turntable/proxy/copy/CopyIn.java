@@ -75,6 +75,7 @@ public final class CopyIn implements Iterator<@Nullable Object[]> {
       do {
         environment.checkCancelled();
       } while (!connection.await(Deadline.after(CANCEL_CHECK_INTERVAL)));
+      connection.release();
       Message message = connection.take();
       switch (message.type()) {
         case 'd' -> {

@@ -27,6 +27,8 @@ public final class CopyOut {
   /** For each byte that text format escapes, what follows the backslash. */
   private final byte[] escapes = new byte[256];
 
+  private boolean signed;
+
   /** Starts the copy. */
   public CopyOut(Replies replies, List<String> names, CopyOptions options) {
     this.replies = replies;
@@ -38,9 +40,7 @@ public final class CopyOut {
       escapes["\b\f\n\r\t\013\\".charAt(i)] = (byte) "bfnrtv\\".charAt(i);
     }
     replies.copyOut(options.binary(), columns);
-    if (options.binary()) {
-      replies.copyData(out -> out.writeBytes(CopyOptions.signature()).writeLong(0));
-    }
+
     if (options.header() != CopyOptions.Header.NONE) {
       line(out -> header(names, out));
     }
@@ -51,7 +51,8 @@ public final class CopyOut {
       int start = at + RowFormat.HEADER_BYTES;
       if (options.binary()) {
         int length = RowFormat.messageLength(dataRows, at) - RowFormat.HEADER_BYTES;
-        replies.copyData(out -> out.writeShort(columns).writeBytes(dataRows, start, length));
+        replies.copyData(
+            out -> afterSignature(out).writeShort(columns).writeBytes(dataRows, start, length));
       } else {
         line(out -> row(dataRows, start, out));
       }
@@ -60,9 +61,18 @@ public final class CopyOut {
 
   public void finish() {
     if (options.binary()) {
-      replies.copyData(out -> out.writeShort(-1));
+      replies.copyData(out -> afterSignature(out).writeShort(-1));
     }
     replies.copyDone();
+  }
+
+  /** psycopg expects the binary header in the same message as the first row. */
+  private ByteBuf afterSignature(ByteBuf out) {
+    if (!signed) {
+      out.writeBytes(CopyOptions.signature()).writeLong(0);
+    }
+    signed = true;
+    return out;
   }
 
   private void line(Consumer<ByteBuf> content) {

@@ -10,8 +10,8 @@ import turntable.sql.SqlState;
  * yet used.
  */
 final class Input {
-  /** Bounds one line, or one binary value. */
-  static final int MAX_ROW_BYTES = 128 << 20;
+  /** Bounds one line, or one binary value, which is copied several times on its way. */
+  static final int MAX_ROW_BYTES = (int) Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 32);
 
   private final Supplier<byte @Nullable []> messages;
   private boolean ended;

@@ -7,6 +7,21 @@ import turntable.sql.SqlException;
 public final class Cancellation {
   private volatile @Nullable SqlException reason;
 
+  private final int lockTimeoutMillis;
+
+  public Cancellation() {
+    this(0);
+  }
+
+  /** Unless this is zero, the statement also stops if it waits so long for one lock. */
+  public Cancellation(int lockTimeoutMillis) {
+    this.lockTimeoutMillis = lockTimeoutMillis;
+  }
+
+  int lockTimeoutMillis() {
+    return lockTimeoutMillis;
+  }
+
   /** Makes the statement fail with {@code why}, soon. */
   public void cancel(SqlException why) {
     reason = why;

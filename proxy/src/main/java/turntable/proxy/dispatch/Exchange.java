@@ -67,8 +67,11 @@ final class Exchange {
   }
 
   static Exchange start(Links links, Member node, long id, long owner, Request.Work work) {
-    return new Exchange(
-        links, node, id, EngineProtocol.RUN, new Request(id, owner, links.self(), work));
+    return start(links, node, new Request(id, owner, links.self(), work));
+  }
+
+  static Exchange start(Links links, Member node, Request request) {
+    return new Exchange(links, node, request.id(), EngineProtocol.RUN, request);
   }
 
   /** Asks for the next rows of this request's answer. */

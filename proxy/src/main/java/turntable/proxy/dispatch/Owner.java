@@ -35,8 +35,13 @@ final class Owner {
   }
 
   Exchange send(Member node, long requestId, Request.Work work) {
+    return send(node, requestId, work, 0);
+  }
+
+  Exchange send(Member node, long requestId, Request.Work work, int lockTimeoutMillis) {
     contacted.add(node);
-    return Exchange.start(links, node, requestId, id, work);
+    return Exchange.start(
+        links, node, new Request(requestId, id, links.self(), work, lockTimeoutMillis));
   }
 
   /** For when a node has said that it holds nothing for a lone write. */

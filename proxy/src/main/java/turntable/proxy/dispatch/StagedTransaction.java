@@ -145,7 +145,11 @@ final class StagedTransaction implements Transaction {
     try {
       Reply reply =
           owner
-              .send(node, links.newId(), new Request.LockTable(target, definitionOf(table), step))
+              .send(
+                  node,
+                  links.newId(),
+                  new Request.LockTable(target, definitionOf(table), step),
+                  cancellation.lockTimeoutMillis())
               .await(cancellation, patience);
       if (reply instanceof Reply.Again) {
         return false;

@@ -100,7 +100,7 @@ final class Writing {
     if (supplies != null) {
       links.open().startSupplying(id, supplies);
     }
-    Exchange exchange = owner.send(node, id, write);
+    Exchange exchange = owner.send(node, id, write, invocation.cancellation().lockTimeoutMillis());
     Reply reply = await(owner, exchange, id, commitId);
     if (lone
         && !exchange.reply().isCompletedExceptionally()

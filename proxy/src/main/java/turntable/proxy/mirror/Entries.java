@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.HashTreePMap;
@@ -141,8 +142,10 @@ public final class Entries {
     for (EntryChange change : staged) {
       result =
           switch (change) {
-            case EntryChange.Create create -> result.put(new Item(create.entry()));
-            case EntryChange.Replace replace -> result.put(new Item(replace.entry()));
+            case EntryChange.Create create ->
+                result.put(new Item(create.entry(), UnaryOperator.identity()));
+            case EntryChange.Replace replace ->
+                result.put(new Item(replace.entry(), UnaryOperator.identity()));
             case EntryChange.Drop drop -> result.remove(drop.id());
             case EntryChange.Require _ -> result;
           };
@@ -150,7 +153,7 @@ public final class Entries {
     return result;
   }
 
-  Entries updated(EntryUpdates updates) {
+  Entries updated(EntryUpdates updates, UnaryOperator<List<Definition.TableColumn>> share) {
     Entries result = updates.complete() ? EMPTY : this;
     for (long id : updates.dropped()) {
       result = result.remove(id);
@@ -161,7 +164,7 @@ public final class Entries {
           result.put(
               known != null && known.entry().definedAt() == entry.definedAt()
                   ? known
-                  : new Item(entry));
+                  : new Item(entry, share));
     }
     return new Entries(
         updates.definitionsAt(), result.byId, result.byName, result.dependents, result.byKind);

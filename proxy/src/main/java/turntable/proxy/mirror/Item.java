@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
 import turntable.sql.schema.Access;
@@ -20,10 +21,21 @@ public final class Item {
   private final Entry entry;
   private final @Nullable StoredObject object;
 
-  Item(Entry entry) {
+  /** {@code share} may swap a table's columns for an equal list that other tables use. */
+  Item(Entry entry, UnaryOperator<List<Definition.TableColumn>> share) {
     this.entry = entry;
-    this.object =
+    StoredObject decoded =
         entry.kind() == Entry.Kind.RECORD ? null : StoredObject.fromBytes(entry.definition());
+    this.object =
+        decoded instanceof Rel rel && rel.definition() instanceof Definition.Table table
+            ? rel.with(
+                new Definition.Table(
+                    share.apply(table.columns()),
+                    table.primaryKey(),
+                    table.uniqueKeys(),
+                    table.checks(),
+                    table.nextColumnId()))
+            : decoded;
   }
 
   public Entry entry() {

@@ -1,14 +1,18 @@
 package turntable.proxy.mirror;
 
+import com.github.benmanes.caffeine.cache.Interner;
+import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.ReadPoint;
 import turntable.net.Deadline;
 import turntable.net.Transport;
+import turntable.sql.schema.Definition;
 
 /** Keeps the entries up to date by pulling changes when a read point shows that there are some. */
 public final class Mirror {
   private final Catalog catalog;
+  private final Interner<List<Definition.TableColumn>> columns = Interner.newWeakInterner();
   private final ReentrantLock pulling = new ReentrantLock();
   private volatile Entries current = Entries.EMPTY;
 
@@ -41,7 +45,8 @@ public final class Mirror {
       if (known.definitionsAt() < position) {
         current =
             known.updated(
-                Transport.await(catalog.entriesSince(known.definitionsAt(), position, deadline)));
+                Transport.await(catalog.entriesSince(known.definitionsAt(), position, deadline)),
+                columns::intern);
       }
     } finally {
       pulling.unlock();

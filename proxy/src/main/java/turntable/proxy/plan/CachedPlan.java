@@ -11,16 +11,17 @@ import turntable.engineapi.StatementText;
 import turntable.kernel.Planner;
 import turntable.kernel.PreparedQuery;
 import turntable.kernel.Resources;
-import turntable.kernel.vector.Batches;
 import turntable.proxy.dispatch.Statement;
 import turntable.proxy.mirror.Entries;
 import turntable.proxy.mirror.Item;
 import turntable.proxy.wire.Replies.Field;
-import turntable.sql.function.ScalarFunction;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Program;
+import turntable.sql.plan.SessionValues;
 import turntable.sql.plan.Source;
+import turntable.sql.schema.Definition;
+import turntable.sql.type.SqlType;
 
 /** A bound statement, with what must hold for it to be used. Safe for several threads. */
 public final class CachedPlan {
@@ -29,6 +30,8 @@ public final class CachedPlan {
   private final Object stamp = new Object();
   private final List<Names.Lookup> lookups;
   private final boolean readsSystemView;
+  private final boolean needsProxy;
+  private final SessionValues sessionValues;
   private final List<Field> fields;
 
   /** The stamp of the entries that last agreed, which spares most statements the look-ups. */
@@ -37,7 +40,19 @@ public final class CachedPlan {
   private volatile @Nullable PreparedQuery local;
 
   /** Takes what {@code form} was bound to, and the names that served. */
-  public CachedPlan(StatementText.Form form, BoundStatement bound, Names names) {
+  public CachedPlan(StatementText.Form form, BoundStatement written, Names names) {
+    readsSystemView =
+        written.sources().stream().anyMatch(source -> source.role() == Source.Role.SYSTEM);
+    boolean readsTable =
+        written.relations().stream()
+            .anyMatch(relation -> relation.definition() instanceof Definition.Table);
+    sessionValues =
+        readsTable && !readsSystemView
+            ? SessionValues.of(written)
+            : new SessionValues(written, List.of());
+    BoundStatement bound = sessionValues.asParameters(written.parameters().size());
+    needsProxy = readsSystemView || SessionValues.needsSession(bound);
+
     statement =
         switch (form) {
           case StatementText.Plain plain -> new Statement(plain.text(), names.searchPath(), bound);
@@ -49,8 +64,6 @@ public final class CachedPlan {
     scope = names.scope();
     lookups = names.lookups();
     agreedWith = names.entries().stamp();
-    readsSystemView =
-        bound.sources().stream().anyMatch(source -> source.role() == Source.Role.SYSTEM);
     fields =
         bound.results().stream()
             .map(column ->
@@ -75,6 +88,15 @@ public final class CachedPlan {
     return stamp;
   }
 
+  /** Without those that stand for the session's values. */
+  public List<SqlType> parameters() {
+    return sessionValues.statement().parameters();
+  }
+
+  public SessionValues sessionValues() {
+    return sessionValues;
+  }
+
   public Scope scope() {
     return scope;
   }
@@ -85,7 +107,7 @@ public final class CachedPlan {
 
   /** Whether it reads the session or the system views, which no engine has. */
   public boolean needsProxy() {
-    return readsSystemView || bound().volatility() == ScalarFunction.Volatility.SESSION;
+    return needsProxy;
   }
 
   public boolean readsSystemView() {
@@ -140,10 +162,6 @@ public final class CachedPlan {
       local = query;
     }
     return query;
-  }
-
-  public static PreparedQuery prepare(BoundStatement read, Resources resources) {
-    return prepare(read, resources, _ -> Batches.ROWS);
   }
 
   private static PreparedQuery prepare(

@@ -2,8 +2,14 @@ package turntable.proxy.plan;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Interner;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import turntable.engineapi.StatementText;
+import turntable.sql.plan.BoundStatement;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Program;
+import turntable.sql.plan.Source;
 import turntable.sql.type.SqlType;
 
 /**
@@ -14,34 +20,65 @@ public final class PlanCache {
   /** {@code declared} holds the parameter types that were given, not those inferred. */
   public record Key(String text, List<SqlType> declared, Scope scope) {}
 
-  /** Estimates of a plan's size, with its rewritten and encoded forms. */
-  private static final int BYTES_PER_PLAN = 2000;
+  /**
+   * What a plan costs when its trees are shared: its text twice, its names and its result's
+   * columns.
+   */
+  private static final int BYTES_PER_PLAN = 1500;
 
-  private static final int BYTES_PER_CHARACTER = 24;
+  /** An estimate of what trees cost, with their rewritten form. */
+  private static final int TREE_BYTES_PER_CHARACTER = 50;
 
   /** Longer statements are bulk inserts, which seldom come twice. */
   private static final int MAX_TEXT_LENGTH = 1 << 16;
 
-  private final Cache<Key, CachedPlan> plans;
+  private record Weighed(CachedPlan plan, int bytes) {}
+
+  private final Cache<Key, Weighed> plans;
+  private final Interner<Program<Plan>> programs = Interner.newWeakInterner();
+  private final Interner<List<Source>> sources = Interner.newWeakInterner();
+  private final Interner<List<BoundStatement.ResultColumn>> results = Interner.newWeakInterner();
 
   public PlanCache(long maxBytes) {
     plans =
         Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumWeight(maxBytes)
-            .weigher((Key key, CachedPlan _) ->
-                BYTES_PER_PLAN + BYTES_PER_CHARACTER * key.text().length())
+            .weigher((Key _, Weighed entry) -> entry.bytes())
             .build();
+  }
+
+  public static boolean admits(String text) {
+    return text.length() <= MAX_TEXT_LENGTH;
   }
 
   /** A plan that may be stale. */
   public @Nullable CachedPlan find(Key key) {
-    return plans.getIfPresent(key);
+    Weighed entry = plans.getIfPresent(key);
+    return entry == null ? null : entry.plan();
   }
 
-  public void put(Key key, CachedPlan plan) {
-    if (key.text().length() <= MAX_TEXT_LENGTH) {
-      plans.put(key, plan);
-    }
+  /**
+   * Caches a statement. Its trees name tables only by slot, so it shares them with the same
+   * statement on similar tables.
+   */
+  @SuppressWarnings(
+      "ReferenceEquality") // Getting the same instance back says that it is the first.
+  public CachedPlan add(Key key, BoundStatement bound, Names names) {
+    Program<Plan> program = programs.intern(bound.program());
+    BoundStatement shared =
+        new BoundStatement(
+            program,
+            sources.intern(bound.sources()),
+            bound.relations(),
+            bound.dependencies(),
+            bound.parameters(),
+            results.intern(bound.results()),
+            bound.volatility(),
+            bound.uses());
+    CachedPlan plan = new CachedPlan(new StatementText.Plain(key.text()), shared, names);
+    int perCharacter = program == bound.program() ? TREE_BYTES_PER_CHARACTER : 2;
+    plans.put(key, new Weighed(plan, BYTES_PER_PLAN + perCharacter * key.text().length()));
+    return plan;
   }
 }

@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
 import turntable.net.Deadline;
-import turntable.proxy.dispatch.Cancellation;
 import turntable.proxy.wire.Connection;
 import turntable.proxy.wire.ConnectionEnded;
 import turntable.proxy.wire.Message;
@@ -23,6 +22,9 @@ final class Conversation {
 
   private boolean idle = true;
 
+  /** A Parse or Bind stays in memory until its Execute. */
+  private boolean finishedStatement;
+
   Conversation(Session session) {
     this.session = session;
     this.connection = session.connection();
@@ -37,6 +39,7 @@ final class Conversation {
     for (Message message = next(); message.type() != 'X'; message = next()) {
       char type = message.type();
       skipping &= type != 'S';
+      finishedStatement = skipping || (type != 'P' && type != 'B' && type != 'D');
       if (skipping) {
         continue;
       }
@@ -61,6 +64,9 @@ final class Conversation {
   }
 
   private Message next() {
+    if (finishedStatement) {
+      connection.release();
+    }
     boolean inBlock = session.transaction().inBlock();
     long millis = idle ? session.settings().values().idleMillis(inBlock) : 0;
     if (millis > 0 && !connection.await(Deadline.after(Duration.ofMillis(millis)))) {
@@ -119,7 +125,7 @@ final class Conversation {
   }
 
   private String runWhole(Prepared statement, Call call) {
-    session.startRunning(new Cancellation());
+    session.startRunning(session.newCancellation());
     try (Answer answer = statements.execute(statement, call)) {
       if (answer.fields() != null) {
         session.replies().rowDescription(answer.fields());

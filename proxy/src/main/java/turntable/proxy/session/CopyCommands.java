@@ -1,5 +1,7 @@
 package turntable.proxy.session;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import turntable.catalog.api.Entry;
 import turntable.engineapi.StatementText;
@@ -52,7 +54,7 @@ final class CopyCommands {
     CopyIn rows =
         new CopyIn(
             session.connection(), table.name(), columns, options, new StatementContext(session));
-    return queries.write(insert, call, rows, false);
+    return queries.write(insert, new Call(List.of(), null, call.last()), rows, false);
   }
 
   long unload(Statement.CopyTo copy, Call call) {
@@ -71,7 +73,7 @@ final class CopyCommands {
             .with('H', "Try the COPY (SELECT ...) TO variant.");
       }
     }
-    List<String> names = query.plan().fields().stream().map(Field::name).toList();
+    List<String> names = requireNonNull(query.fields()).stream().map(Field::name).toList();
     CopyOptions options = CopyOptions.of(copy.options(), false, names);
     try (Answer answer =
         queries.run(query, new Call(List.of(), List.of(options.binary()), call.last()))) {

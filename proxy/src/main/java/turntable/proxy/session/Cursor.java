@@ -4,19 +4,18 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.proxy.dispatch.Result.Chunk;
+import turntable.proxy.wire.MemoryBudget;
 import turntable.sql.SqlException;
-import turntable.sql.SqlState;
 
 /**
  * A position in an answer. One that scrolls or is held keeps its rows; any other only streams them.
  */
 final class Cursor {
-  /** Kept rows are in the proxy's memory. */
-  private static final long MAX_KEPT_BYTES = 256 << 20;
 
   private static final int ROW_OVERHEAD_BYTES = 48;
 
   private final Answer answer;
+  private final MemoryBudget memory;
   private final boolean held;
   private final boolean keeps;
   private final List<Chunk> kept = new ArrayList<>();
@@ -30,7 +29,8 @@ final class Cursor {
 
   private boolean afterLast;
 
-  Cursor(Answer answer, boolean scroll, boolean held) {
+  Cursor(Answer answer, boolean scroll, boolean held, MemoryBudget memory) {
+    this.memory = memory;
     this.answer = answer;
     this.held = held;
     this.keeps = scroll || held;
@@ -80,6 +80,9 @@ final class Cursor {
 
   void close() {
     answer.close();
+    kept.clear();
+    memory.giveBack(keptBytes);
+    keptBytes = 0;
   }
 
   private boolean keepNext() {
@@ -87,14 +90,9 @@ final class Cursor {
     if (row == null) {
       return false;
     }
-    keptBytes += row.dataRows().length + ROW_OVERHEAD_BYTES;
-    if (keptBytes > MAX_KEPT_BYTES) {
-      throw new SqlException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "a SCROLL or WITH HOLD cursor can keep at most "
-              + (MAX_KEPT_BYTES >> 20)
-              + " MB of rows");
-    }
+    long bytes = (long) row.dataRows().length + ROW_OVERHEAD_BYTES;
+    memory.take(bytes, "the rows of this cursor");
+    keptBytes += bytes;
     return kept.add(row);
   }
 }

@@ -58,7 +58,11 @@ final class CursorCommands {
     Portal portal =
         new Portal(query, call.parameters(), List.of(declare.binary()), session.cancellation());
     portal.started(
-        new Cursor(queries.run(query, portal.call(false)), declare.scroll(), declare.hold()));
+        new Cursor(
+            queries.run(query, portal.call(false)),
+            declare.scroll(),
+            declare.hold(),
+            session.services().memory()));
     session.portals().put(declare.name(), portal);
     return Answer.done("DECLARE CURSOR");
   }
@@ -66,7 +70,9 @@ final class CursorCommands {
   private Answer fetch(Statement.Fetch fetch, Call call) {
     Portal portal = session.portals().get(fetch.name(), "cursor");
     if (portal.cursor() == null && portal.statement() instanceof Planned query) {
-      portal.started(new Cursor(queries.run(query, portal.call(false)), false, false));
+      portal.started(
+          new Cursor(
+              queries.run(query, portal.call(false)), false, false, session.services().memory()));
     }
     Cursor cursor = portal.cursor();
     List<Field> stored = cursor == null ? null : cursor.answer().fields();

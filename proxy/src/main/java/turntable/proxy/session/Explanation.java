@@ -55,7 +55,8 @@ final class Explanation {
     } else {
       throw SqlException.unsupported("EXPLAIN of a statement that is not a query or a write");
     }
-    describe(queries.authorize(statement, call.last()), statement.arguments(parameters));
+    Confirmed confirmed = queries.authorize(statement, call.last());
+    describe(confirmed, queries.arguments(statement, confirmed, parameters));
     if (analyze) {
       measure(statement, new Call(parameters, null, call.last()));
     }

@@ -3,7 +3,6 @@ package turntable.proxy.session;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import turntable.proxy.dispatch.Cancellation;
 import turntable.proxy.wire.Message;
 import turntable.proxy.wire.Replies;
 import turntable.proxy.wire.Replies.Field;
@@ -64,7 +63,7 @@ final class ExtendedQuery {
     }
     session
         .portals()
-        .put(portalName, new Portal(statement, parameters, formats, new Cancellation()));
+        .put(portalName, new Portal(statement, parameters, formats, session.newCancellation()));
     replies.bindComplete();
   }
 
@@ -94,9 +93,10 @@ final class ExtendedQuery {
   }
 
   void execute(Message message) {
-    Portal portal = session.portals().get(message.readString(), "portal");
+    String name = message.readString();
     int limit = message.readInt();
     message.requireEnd();
+    Portal portal = session.portals().get(name, "portal");
     if (portal.statement() instanceof Prepared.Empty) {
       replies.emptyQuery();
       return;
@@ -110,7 +110,11 @@ final class ExtendedQuery {
       Cursor cursor = portal.cursor();
       if (cursor == null) {
         cursor =
-            new Cursor(statements.execute(portal.statement(), portal.call(last)), false, false);
+            new Cursor(
+                statements.execute(portal.statement(), portal.call(last)),
+                false,
+                false,
+                session.services().memory());
         portal.started(cursor);
       } else if (cursor.answer().fields() == null) {
         throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "portal cannot be run");

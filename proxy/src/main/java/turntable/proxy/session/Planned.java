@@ -1,9 +1,11 @@
 package turntable.proxy.session;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import turntable.engineapi.StatementText;
 import turntable.proxy.plan.CachedPlan;
+import turntable.proxy.plan.PlanCache;
 import turntable.proxy.wire.Replies.Field;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -27,7 +29,14 @@ final class Planned implements Prepared {
   private final String text;
   private Recipe recipe;
   private List<@Nullable Object> literals;
-  private CachedPlan plan;
+  private List<SqlType> boundParameters;
+  private @Nullable List<Field> fields;
+
+  /**
+   * Null between runs, so that thousands of sessions do not pin plans that the cache has let go.
+   */
+  private @Nullable CachedPlan plan;
+
   private boolean described;
 
   /**
@@ -39,6 +48,8 @@ final class Planned implements Prepared {
     this.recipe = recipe;
     this.literals = literals;
     this.plan = plan;
+    this.boundParameters = plan.parameters();
+    this.fields = plan.writes() && plan.fields().isEmpty() ? null : plan.fields();
   }
 
   @Override
@@ -48,15 +59,30 @@ final class Planned implements Prepared {
 
   @Override
   public List<SqlType> parameters() {
-    return literals.isEmpty() ? plan.bound().parameters() : List.of();
+    return literals.isEmpty() ? boundParameters : List.of();
   }
 
   Recipe recipe() {
     return recipe;
   }
 
-  CachedPlan plan() {
+  @Nullable CachedPlan plan() {
     return plan;
+  }
+
+  /** Takes a plan of the same recipe, unless its parameters have other types. */
+  boolean adopt(CachedPlan fresh) {
+    boolean fits = fresh.parameters().equals(boundParameters);
+    if (fits) {
+      become(new Planned(text, recipe, literals, fresh));
+    }
+    return fits;
+  }
+
+  void releasePlan() {
+    if (recipe.form() instanceof StatementText.Plain(String cached) && PlanCache.admits(cached)) {
+      plan = null;
+    }
   }
 
   boolean hasLiterals() {
@@ -65,7 +91,7 @@ final class Planned implements Prepared {
 
   /** Null for a write that returns no rows. */
   @Nullable List<Field> fields() {
-    return plan.writes() && plan.bound().results().isEmpty() ? null : plan.fields();
+    return fields;
   }
 
   List<@Nullable Object> arguments(List<@Nullable Object> parameters) {
@@ -82,7 +108,7 @@ final class Planned implements Prepared {
   }
 
   void become(Planned fresh) {
-    if (described && !shape(fresh.plan).equals(shape(plan))) {
+    if (described && !Objects.equals(fresh.fields, fields) && !fresh.shape().equals(shape())) {
       // pgJDBC and asyncpg prepare the statement again when they see this routine's name.
       throw new SqlException(
               SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type")
@@ -91,9 +117,13 @@ final class Planned implements Prepared {
     recipe = fresh.recipe;
     literals = fresh.literals;
     plan = fresh.plan;
+    boundParameters = fresh.boundParameters;
+    fields = fresh.fields;
   }
 
-  private static List<Field> shape(CachedPlan plan) {
-    return plan.fields().stream().map(field -> Field.of(field.name(), field.type())).toList();
+  private List<Field> shape() {
+    return fields == null
+        ? List.of()
+        : fields.stream().map(field -> Field.of(field.name(), field.type())).toList();
   }
 }

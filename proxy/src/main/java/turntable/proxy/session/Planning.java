@@ -1,5 +1,7 @@
 package turntable.proxy.session;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +51,9 @@ final class Planning {
   @Nullable Planned find(String text, List<SqlType> declared) {
     CachedPlan plan = cache.find(new PlanCache.Key(text, declared, session.scope()));
     if (plan != null) {
-      return new Planned(text, Recipe.of(text, declared), List.of(), plan);
+      // Every session that prepares it then shares one copy of the text.
+      String shared = plan.statement().text();
+      return new Planned(shared, Recipe.of(shared, declared), List.of(), plan);
     }
     return declared.isEmpty() ? byShape(text) : null;
   }
@@ -63,7 +67,7 @@ final class Planning {
       }
       Recipe recipe = Recipe.of(shape.key().text(), shape.key().types());
       CachedPlan plan = bind(recipe, null, transaction.entries());
-      List<Object> values = shape.values(plan.bound().parameters(), new StatementContext(session));
+      List<Object> values = shape.values(plan.parameters(), new StatementContext(session));
       return values == null
           ? null
           : new Planned(text, recipe, Collections.unmodifiableList(values), plan);
@@ -105,11 +109,7 @@ final class Planning {
     Reusable earlier = reusable;
     reusable = null;
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
-      if (!statement.plan().scope().equals(session.scope())
-          || !statement.plan().agreesWith(transaction.entries())) {
-        rebind(statement);
-      }
-      CachedPlan plan = statement.plan();
+      CachedPlan plan = current(statement);
       Runner runner = transaction.runner(plan.writes(), last);
       if (earlier != null
           && earlier.confirmed().plan().equals(plan)
@@ -129,8 +129,25 @@ final class Planning {
     throw Errors.definitionChanged();
   }
 
+  /** The statement's plan under the newest entries heard of. */
+  private CachedPlan current(Planned statement) {
+    CachedPlan held = statement.plan();
+    if (held == null
+        || !held.scope().equals(session.scope())
+        || !held.agreesWith(transaction.entries())) {
+      CachedPlan cached = cached(statement.recipe(), transaction.entries());
+      if (cached == null || !statement.adopt(cached)) {
+        rebind(statement);
+      }
+    }
+    return requireNonNull(statement.plan());
+  }
+
   private void rebind(Planned statement) {
     Planned fresh = statement.hasLiterals() ? byShape(statement.text()) : null;
+    if (fresh != null && statement.adopt(requireNonNull(fresh.plan()))) {
+      return;
+    }
     if (fresh == null) {
       fresh =
           plan(
@@ -162,12 +179,8 @@ final class Planning {
   }
 
   private CachedPlan bind(Recipe recipe, Statement.@Nullable Plannable tree, Entries entries) {
-    PlanCache.Key key =
-        recipe.form() instanceof StatementText.Plain(String text) && recipe.aliases().isEmpty()
-            ? new PlanCache.Key(text, recipe.declared(), session.scope())
-            : null;
-    CachedPlan cached = key == null ? null : cache.find(key);
-    if (cached != null && cached.agreesWith(entries)) {
+    CachedPlan cached = cached(recipe, entries);
+    if (cached != null) {
       return cached;
     }
     Names names = session.names(entries, recipe.aliases());
@@ -189,10 +202,21 @@ final class Planning {
                   names,
                   recipe.declared());
         };
-    CachedPlan plan = new CachedPlan(recipe.form(), bound, names);
-    if (key != null) {
-      cache.put(key, plan);
-    }
-    return plan;
+    PlanCache.Key key = key(recipe);
+    return key == null ? new CachedPlan(recipe.form(), bound, names) : cache.add(key, bound, names);
+  }
+
+  private @Nullable CachedPlan cached(Recipe recipe, Entries entries) {
+    PlanCache.Key key = key(recipe);
+    CachedPlan plan = key == null ? null : cache.find(key);
+    return plan != null && plan.agreesWith(entries) ? plan : null;
+  }
+
+  private PlanCache.@Nullable Key key(Recipe recipe) {
+    return recipe.form() instanceof StatementText.Plain(String text)
+            && recipe.aliases().isEmpty()
+            && PlanCache.admits(text)
+        ? new PlanCache.Key(text, recipe.declared(), session.scope())
+        : null;
   }
 }

@@ -22,6 +22,7 @@ import turntable.proxy.wire.Replies.Field;
 import turntable.sql.SqlException;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Program;
+import turntable.sql.plan.SessionValues;
 
 /**
  * Runs queries and writes: on an engine, or here if they read no stored table or need the session.
@@ -64,7 +65,8 @@ final class Queries {
       boolean replacing) {
     Confirmed confirmed = authorize(statement, call.last());
     requireWritable(confirmed.plan());
-    Invocation invocation = invocation(statement.arguments(call.parameters()), List.of(), supplied);
+    Invocation invocation =
+        invocation(arguments(statement, confirmed, call.parameters()), List.of(), supplied);
     ReadPoint point = requireNonNull(confirmed.point());
     if (replacing) {
       return session.transaction().work().rewrite(confirmed.plan().statement(), invocation, point);
@@ -77,8 +79,19 @@ final class Queries {
   /** Confirms the plan, and checks that the current role may run it. */
   Confirmed authorize(Planned statement, boolean last) {
     Confirmed confirmed = planning.confirm(statement, last);
+    statement.releasePlan();
     session.roles().rights(confirmed.entries()).requireAll(confirmed.plan().bound().uses());
     return confirmed;
+  }
+
+  /** The values of all the plan's parameters. */
+  List<@Nullable Object> arguments(
+      Planned statement, Confirmed confirmed, List<@Nullable Object> parameters) {
+    SessionValues values = confirmed.plan().sessionValues();
+    List<@Nullable Object> own = statement.arguments(parameters);
+    return values.calls().isEmpty()
+        ? own
+        : new StatementContext(session, confirmed.entries()).withSessionValues(own, values);
   }
 
   boolean runsHere(CachedPlan plan) {
@@ -107,7 +120,7 @@ final class Queries {
     CachedPlan plan = confirmed.plan();
     List<Field> described = statement.fields();
     List<Field> fields = described == null ? null : Call.inFormats(described, call.binary());
-    List<@Nullable Object> arguments = statement.arguments(call.parameters());
+    List<@Nullable Object> arguments = arguments(statement, confirmed, call.parameters());
     if (runsHere(plan)) {
       return new Answer(
           fields,

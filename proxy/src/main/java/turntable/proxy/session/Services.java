@@ -15,6 +15,7 @@ import turntable.proxy.plan.PlanCache;
 import turntable.proxy.plan.ResultCache;
 import turntable.proxy.spi.Procedure;
 import turntable.proxy.spi.SystemCatalog;
+import turntable.proxy.wire.MemoryBudget;
 
 /** What all the sessions of one proxy share. */
 public record Services(
@@ -27,6 +28,7 @@ public record Services(
     ResultCache results,
     SystemCatalog system,
     Resources kernel,
+    MemoryBudget memory,
     Sessions sessions,
     Numbers entryIds,
     Map<String, Procedure> procedures,

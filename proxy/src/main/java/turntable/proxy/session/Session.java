@@ -25,6 +25,7 @@ import turntable.proxy.wire.Replies;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.schema.Relation;
+import turntable.sql.type.Texts;
 
 /** One client's state. */
 final class Session {
@@ -223,6 +224,10 @@ final class Session {
     }
   }
 
+  Cancellation newCancellation() {
+    return new Cancellation(settings.values().lockMillis());
+  }
+
   Cancellation cancellation() {
     return requireNonNull(running);
   }
@@ -265,7 +270,7 @@ final class Session {
 
   /** From any thread, so its parts may be from slightly different moments. */
   Activity describe() {
-    String text = query;
+    String text = shown(query);
     String shown =
         switch (state) {
           case ACTIVE -> "active";
@@ -286,7 +291,7 @@ final class Session {
         transaction.startTime(),
         statementTime,
         shown,
-        text.substring(0, Math.min(text.length(), MAX_SHOWN_QUERY_LENGTH)));
+        text);
   }
 
   void close() {
@@ -294,6 +299,13 @@ final class Session {
     transaction.rollback();
     portals.closeAll();
     temporary.discard();
+  }
+
+  /** Whatever follows the word might be a secret. */
+  private static String shown(String query) {
+    String start = query.substring(0, Math.min(query.length(), MAX_SHOWN_QUERY_LENGTH));
+    int password = Texts.lower(start).indexOf("password");
+    return password < 0 ? start : start.substring(0, password + "password".length()) + " ...";
   }
 
   private static SqlException cancelled(String cause) {

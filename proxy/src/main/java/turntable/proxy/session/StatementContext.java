@@ -3,15 +3,21 @@ package turntable.proxy.session;
 import static java.util.Objects.requireNonNull;
 
 import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import turntable.kernel.Planner;
 import turntable.kernel.vector.BatchStream;
+import turntable.kernel.vector.Batches;
 import turntable.net.Transport;
 import turntable.proxy.mirror.Entries;
-import turntable.proxy.plan.CachedPlan;
 import turntable.proxy.spi.SessionInfo;
 import turntable.sql.bind.Binder;
 import turntable.sql.plan.BoundStatement;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Program;
+import turntable.sql.plan.SessionValues;
 import turntable.sql.syntax.Expression;
 import turntable.sql.type.Environment;
 import turntable.sql.type.SqlType;
@@ -85,15 +91,26 @@ final class StatementContext implements Environment {
   /** The one value of a query that reads no relation. */
   @Nullable Object evaluate(BoundStatement query) {
     session.roles().rights(session.transaction().entries()).requireAll(query.uses());
+    return firstRow(((Program.Read<Plan>) query.program()).query(), List.of())[0];
+  }
+
+  /** The given arguments, then the session's values that a plan takes as its last parameters. */
+  List<@Nullable Object> withSessionValues(List<@Nullable Object> arguments, SessionValues values) {
+    List<@Nullable Object> all = new ArrayList<>(arguments);
+    all.addAll(Arrays.asList(firstRow(values.row(), arguments)));
+    return all;
+  }
+
+  private @Nullable Object[] firstRow(Plan plan, List<@Nullable Object> arguments) {
     try (BatchStream rows =
-        CachedPlan.prepare(query, session.services().kernel())
+        Planner.prepare(plan, List.of(), _ -> 0, session.services().kernel())
             .open(
                 slot -> {
                   throw new IllegalArgumentException("slot " + slot);
                 },
-                List.of(),
+                arguments,
                 this)) {
-      return requireNonNull(rows.next()).columns()[0].get(0);
+      return Batches.row(requireNonNull(rows.next()), 0);
     }
   }
 }

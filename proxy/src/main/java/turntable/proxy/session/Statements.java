@@ -3,6 +3,7 @@ package turntable.proxy.session;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import turntable.proxy.plan.PlanCache;
 import turntable.proxy.wire.Replies.Field;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -17,6 +18,9 @@ import turntable.sql.type.SqlType;
  * Prepares, describes and runs every kind of statement, by handing it to the class for its family.
  */
 final class Statements {
+  /** An estimate of what a token comes to as a tree, a plan and a rewritten text. */
+  private static final int BYTES_PER_TOKEN = 100;
+
   private final Session session;
   private final TransactionState transaction;
   private final Planning planning;
@@ -41,7 +45,7 @@ final class Statements {
     if (cached != null) {
       return List.of(() -> withoutParameters(cached));
     }
-    List<Sourced<Statement>> script = Parser.parse(text, session.services().settings().database());
+    List<Sourced<Statement>> script = parse(text);
     return script.stream()
         .<Supplier<Prepared>>map(each ->
             () ->
@@ -56,8 +60,7 @@ final class Statements {
   Prepared prepare(String text, List<SqlType> declared) {
     Prepared prepared = transaction.failed() ? null : planning.find(text, declared);
     if (prepared == null) {
-      List<Sourced<Statement>> script =
-          Parser.parse(text, session.services().settings().database());
+      List<Sourced<Statement>> script = parse(text);
       if (script.size() > 1) {
         throw new SqlException(
             SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
@@ -142,6 +145,20 @@ final class Statements {
       case SchemaChange change -> schema.change(change, types, call);
       case AccessChange change -> schema.change(change, call);
     };
+  }
+
+  /**
+   * Each space or sign is counted as a token, which needs no lexer and spares long plain values.
+   */
+  private List<Sourced<Statement>> parse(String text) {
+    if (!PlanCache.admits(text)) {
+      long tokens =
+          text.chars().filter(c -> c <= Byte.MAX_VALUE && !Character.isLetterOrDigit(c)).count();
+      session
+          .connection()
+          .reserve(tokens * BYTES_PER_TOKEN, "a statement of " + text.length() + " characters");
+    }
+    return Parser.parse(text, session.services().settings().database());
   }
 
   private Prepared prepareOneOfMany(Sourced<Statement> statement) {

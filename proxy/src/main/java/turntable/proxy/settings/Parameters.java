@@ -103,7 +103,11 @@ final class Parameters {
             "The schemas tried for a bare name."),
         plain(Settings.ROLE, "none", ANY, "The role whose rights count."),
         plain(Settings.STATEMENT_TIMEOUT, "0", DURATION, "Cancels a statement that runs longer."),
-        plain(Settings.LOCK_TIMEOUT, "0", only(DURATION, "0"), ONE_VALUE),
+        plain(
+            Settings.LOCK_TIMEOUT,
+            "0",
+            DURATION,
+            "Cancels a statement that waits longer for one lock."),
         plain(
             Settings.IDLE_IN_TRANSACTION_TIMEOUT,
             "0",

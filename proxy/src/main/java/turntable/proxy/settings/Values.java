@@ -20,6 +20,7 @@ public final class Values {
   private final boolean resultCache;
   private final long statementMillis;
   private final long idleMillis;
+  private final int lockMillis;
   private final long idleInTransactionMillis;
 
   Values(Map<String, String> changed) {
@@ -30,6 +31,7 @@ public final class Values {
     forcedEngine = engine.equals("auto") ? null : Engine.valueOf(engine.toUpperCase(Locale.ROOT));
     resultCache = isOn(Settings.RESULT_CACHE);
     statementMillis = millis(Settings.STATEMENT_TIMEOUT);
+    lockMillis = (int) millis(Settings.LOCK_TIMEOUT);
     idleMillis = millis(Settings.IDLE_TIMEOUT);
     idleInTransactionMillis = millis(Settings.IDLE_IN_TRANSACTION_TIMEOUT);
   }
@@ -59,6 +61,11 @@ public final class Values {
   /** Zero for no limit. */
   public long idleMillis(boolean inTransaction) {
     return inTransaction ? idleInTransactionMillis : idleMillis;
+  }
+
+  /** Zero for no limit. */
+  public int lockMillis() {
+    return lockMillis;
   }
 
   /** The value of a setting that is known to exist, by its name in lower case. */

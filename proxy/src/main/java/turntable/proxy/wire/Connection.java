@@ -34,6 +34,7 @@ public final class Connection {
   private static final int MESSAGE_OVERHEAD_BYTES = 96;
 
   private final Channel channel;
+  private final MemoryBudget budget;
   private final @Nullable SslContext tls;
 
   private final Queue<Message> inbox = new ConcurrentLinkedQueue<>();
@@ -47,6 +48,9 @@ public final class Connection {
 
   private long taken;
 
+  /** What the message last taken holds of the budget. */
+  private long reserved;
+
   /** Written by the network thread alone. */
   private volatile long received;
 
@@ -58,7 +62,9 @@ public final class Connection {
   /** Why no message will follow those that are queued. */
   private volatile @Nullable ConnectionEnded end;
 
-  Connection(Channel channel, @Nullable SslContext tls, Consumer<Connection> serve) {
+  Connection(
+      Channel channel, @Nullable SslContext tls, MemoryBudget budget, Consumer<Connection> serve) {
+    this.budget = budget;
     this.channel = channel;
     this.tls = tls;
     this.server = Thread.ofVirtual().name("session").unstarted(() -> serve.accept(this));
@@ -124,10 +130,23 @@ public final class Connection {
     Message next = peek();
     inbox.remove();
     taken++;
+    reserved += next.reserved();
     if (queuedBytes.addAndGet(-cost(next)) < MAX_QUEUED_BYTES / 2 && paused) {
       channel.eventLoop().execute(this::throttle);
     }
     return next;
+  }
+
+  /** Takes more of the budget for the message in hand. */
+  public void reserve(long bytes, String purpose) {
+    budget.take(bytes, purpose);
+    reserved += bytes;
+  }
+
+  /** Says that the messages taken so far have been dealt with. */
+  public void release() {
+    budget.giveBack(reserved);
+    reserved = 0;
   }
 
   /** From any thread: drops what is queued and makes the serving thread's next wait fail. */
@@ -144,6 +163,12 @@ public final class Connection {
 
   /** Sends what is buffered, as far as the socket takes it, and closes. */
   public void close() {
+    if (channel.eventLoop().isShuttingDown()) {
+      return;
+    }
+    release();
+    finish(new ConnectionEnded(null));
+    channel.eventLoop().execute(() -> inbox.forEach(unread -> budget.giveBack(unread.reserved())));
     var _ = channel.writeAndFlush(replies.drain()).addListener(ChannelFutureListener.CLOSE);
     if (!channel.isWritable()) {
       var _ = channel.close();
@@ -191,11 +216,11 @@ public final class Connection {
   }
 
   private static int cost(Message message) {
-    return message.body().length + MESSAGE_OVERHEAD_BYTES;
+    return message.length() + MESSAGE_OVERHEAD_BYTES;
   }
 
   private final class Receiver extends ChannelInboundHandlerAdapter {
-    private final Framer framer = new Framer();
+    private final Framer framer = new Framer(budget);
     private final Set<Integer> negotiated = new HashSet<>();
     private long count;
     private boolean started;
@@ -206,14 +231,7 @@ public final class Connection {
       ByteBuf bytes = (ByteBuf) input;
       try {
         Message message;
-        while (end == null
-            && (message =
-                    framer.next(
-                        bytes,
-                        authenticated
-                            ? Framer.MAX_MESSAGE_BYTES
-                            : Framer.MAX_UNAUTHENTICATED_BYTES))
-                != null) {
+        while (end == null && (message = framer.next(bytes, authenticated)) != null) {
           if (started || !negotiate(message, bytes)) {
             enqueue(message);
           }
@@ -236,8 +254,7 @@ public final class Connection {
 
     /** Answers a request for encryption, and says whether the message was one. */
     private boolean negotiate(Message message, ByteBuf following) {
-      int code =
-          message.body().length == Integer.BYTES ? ByteBuffer.wrap(message.body()).getInt() : 0;
+      int code = message.length() == Integer.BYTES ? ByteBuffer.wrap(message.body()).getInt() : 0;
       if ((code != SSL_REQUEST && code != GSS_REQUEST) || !negotiated.add(code)) {
         started = true;
         framer.expectTypes();
@@ -268,6 +285,7 @@ public final class Connection {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
+      framer.close();
       finish(new ConnectionEnded(null));
       if (!saidGoodbye) {
         onClose.run();

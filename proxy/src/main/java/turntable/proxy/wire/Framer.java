@@ -1,32 +1,39 @@
 package turntable.proxy.wire;
 
-import static java.util.Objects.requireNonNull;
-
 import io.netty.buffer.ByteBuf;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 
 /**
- * Cuts a client's bytes into messages. Memory follows the bytes that arrive, not the lengths
- * claimed.
+ * Cuts a client's bytes into messages. One that is too large is refused from its length, and its
+ * bytes are skipped.
  */
 final class Framer {
-  /** Room for a statement or parameter far larger than tools send, yet many fit a heap. */
-  static final int MAX_MESSAGE_BYTES = 128 << 20;
+  /** Room for a statement or parameter far larger than tools send. */
+  private static final int MAX_MESSAGE_BYTES = 128 << 20;
 
   /** PostgreSQL's limit on what a stranger may send. */
-  static final int MAX_UNAUTHENTICATED_BYTES = 10_000;
+  private static final int MAX_UNAUTHENTICATED_BYTES = 10_000;
 
-  private static final int FIRST_ALLOCATION_BYTES = 1 << 17;
+  /** Smaller messages are not worth counting against the budget. */
+  private static final int MAX_FREE_BYTES = 1 << 18;
 
+  /** How many copies of a message may exist while it is worked on. */
+  private static final int COPIES = 6;
+
+  private final MemoryBudget budget;
   private boolean typed;
   private int headerBytes;
   private char type = Message.STARTUP;
   private int length;
-  private byte @Nullable [] body;
   private int filled;
+  private int skipping;
+  private @Nullable Message partial;
+
+  Framer(MemoryBudget budget) {
+    this.budget = budget;
+  }
 
   /** From now on each message starts with a type byte. */
   void expectTypes() {
@@ -34,30 +41,56 @@ final class Framer {
   }
 
   /** The next whole message, or null once the input is used up. */
-  @Nullable Message next(ByteBuf in, int maxBytes) {
-    if (body == null && !readHeader(in, maxBytes)) {
-      return null;
+  @Nullable Message next(ByteBuf in, boolean authenticated) {
+    int skipped = Math.min(skipping, in.readableBytes());
+    in.skipBytes(skipped);
+    skipping -= skipped;
+    Message message = partial;
+    if (message == null) {
+      if (!readHeader(in)) {
+        return null;
+      }
+      if (length < 0 || (!authenticated && length > MAX_UNAUTHENTICATED_BYTES)) {
+        throw Message.violation("invalid message length");
+      }
+      try {
+        message = new Message(type, reserve(), length);
+      } catch (SqlException refusal) {
+        skipping = length;
+        return new Message(type, refusal);
+      }
     }
-    byte[] bytes = requireNonNull(body);
     int count = Math.min(in.readableBytes(), length - filled);
-    if (filled + count > bytes.length) {
-      bytes = Arrays.copyOf(bytes, Math.min(length, 2 * (filled + count)));
-    }
-    in.readBytes(bytes, filled, count);
-    filled += count;
-    if (filled < length) {
-      body = bytes;
-      return null;
-    }
-    body = null;
-    headerBytes = 0;
-    length = 0;
-    filled = 0;
-    return new Message(type, bytes);
+    in.readBytes(message.body(), filled, count);
+    boolean whole = filled + count == length;
+    filled = whole ? 0 : filled + count;
+    partial = whole ? null : message;
+    return whole ? message : null;
   }
 
-  private boolean readHeader(ByteBuf in, int maxBytes) {
-    while (headerBytes < Integer.BYTES + (typed ? 1 : 0)) {
+  void close() {
+    if (partial != null) {
+      budget.giveBack(partial.reserved());
+    }
+    partial = null;
+  }
+
+  private long reserve() {
+    if (length > MAX_MESSAGE_BYTES) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a message can have at most " + (MAX_MESSAGE_BYTES >> 20) + " MB");
+    }
+    if (length <= MAX_FREE_BYTES) {
+      return 0;
+    }
+    long bytes = (long) length * COPIES;
+    budget.take(bytes, "a message of " + length + " bytes");
+    return bytes;
+  }
+
+  private boolean readHeader(ByteBuf in) {
+    for (; headerBytes < Integer.BYTES + (typed ? 1 : 0); headerBytes++) {
       if (!in.isReadable()) {
         return false;
       }
@@ -67,18 +100,9 @@ final class Framer {
       } else {
         length = length << Byte.SIZE | next;
       }
-      headerBytes++;
     }
-    if (length < Integer.BYTES) {
-      throw Message.violation("invalid message length");
-    }
-    length -= Integer.BYTES;
-    if (length > maxBytes) {
-      throw new SqlException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "a message of " + length + " bytes is over the limit of " + maxBytes);
-    }
-    body = new byte[Math.min(length, FIRST_ALLOCATION_BYTES)];
+    headerBytes = 0;
+    length = length < 0 ? -1 : length - Integer.BYTES;
     return true;
   }
 }

@@ -30,7 +30,7 @@ public final class Listener implements AutoCloseable {
   private final ChannelGroup ports = new DefaultChannelGroup(loops.next());
   private final ServerBootstrap bootstrap;
 
-  public Listener(@Nullable SslContext tls, Consumer<Connection> serve) {
+  public Listener(@Nullable SslContext tls, MemoryBudget budget, Consumer<Connection> serve) {
     bootstrap =
         new ServerBootstrap()
             .group(loops)
@@ -44,7 +44,7 @@ public final class Listener implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    new Connection(channel, tls, serve).start();
+                    new Connection(channel, tls, budget, serve).start();
                   }
                 });
   }

@@ -12,10 +12,34 @@ public final class Message {
 
   private final char type;
   private final ByteBuffer body;
+  private final long reserved;
+  private final @Nullable SqlException refusal;
 
-  Message(char type, byte[] body) {
+  /**
+   * A message whose body is still to be filled, and which holds {@code reserved} bytes of the
+   * budget.
+   */
+  Message(char type, long reserved, int length) {
     this.type = type;
-    this.body = ByteBuffer.wrap(body);
+    this.body = ByteBuffer.allocate(length);
+    this.reserved = reserved;
+    this.refusal = null;
+  }
+
+  /** Stands in for a message that was too large. Reading it throws. */
+  Message(char type, SqlException refusal) {
+    this.type = type;
+    this.body = ByteBuffer.allocate(0);
+    this.reserved = 0;
+    this.refusal = refusal;
+  }
+
+  long reserved() {
+    return reserved;
+  }
+
+  int length() {
+    return body.capacity();
   }
 
   public char type() {
@@ -24,7 +48,7 @@ public final class Message {
 
   /** The whole body, however much has been read. */
   public byte[] body() {
-    return body.array();
+    return require(0).array();
   }
 
   public char readChar() {
@@ -52,7 +76,7 @@ public final class Message {
   }
 
   public String readString() {
-    byte[] bytes = body.array();
+    byte[] bytes = body();
     int start = body.position();
     int end = start;
     while (end < bytes.length && bytes[end] != 0) {
@@ -76,6 +100,9 @@ public final class Message {
   }
 
   private ByteBuffer require(int count) {
+    if (refusal != null) {
+      throw refusal;
+    }
     if (count < 0 || body.remaining() < count) {
       throw violation("insufficient data left in message");
     }

@@ -1,0 +1,116 @@
+package turntable.sql.plan;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import turntable.sql.function.ScalarFunction;
+import turntable.sql.type.SqlType;
+
+/**
+ * The calls in a statement, such as {@code current_user}, whose values only a proxy knows and which
+ * are the same for every row. They become its last parameters, so that either engine can run it.
+ *
+ * @param calls empty unless that rids the statement of every call that needs the session
+ */
+public record SessionValues(BoundStatement statement, List<Expr> calls) {
+  private static final Set<String> STEADY =
+      Set.of(
+          "version",
+          "current_database",
+          "current_catalog",
+          "current_schema",
+          "current_user",
+          "current_role",
+          "user",
+          "session_user",
+          "current_setting",
+          "pg_backend_pid");
+
+  public static SessionValues of(BoundStatement statement) {
+    List<Expr> calls = sessionCalls(statement);
+    return new SessionValues(
+        statement, calls.stream().allMatch(SessionValues::isSteady) ? calls : List.of());
+  }
+
+  public static boolean needsSession(BoundStatement statement) {
+    return !sessionCalls(statement).isEmpty();
+  }
+
+  /** The statement with the calls as its parameters from {@code first} on. */
+  public BoundStatement asParameters(int first) {
+    if (calls.isEmpty()) {
+      return statement;
+    }
+    Program<Plan> program =
+        statement
+            .program()
+            .map(query ->
+                Plans.rewriteExpressions(
+                    query,
+                    expr ->
+                        isSessionCall(expr)
+                            ? new Expr.Parameter(first + calls.indexOf(expr), expr.type())
+                            : expr));
+    List<SqlType> parameters =
+        Stream.concat(statement.parameters().stream().limit(first), calls.stream().map(Expr::type))
+            .toList();
+    return new BoundStatement(
+        program,
+        statement.sources(),
+        statement.relations(),
+        statement.dependencies(),
+        parameters,
+        statement.results(),
+        statement.volatility(),
+        statement.uses());
+  }
+
+  /** One row with the calls' values, computed from the statement's own parameters. */
+  public Plan row() {
+    return new Plan.Values(
+        List.of(calls),
+        IntStream.range(0, calls.size())
+            .mapToObj(i -> new Column(i + 1, "value", calls.get(i).type()))
+            .toList());
+  }
+
+  private static List<Expr> sessionCalls(BoundStatement statement) {
+    if (statement.volatility().compareTo(ScalarFunction.Volatility.SESSION) < 0) {
+      return List.of();
+    }
+    Set<Expr> calls = new LinkedHashSet<>();
+    statement
+        .program()
+        .map(query ->
+            Plans.anyExpression(
+                query,
+                expr -> {
+                  if (isSessionCall(expr)) {
+                    calls.add(expr);
+                  }
+                  return false;
+                }));
+    return List.copyOf(calls);
+  }
+
+  private static boolean isSessionCall(Expr expr) {
+    return expr instanceof Expr.Call call
+        && call.function().volatility() == ScalarFunction.Volatility.SESSION;
+  }
+
+  private static boolean isSteady(Expr expr) {
+    Expr.Call call = (Expr.Call) expr;
+    return STEADY.contains(call.function().name())
+        && call.arguments().stream()
+            .noneMatch(argument -> Exprs.any(argument, SessionValues::varies));
+  }
+
+  private static boolean varies(Expr expr) {
+    return expr instanceof Expr.Reference
+        || Exprs.subquery(expr) != null
+        || (expr instanceof Expr.Call call
+            && call.function().volatility() != ScalarFunction.Volatility.IMMUTABLE);
+  }
+}

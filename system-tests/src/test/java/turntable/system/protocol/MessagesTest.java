@@ -1,0 +1,235 @@
+package turntable.system.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static turntable.system.protocol.RawClient.*;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestFactory;
+import turntable.system.*;
+
+/** Sends the same messages to PostgreSQL and to a proxy, and expects the same replies. */
+final class MessagesTest {
+  private static final byte[] SET_UP =
+      query(
+          "CREATE TEMP TABLE t (id int PRIMARY KEY, name varchar(5)); INSERT INTO t VALUES (1, 'a'), (2, NULL), (3, 'c')");
+  private static final byte[] CHECK =
+      together(SYNC, query("ROLLBACK"), query("SELECT * FROM t ORDER BY id"), message('X'));
+  private static final String SCAN = "SELECT id, name, id * 1.5 FROM t WHERE id > $1 ORDER BY id";
+  private static final String BINARY_HEADER = "PGCOPY\n\377\r\n\0\0\0\0\0\0\0\0\0";
+
+  private static Postgres postgres;
+
+  @BeforeAll
+  static void start() {
+    postgres = new Postgres();
+  }
+
+  @AfterAll
+  static void stop() {
+    postgres.close();
+  }
+
+  @TestFactory
+  Stream<DynamicTest> extendedQueries() {
+    return Stream.of(
+        same(
+            "describe",
+            parse("s", SCAN),
+            describe('S', "s"),
+            bind("", "s", 1, "1"),
+            describe('P', ""),
+            execute("", 0),
+            SYNC),
+        same(
+            "in parts",
+            parse("", SCAN),
+            bind("p", "", 0, "0"),
+            execute("p", 2),
+            execute("p", 1),
+            execute("p", 1),
+            execute("p", 0),
+            SYNC,
+            execute("p", 1)),
+        same(
+            "empty",
+            parse("", " "),
+            bind("", "", 0),
+            describe('P', ""),
+            execute("", 0),
+            SYNC,
+            query(";")),
+        same("two statements", parse("", "SELECT 1; SELECT 2")),
+        same(
+            "name taken",
+            parse("s", "SELECT 1"),
+            parse("s", "SELECT 2"),
+            SYNC,
+            message('C', 'S', "s"),
+            message('C', 'P', "none"),
+            bind("", "s", 0)),
+        same(
+            "wrong parameters",
+            parse("s", SCAN),
+            bind("", "s", 0),
+            SYNC,
+            bind("", "s", 0, "x"),
+            SYNC,
+            bind("", "s", 0, "\377"),
+            SYNC,
+            parse("", "SELECT $2")),
+        same(
+            "binary parameter",
+            message('P', "", "SELECT $1 + 1", (short) 1, 23),
+            message('B', "", "", (short) 1, (short) 1, (short) 1, 4, 41, (short) 0),
+            execute("", 0)),
+        same(
+            "an error undoes its batch",
+            run("INSERT INTO t VALUES (4)"),
+            run("INSERT INTO t VALUES (1)"),
+            run("INSERT INTO t VALUES (5)"),
+            SYNC,
+            run("INSERT INTO t VALUES (6)")),
+        same(
+            "a batch sees itself",
+            run("DELETE FROM t WHERE id = 1"),
+            FLUSH,
+            run("SELECT count(*) FROM t"),
+            run("UPDATE t SET name = 'z' WHERE id = 2 RETURNING id")),
+        same(
+            "a batch becomes a block",
+            run("DELETE FROM t"),
+            run("BEGIN"),
+            SYNC,
+            run("SELECT 1 / count(*) FROM t"),
+            SYNC,
+            parse("", "SELECT 1"),
+            SYNC,
+            run("COMMIT")),
+        same("a write runs once", run("UPDATE t SET id = id + 10"), execute("", 0), SYNC),
+        same(
+            "a new table in a batch",
+            run("CREATE TEMP TABLE u (a int)"),
+            run("INSERT INTO u VALUES (1)"),
+            run("TABLE u"),
+            SYNC),
+        same(
+            "changed result",
+            parse("s", "SELECT * FROM t"),
+            SYNC,
+            query("ALTER TABLE t ADD COLUMN extra int"),
+            run("SELECT * FROM t WHERE id = 1"),
+            SYNC),
+        same(
+            "settings are reported",
+            query("BEGIN; SET TIME ZONE 'Europe/Paris'"),
+            query("ROLLBACK"),
+            parse("", "SHOW timezone"),
+            describe('S', "")),
+        same(
+            "a cursor in binary",
+            query("BEGIN; DECLARE c CURSOR FOR SELECT * FROM t ORDER BY id"),
+            describe('P', "c"),
+            execute("c", 1),
+            parse("", "FETCH ALL FROM c"),
+            bind("", "", 1),
+            describe('P', ""),
+            execute("", 0)),
+        same(
+            "cut short",
+            message('P', "s"),
+            SYNC,
+            message('B', "", "", (short) 3),
+            SYNC,
+            message('D', 'X', ""),
+            SYNC,
+            message('E', "")),
+        same("unknown type", message('?')));
+  }
+
+  @TestFactory
+  Stream<DynamicTest> copies() {
+    byte[] done = message('c');
+    byte[] text = query("COPY t FROM STDIN");
+    byte[] csv = query("COPY t FROM STDIN (FORMAT csv)");
+    byte[] binary = query("COPY t FROM STDIN (FORMAT binary)");
+    return Stream.of(
+        same(
+            "cut anywhere",
+            csv,
+            copyData("4,\"a"),
+            copyData("\"\"\r\n\"\r"),
+            FLUSH,
+            copyData("\n5,\303"),
+            copyData("\251"),
+            done),
+        same("carriage returns", text, copyData("4\ta\r5\tb\r\\.\rignored"), done),
+        same(
+            "mixed endings",
+            text,
+            copyData("4\ta\r\n5\tb\n"),
+            done,
+            csv,
+            copyData("4,a\n5,b\r\n"),
+            done),
+        same("bad marker", text, copyData("4\ta\n\\.x\n"), done),
+        same(
+            "bad encoding",
+            text,
+            copyData("4\t\351\n"),
+            done,
+            query("COPY t FROM STDIN (ENCODING 'latin1')"),
+            copyData("4\t\351\n"),
+            done,
+            query("COPY (SELECT name FROM t WHERE id = 4) TO STDOUT (ENCODING 'latin1')")),
+        same("blank line", csv, copyData("4,a\n\n"), done),
+        same("client gives up", text, copyData("4\ta\n"), message('f', "no")),
+        same("through Execute", run("COPY t FROM STDIN"), SYNC, copyData("4\ta\n"), done, SYNC),
+        same(
+            "binary",
+            binary,
+            copyData(BINARY_HEADER + "\0\2\0\0\0\4\0\0\0\11\377\377\377\377\377\377"),
+            done),
+        same(
+            "bad binary",
+            binary,
+            copyData("PGCOPY"),
+            done,
+            binary,
+            copyData(BINARY_HEADER + "\0\2\0\0\0\4\0"),
+            done,
+            binary,
+            copyData(BINARY_HEADER + "\0\1"),
+            done),
+        same("binary out", query("COPY (SELECT * FROM t ORDER BY id) TO STDOUT (FORMAT binary)")),
+        same("refused before any data", query("COPY nosuch FROM STDIN"), copyData("4\n"), done));
+  }
+
+  @Test
+  void reportsTheSameSettings() throws IOException {
+    try (RawClient expected = loggedIn(postgres.endpoint());
+        RawClient actual = loggedIn(EmbeddedCluster.shared().endpoint())) {
+      assertThat(actual.reportedSettings()).hasSize(13).isEqualTo(expected.reportedSettings());
+    }
+  }
+
+  private static DynamicTest same(String name, byte[]... messages) {
+    return DynamicTest.dynamicTest(
+        name,
+        () ->
+            assertThat(replies(EmbeddedCluster.shared(), messages))
+                .containsExactlyElementsOf(replies(postgres, messages)));
+  }
+
+  private static List<String> replies(Server server, byte[]... messages) throws IOException {
+    try (RawClient client = loggedIn(server.endpoint())) {
+      client.send(SET_UP, together(messages), CHECK);
+      return client.repliesUntil(CLOSED);
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package turntable.system.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import turntable.system.*;
+
+/**
+ * Each script must print the same rows, tags, notices and SQLSTATEs as on PostgreSQL, with its
+ * tables on either engine.
+ */
+final class ScriptsTest {
+  private static Postgres postgres;
+  private static EmbeddedCluster cluster;
+
+  @BeforeAll
+  static void start(@TempDir Path directory) {
+    postgres = new Postgres();
+    cluster = new EmbeddedCluster(directory);
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+    postgres.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"tables", "views", "transactions", "settings", "cursors", "copy", "rights"})
+  void printsWhatPostgresPrints(String script) {
+    String expected = transcript(postgres, script);
+    for (String engine : List.of("a", "b")) {
+      Psql.run(cluster, "-c", "ALTER SYSTEM SET turntable.default_engine = " + engine);
+      assertThat(transcript(cluster, script)).as("on engine " + engine).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void restoresWhatPgDumpWrites(@TempDir Path directory) {
+    String dump = directory.resolve("dump.sql").toString();
+    Psql.run(postgres, "-f", Psql.resource("dumped.sql"));
+    postgres.client(Postgres.BIN + "/pg_dump", "--schema=books", "--file", dump).checked();
+    Psql.run(cluster, "-c", "CREATE ROLE postgres", "--single-transaction", "-f", dump);
+    for (String check :
+        List.of(
+            "SELECT * FROM books.accounts ORDER BY id",
+            "SELECT * FROM books.\"Entries\" ORDER BY id",
+            "SELECT * FROM books.balances ORDER BY name",
+            "SELECT nextval('books.invoice')",
+            "INSERT INTO books.accounts (name) VALUES ('next') RETURNING id, kind",
+            "INSERT INTO books.\"Entries\" (account_id) VALUES (1) RETURNING id")) {
+      assertThat(Psql.query(cluster, check)).as(check).isEqualTo(Psql.query(postgres, check));
+    }
+  }
+
+  private static String transcript(Server server, String script) {
+    Psql.run(
+        server,
+        "-c",
+        "DROP SCHEMA IF EXISTS " + script + " CASCADE",
+        "-c",
+        "CREATE SCHEMA " + script);
+    return server
+        .client(
+            "psql",
+            "-X",
+            "-A",
+            "-e",
+            "-v",
+            "VERBOSITY=sqlstate",
+            "-d",
+            "options=--search_path=" + script,
+            "-f",
+            Psql.resource(script + ".sql"))
+        .checked();
+  }
+}

@@ -1,0 +1,29 @@
+CREATE SCHEMA books;
+CREATE TABLE books.accounts (
+  id serial PRIMARY KEY,
+  name varchar(40) NOT NULL UNIQUE,
+  kind char(3) DEFAULT 'std' CHECK (kind IN ('std', 'fee')),
+  opened timestamptz DEFAULT now(),
+  details jsonb
+);
+CREATE TABLE books."Entries" (
+  id bigint GENERATED ALWAYS AS IDENTITY,
+  account_id int NOT NULL,
+  amount numeric(12,2) CHECK (amount <> 0),
+  receipt bytea,
+  token uuid,
+  PRIMARY KEY (account_id, id)
+);
+CREATE INDEX ON books."Entries" (amount DESC) WHERE amount > 0;
+CREATE UNIQUE INDEX one_token ON books."Entries" (token);
+CREATE SEQUENCE books.invoice START 1000 INCREMENT 10;
+CREATE VIEW books.balances AS
+  SELECT a.name, sum(e.amount) AS balance, count(*) FILTER (WHERE e.amount < 0) AS debits
+  FROM books.accounts a LEFT JOIN books."Entries" e ON e.account_id = a.id GROUP BY a.name;
+COMMENT ON TABLE books.accounts IS 'Who holds money';
+COMMENT ON COLUMN books.accounts.kind IS 'How it''s billed';
+GRANT USAGE ON SCHEMA books TO PUBLIC;
+GRANT SELECT ON books.balances TO PUBLIC;
+INSERT INTO books.accounts (name, details) VALUES (E'Tab\tand\nline', '{"a": [1, null]}'), ('Zürich', NULL);
+INSERT INTO books."Entries" (account_id, amount, receipt) VALUES (1, 10.5, '\x00ff'), (1, -3, NULL), (2, 7, '');
+SELECT nextval('books.invoice');
