@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -64,9 +63,13 @@ public final class BlobRepair {
     Placement map = found.placement();
     Map<String, BlobProtocol.Digests> digests = digests(map);
     LongAdder copied = new LongAdder();
-    List<Boolean> whole = eachGroup(group -> repairGroup(map, group, digests, copied));
+    List<List<String>> complete = eachGroup(group -> repairGroup(map, group, digests, copied));
+    // A move may end with one member down or full: the other two then hold as much as any put left.
     Placement next =
-        map.advance(whole::get).filter(changed -> entry.replace(found, changed)).orElse(map);
+        map.advance(
+                group -> complete.get(group).size() >= map.groups().get(group).acknowledgements())
+            .filter(changed -> entry.replace(found, changed))
+            .orElse(map);
     long objects =
         IntStream.range(0, GROUPS)
             .mapToLong(group ->
@@ -75,47 +78,56 @@ public final class BlobRepair {
     return new Report(
         objects,
         copied.sum(),
-        Collections.frequency(whole, false),
+        (int)
+            IntStream.range(0, GROUPS)
+                .filter(
+                    group -> complete.get(group).size() < map.groups().get(group).members().size())
+                .count(),
         (int) next.groups().stream().filter(Placement.Group::isMoving).count(),
         map.names().stream().filter(node -> !digests.containsKey(node)).toList());
   }
 
-  /** Returns whether every member now holds everything that was acknowledged before the round. */
-  private boolean repairGroup(
+  /**
+   * Returns the members that are now known to hold everything that was acknowledged before the
+   * round.
+   */
+  private List<String> repairGroup(
       Placement map, int number, Map<String, BlobProtocol.Digests> digests, LongAdder copied) {
     Placement.Group group = map.groups().get(number);
-    List<String> sources =
+    List<String> heard =
         digests.entrySet().stream()
             .filter(node ->
                 group.holders().contains(node.getKey()) || node.getValue().counts()[number] > 0)
             .map(Map.Entry::getKey)
             .toList();
-    List<String> strays = sources.stream().filter(node -> !group.holders().contains(node)).toList();
-    // Two members that stay meet every pair that acknowledged a put. A lone copy has no such cover.
-    boolean heardEnough =
-        sources.containsAll(group.members())
-            && (group.draining() == null
-                || sources.contains(group.draining())
-                || group.members().stream().anyMatch(node -> !node.equals(group.joining())));
+    List<String> complete = group.members().stream().filter(heard::contains).toList();
     BlobProtocol.InGroup request = new BlobProtocol.InGroup(map.version(), number);
-    if (sources.stream()
+    if (heard.stream()
             .map(node -> requireNonNull(digests.get(node)).hashes()[number])
             .distinct()
             .count()
         > 1) {
       Map<String, BlobProtocol.Names> inventories =
-          nodes.ask(map, sources, BlobProtocol.INVENTORY, request, WAIT);
-      if (!copyMissing(map, group, inventories, copied) || inventories.size() < sources.size()) {
-        return false;
-      }
+          nodes.ask(map, heard, BlobProtocol.INVENTORY, request, WAIT);
+      heard = List.copyOf(inventories.keySet());
+      complete = copyMissing(map, group, inventories, copied);
     }
-    if (heardEnough) {
-      nodes.ask(map, strays, BlobProtocol.RELEASE, request, WAIT);
+    if (!group.isCoveredBy(heard)) {
+      return List.of();
     }
-    return heardEnough;
+    if (complete.size() == group.members().size()) {
+      nodes.ask(
+          map,
+          heard.stream().filter(node -> !group.holders().contains(node)).toList(),
+          BlobProtocol.RELEASE,
+          request,
+          WAIT);
+    }
+    return complete;
   }
 
-  private boolean copyMissing(
+  /** Returns the members that now hold every object of the inventories. */
+  private List<String> copyMissing(
       Placement map,
       Placement.Group group,
       Map<String, BlobProtocol.Names> inventories,
@@ -126,36 +138,32 @@ public final class BlobRepair {
             .forEach(name -> holders.computeIfAbsent(name, _ -> new ArrayList<>()).add(node)));
     List<String> willing =
         new ArrayList<>(group.members().stream().filter(inventories::containsKey).toList());
-    boolean complete = true;
-    for (Map.Entry<String, List<String>> object : holders.entrySet()) {
-      List<String> lacking =
-          willing.stream().filter(node -> !object.getValue().contains(node)).toList();
-      if (lacking.isEmpty()) {
-        continue;
-      }
-      byte[] contents = fetch(map, object.getKey(), object.getValue());
-      // Clean-up may have just deleted it. The next round will tell.
-      if (contents == null) {
-        complete = false;
-        continue;
-      }
+    List<String> complete = new ArrayList<>(willing);
+    holders.forEach((name, having) -> {
+      List<String> lacking = willing.stream().filter(node -> !having.contains(node)).toList();
+      // An object that cannot be fetched may just have been deleted. The next round will tell.
+      byte[] contents = lacking.isEmpty() ? null : fetch(map, name, having);
       Map<String, BlobProtocol.Stored> replies =
-          nodes.ask(
-              map,
-              lacking,
-              BlobProtocol.PUT,
-              new BlobProtocol.Put(
-                  map.version(), object.getKey(), contents, BlobProtocol.checksum(contents)),
-              WAIT);
+          contents == null
+              ? Map.of()
+              : nodes.ask(
+                  map,
+                  lacking,
+                  BlobProtocol.PUT,
+                  new BlobProtocol.Put(
+                      map.version(), name, contents, BlobProtocol.checksum(contents)),
+                  WAIT);
       for (String node : lacking) {
         if (replies.get(node) == BlobProtocol.Stored.YES) {
           copied.increment();
         } else {
-          willing.remove(node);
-          complete = false;
+          complete.remove(node);
+          if (contents != null) {
+            willing.remove(node);
+          }
         }
       }
-    }
+    });
     return complete;
   }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -43,7 +44,22 @@ record Placement(long version, List<Node> nodes, List<Group> groups) {
     }
 
     int acknowledgements() {
-      return Math.min(2, members.size());
+      return acknowledgementsAmong(members);
+    }
+
+    /**
+     * Whether every put that the group acknowledged, before its move or since, reached one of these
+     * nodes.
+     */
+    boolean isCoveredBy(Collection<String> heard) {
+      return Stream.of(members, holders().stream().filter(node -> !node.equals(joining)).toList())
+          .allMatch(takers ->
+              takers.stream().filter(node -> !heard.contains(node)).count()
+                  < acknowledgementsAmong(takers));
+    }
+
+    private static int acknowledgementsAmong(List<String> takers) {
+      return Math.min(2, takers.size());
     }
 
     List<String> holders() {

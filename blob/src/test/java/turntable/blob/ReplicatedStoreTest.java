@@ -209,6 +209,35 @@ class ReplicatedStoreTest {
   }
 
   @Test
+  void aNodeCanBeAddedWhileAnotherIsDead() {
+    try (BlobCluster cluster = new BlobCluster(root, 3)) {
+      write(cluster.store, 50);
+      cluster.stop("b0");
+      cluster.add("b4");
+      cluster.repair.repair();
+      write(cluster.store, 50);
+      cluster.repair.repair();
+      assertThat(cluster.repair.repair().movingGroups()).isZero();
+      cluster.repair.remove("b0");
+      cluster.settle();
+      cluster.stop("b1");
+      cluster.stop("b2");
+      readAll(cluster.store);
+    }
+  }
+
+  @Test
+  void aMoveWaitsWhileAcknowledgedPutsMayBeOutOfReach() {
+    Placement.Group moving = new Placement.Group(List.of("a", "b", "new"), "new", "old");
+    assertThat(moving.isCoveredBy(List.of("a", "b"))).isTrue();
+    assertThat(moving.isCoveredBy(List.of("a", "old", "new"))).isTrue();
+    assertThat(moving.isCoveredBy(List.of("a", "new"))).isFalse();
+    assertThat(moving.isCoveredBy(List.of("a", "old"))).isFalse();
+    assertThat(new Placement.Group(List.of("only", "new"), "new", null).isCoveredBy(List.of("new")))
+        .isFalse();
+  }
+
+  @Test
   void growsFromOneNodeAndShedsSurplusCopies() {
     try (BlobCluster cluster = new BlobCluster(root, 1)) {
       write(cluster.store, 50);

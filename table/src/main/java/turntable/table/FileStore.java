@@ -1,12 +1,10 @@
 package turntable.table;
 
 import java.security.SecureRandom;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import turntable.blob.BlobStore;
 
@@ -16,6 +14,8 @@ import turntable.blob.BlobStore;
 final class FileStore {
   /** A file up to this size is fetched whole, and kept compressed. */
   static final int SMALL_FILE_BYTES = 128 << 10;
+
+  private static final int MANIFESTS_AT_ONCE = 16;
 
   private record CachedManifest(List<Segment> entries, long weight) implements Weighed {}
 
@@ -100,24 +100,18 @@ final class FileStore {
    * are reached.
    */
   Supplier<@Nullable Segment> dataFiles(Segment root, KeyRange range, Pruner pruner) {
-    Deque<Iterator<Segment>> path = new ArrayDeque<>(4);
-    path.push((range.overlaps(root) ? List.of(root) : List.<Segment>of()).iterator());
-    return () -> {
-      while (!path.isEmpty()) {
-        if (!path.getFirst().hasNext()) {
-          path.pop();
-          continue;
-        }
-        Segment next = path.getFirst().next();
-        if (pruner.mayMatch(next)) {
-          if (next.isData()) {
-            return next;
-          }
-          path.push(range.overlapping(entries(next)).iterator());
-        }
-      }
-      return null;
-    };
+    return new FileWalk(this, root, range, pruner);
+  }
+
+  /** Loads some manifests side by side. */
+  void prefetch(List<Segment> manifests) {
+    List<Segment> lacking =
+        manifests.stream()
+            .filter(manifest -> cache.peek(manifest.file(), CachedManifest.class) == null)
+            .toList();
+    lacking.stream()
+        .gather(Gatherers.mapConcurrent(MANIFESTS_AT_ONCE, this::entries))
+        .forEach(_ -> {});
   }
 
   /** Loads the top of a run, which every read of it starts from. */

@@ -21,7 +21,7 @@ public final class TailFlusher implements AutoCloseable {
   /** A node that opens the table replays its tail, which at this size takes a few milliseconds. */
   static final long TABLE_BYTES = 512 << 10;
 
-  /** A quarter of what the catalog allows for all tails, which leaves room for bursts. */
+  /** A third of what the catalog allows for all tails, which leaves room for bursts. */
   public static final long DEFAULT_TOTAL_BYTES = 64 << 20;
 
   private static final Logger LOG = LoggerFactory.getLogger(TailFlusher.class);
