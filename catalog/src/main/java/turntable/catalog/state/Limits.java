@@ -1,5 +1,7 @@
 package turntable.catalog.state;
 
+import java.util.Arrays;
+
 /**
  * The bounds on what the catalog holds. They decide outcomes, so every member must use the same.
  *
@@ -11,4 +13,9 @@ package turntable.catalog.state;
 public record Limits(int idPositions, int recentKeys, long tableTailBytes, long totalTailBytes) {
   /** At 50,000 commits a second, ids last as long as a statement's deadline, and keys about 3 s. */
   public static final Limits DEFAULT = new Limits(500_000, 300_000, 32L << 20, 192L << 20);
+
+  /** Stored with the log, which means the same only under the same limits. */
+  public int fingerprint() {
+    return Arrays.hashCode(new long[] {idPositions, recentKeys, tableTailBytes, totalTailBytes});
+  }
 }

@@ -8,6 +8,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import turntable.catalog.host.Disk;
+import turntable.catalog.state.Limits;
 
 /** A file of checksummed frames, the first of which holds the format's version. */
 final class FramedFile {
@@ -36,7 +37,12 @@ final class FramedFile {
   static Disk.Output create(Disk disk, String name) throws IOException {
     Disk.Output output = disk.create(name);
     output.append(
-        frame(ByteBuffer.allocate(2 * Integer.BYTES).putInt(MAGIC).putInt(VERSION).array()));
+        frame(
+            ByteBuffer.allocate(3 * Integer.BYTES)
+                .putInt(MAGIC)
+                .putInt(VERSION)
+                .putInt(Limits.DEFAULT.fingerprint())
+                .array()));
     return output;
   }
 
@@ -104,6 +110,12 @@ final class FramedFile {
               + ", and this build reads only version "
               + VERSION
               + "; use a newer build");
+    }
+    // Replayed under other limits, a commit that was acknowledged could come out as rejected.
+    if (fields.remaining() < Integer.BYTES || fields.getInt() != Limits.DEFAULT.fingerprint()) {
+      throw new IOException(
+          name
+              + " was written by a build with other catalog limits, and cannot be replayed by this one");
     }
   }
 
