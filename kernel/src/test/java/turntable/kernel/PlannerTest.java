@@ -88,6 +88,7 @@ class PlannerTest {
           SELECT count(*) FROM tiny t WHERE NOT EXISTS (SELECT FROM huge WHERE id = t.id)      | 0        | 5
           SELECT sum((SELECT count(*) FROM huge WHERE id = t.id)) FROM tiny t                  | 5        | 5
           SELECT sum((SELECT digit FROM huge WHERE id > t.id ORDER BY id LIMIT 1)) FROM tiny t | 15       | 5000
+          SELECT sum(id) OVER (ORDER BY id) FROM huge OFFSET 2500 LIMIT 1                      | 3126250  | 3000
           SELECT count(*) FROM huge WHERE 1 = 2                                                | 0        | 0
           SELECT g FROM generate_series(1, 1000000000000) g LIMIT 1                            | 1        | 0
           """)

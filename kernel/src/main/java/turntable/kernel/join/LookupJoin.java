@@ -27,7 +27,8 @@ import turntable.kernel.vector.Batch;
  *     side keeps its order
  * @param slot the source that the build side reads
  * @param scannedShare how much of that source it reads when it does not seek
- * @param expectedProbes the planner's guess at the probe side's rows
+ * @param expectedProbes the planner's guess at how many seeks it would save to read the side whole
+ *     at the start
  */
 public record LookupJoin(
     JoinSpec spec,

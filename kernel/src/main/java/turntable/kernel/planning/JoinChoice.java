@@ -23,6 +23,12 @@ final class JoinChoice {
   /** Costs for each row, in units of one row scanned. */
   private static final double BUILD_COST = 4;
 
+  /**
+   * A table that is built first also thins the probe side before its filters run, which is worth a
+   * seek for this much of that side's cost.
+   */
+  private static final double COST_PER_SAVED_SEEK = 32;
+
   private static final double SEEK_COST = 2.0 * Scan.SEEK_ROWS;
 
   private record Side(Planned planned, List<Expr> keys) {
@@ -157,7 +163,9 @@ final class JoinChoice {
                 oneMatch,
                 seek.slot(),
                 seek.scannedShare(),
-                seek.sized() ? probe.traits().rows() : 0);
+                seek.sized()
+                    ? Math.max(probe.traits().rows(), probe.traits().cost() / COST_PER_SAVED_SEEK)
+                    : 0);
     if (Pace.of(residual) != Pace.FREE) {
       join = Operator.serial(join::open);
     }

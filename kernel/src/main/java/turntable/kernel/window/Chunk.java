@@ -6,7 +6,10 @@ import turntable.kernel.runtime.Run;
 import turntable.kernel.sort.Ordering;
 import turntable.kernel.vector.Vector;
 
-/** The rows of some whole partitions. */
+/**
+ * Consecutive sorted rows, which are whole partitions unless every function has a lesser {@link
+ * Reach}.
+ */
 record Chunk(Rows rows, Run run, Spans partitions, Ordering order, Spans peers) {
   Chunk(Rows rows, Run run, Spans partitions, Ordering order) {
     this(rows, run, partitions, order, Spans.of(rows, order, partitions));

@@ -28,7 +28,7 @@ final class FrameAggregate {
 
   // The accumulator holds the rows from start to end, and result is its result.
   private Accumulator accumulator;
-  private int start = -1;
+  private int start;
   private int end;
   private @Nullable Object result;
 
@@ -37,15 +37,21 @@ final class FrameAggregate {
       Batch arguments,
       boolean @Nullable [] included,
       Frames frames,
-      Environment environment) {
+      Environment environment,
+      @Nullable Accumulator earlierRows) {
     this.function = function;
     this.arguments = arguments;
     this.included = included;
     this.frames = frames;
     this.environment = environment;
     values = new Object[arguments.columns().length];
-    accumulator = function.accumulator().get();
+    accumulator = earlierRows == null ? function.accumulator().get() : earlierRows;
+    start = earlierRows == null ? -1 : 0;
     tree = moves() ? tree() : null;
+  }
+
+  Accumulator accumulator() {
+    return accumulator;
   }
 
   @Nullable Object result(int row) {

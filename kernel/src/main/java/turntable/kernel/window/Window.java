@@ -1,7 +1,10 @@
 package turntable.kernel.window;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.runtime.KeyHint;
 import turntable.kernel.runtime.Operator;
@@ -30,12 +33,22 @@ public record Window(
     return List.of(RowStream.chain(new Chunks(run)::next));
   }
 
-  /** Cuts the input into runs of whole partitions. */
+  /** Cuts the input into chunks, never between rows that some function must see together. */
   private final class Chunks {
     private final Run run;
     private final RowStream sorted;
     private final Reservation memory;
     private final List<Batch> pending = new ArrayList<>();
+    private final Reach reach =
+        functions.stream()
+            .map(WindowFunction::reach)
+            .reduce(Reach.ROW, BinaryOperator.maxBy(Comparator.naturalOrder()));
+    private final Ordering together =
+        reach == Reach.PEERS
+            ? new Ordering(Stream.concat(partition.keys().stream(), order.keys().stream()).toList())
+            : partition;
+    private final Progress[] progress = new Progress[functions.size()];
+    private @Nullable Rows previous;
     private long pendingBytes;
 
     Chunks(Run run) {
@@ -46,7 +59,7 @@ public record Window(
 
     @Nullable RowStream next() {
       for (Rows rows = sorted.next(); rows != null; rows = sorted.next()) {
-        int start = lastPartitionStart(rows);
+        int start = lastCut(rows);
         if (start > 0) {
           keep(rows.slice(0, start));
         }
@@ -59,9 +72,12 @@ public record Window(
       return pending.isEmpty() ? null : compute().then(memory::release);
     }
 
-    /** Where the last partition starts in these rows, or -1 if it started earlier. */
-    private int lastPartitionStart(Rows rows) {
-      RowOrder within = partition.between(rows, rows);
+    /** The last of these rows before which a chunk may end, or -1. */
+    private int lastCut(Rows rows) {
+      if (reach == Reach.ROW) {
+        return rows.size() - 1;
+      }
+      RowOrder within = together.between(rows, rows);
       int start = rows.size() - 1;
       while (start > 0 && within.compare(start - 1, start) == 0) {
         start--;
@@ -69,7 +85,7 @@ public record Window(
       if (start > 0 || pending.isEmpty()) {
         return start;
       }
-      return partition.between(Rows.of(pending.getLast()), rows).compare(0, 0) == 0 ? -1 : 0;
+      return together.between(Rows.of(pending.getLast()), rows).compare(0, 0) == 0 ? -1 : 0;
     }
 
     private void keep(Rows rows) {
@@ -83,8 +99,15 @@ public record Window(
       pending.clear();
       pendingBytes = 0;
       Chunk chunk = new Chunk(rows, run, Spans.of(rows, partition, null), order);
-      Vector[] results =
-          functions.stream().map(function -> function.compute(chunk)).toArray(Vector[]::new);
+      boolean continues = previous != null && partition.between(previous, rows).compare(0, 0) == 0;
+      previous = Rows.of(Batches.slice(rows.toBatch(), rows.size() - 1, 1));
+      Vector[] results = new Vector[progress.length];
+      for (int i = 0; i < results.length; i++) {
+        WindowFunction.Computed computed =
+            functions.get(i).compute(chunk, continues ? progress[i] : Progress.NONE);
+        results[i] = computed.values();
+        progress[i] = computed.progress();
+      }
       return RowStream.of(rows.beside(new Rows(results, rows.size())));
     }
   }

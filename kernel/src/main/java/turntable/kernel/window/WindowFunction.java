@@ -14,6 +14,7 @@ import turntable.kernel.vector.Vector;
 import turntable.kernel.vector.VectorBuilder;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.function.AggregateFunction;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
 import turntable.sql.plan.WindowCall;
@@ -46,18 +47,38 @@ public final class WindowFunction {
     end = FrameEdge.compile(call.frame().unit(), call.frame().end(), true, compiler);
   }
 
-  Vector compute(Chunk chunk) {
+  /**
+   * A chunk's results, and the progress to go on from if the next chunk continues its last
+   * partition.
+   */
+  record Computed(Vector values, Progress progress) {}
+
+  Reach reach() {
+    return Reach.of(call);
+  }
+
+  Computed compute(Chunk chunk, Progress before) {
     Vector[] values = Evaluator.evaluateAll(arguments, chunk.rows(), chunk.run());
     Spans partitions = chunk.partitions();
     Spans peers = chunk.peers();
     Frames frames =
         new Frames(start.positions(chunk), end.positions(chunk), call.frame().exclusion(), peers);
+    AggregateFunction function = call.aggregate();
+    FrameAggregate aggregate =
+        function == null
+            ? null
+            : new FrameAggregate(
+                function,
+                new Batch(values, chunk.size()),
+                filter == null ? null : Selection.isTrue(chunk.evaluate(filter)),
+                frames,
+                chunk.run().environment(),
+                before.accumulator());
     IntFunction<@Nullable Object> result =
         switch (call.kind()) {
-          case ROW_NUMBER -> row -> row - partitions.start(row) + 1L;
-          case RANK -> row -> peers.start(row) - partitions.start(row) + 1L;
-          case DENSE_RANK ->
-              row -> peers.numbers()[row] - peers.numbers()[partitions.start(row)] + 1L;
+          case ROW_NUMBER -> row -> before.rowsBefore(row, chunk) + 1;
+          case RANK -> row -> before.rowsBefore(peers.start(row), chunk) + 1;
+          case DENSE_RANK -> row -> before.peerGroupsBefore(row, chunk) + 1;
           case PERCENT_RANK ->
               row ->
                   (double) (peers.start(row) - partitions.start(row))
@@ -83,20 +104,14 @@ public final class WindowFunction {
                               row,
                               positive(n, SqlState.INVALID_ARGUMENT_FOR_NTH_VALUE, "nth_value") - 1)
                           : -1);
-          case AGGREGATE ->
-              new FrameAggregate(
-                      requireNonNull(call.aggregate()),
-                      new Batch(values, chunk.size()),
-                      filter == null ? null : Selection.isTrue(chunk.evaluate(filter)),
-                      frames,
-                      chunk.run().environment())
-                  ::result;
+          case AGGREGATE -> requireNonNull(aggregate)::result;
         };
     VectorBuilder results = new VectorBuilder(call.output().type(), chunk.size());
     for (int row = 0; row < chunk.size(); row++) {
       results.append(result.apply(row));
     }
-    return results.build();
+    return new Computed(
+        results.build(), before.after(chunk, aggregate == null ? null : aggregate.accumulator()));
   }
 
   private static IntFunction<@Nullable Object> valueAt(Vector values, IntUnaryOperator place) {

@@ -54,7 +54,8 @@ class TpchTest {
     // Without these indexes PostgreSQL takes hours over the correlated subqueries.
     execute(
         oracle,
-        "CREATE INDEX ON lineitem (l_partkey, l_suppkey); CREATE INDEX ON orders (o_custkey); SET work_mem = '256MB'; SET max_parallel_workers_per_gather = 7");
+        "CREATE INDEX ON lineitem (l_partkey, l_suppkey); CREATE INDEX ON orders (o_custkey); SET work_mem = '256MB'; SET max_parallel_workers_per_gather = "
+            + (Runtime.getRuntime().availableProcessors() - 1));
     execute(oracle, "VACUUM ANALYZE");
     execute(turntable, "SET turntable.result_cache = off");
   }

@@ -87,3 +87,9 @@ SELECT id, k, sum(n) OVER (), count(*) OVER (ORDER BY id, k ROWS BETWEEN 9223372
 -- A pattern's literal prefix restricts the scan.
 SELECT id FROM medium WHERE s LIKE 's\1_' OR s LIKE 's2%' ORDER BY id
 SELECT id FROM medium WHERE s LIKE 's\1' ORDER BY id
+
+-- Running windows carry on from batch to batch.
+SELECT id, k, row_number() OVER w, sum(n) OVER w, max(s) OVER w FROM large WINDOW w AS (ORDER BY id, k ROWS UNBOUNDED PRECEDING) ORDER BY id, k
+SELECT id, k, rank() OVER w, dense_rank() OVER w, avg(n) FILTER (WHERE j > 0) OVER w FROM large WINDOW w AS (ORDER BY id) ORDER BY id, k
+SELECT id, k, rank() OVER w, dense_rank() OVER w, count(*) OVER w FROM large WINDOW w AS (PARTITION BY id > 20 ORDER BY j) ORDER BY id, k
+SELECT id, k, row_number() OVER w, sum(j) OVER w FROM large WINDOW w AS (PARTITION BY id ORDER BY k ROWS UNBOUNDED PRECEDING) ORDER BY id, k
