@@ -1,6 +1,8 @@
 package turntable.cli;
 
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -10,8 +12,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import turntable.catalog.api.Member;
 import turntable.catalog.client.Administration;
 import turntable.cli.cluster.ClusterDescription;
+import turntable.cli.cluster.NodeDescription;
 import turntable.net.Address;
 import turntable.net.Deadline;
 import turntable.net.Method;
@@ -19,6 +23,7 @@ import turntable.net.Transport;
 
 @Command(name = "catalog", description = "Change the catalog's members.")
 final class CatalogCommand {
+  private static final int CONNECT_MILLIS = 1_000;
   private static final Duration MAX_WAIT = Duration.ofMinutes(2);
 
   @Command(
@@ -66,11 +71,31 @@ final class CatalogCommand {
       throw new IllegalArgumentException("recovery needs --accept-loss");
     }
     ClusterDescription description = where.directory().description();
+    List<String> running =
+        description.nodes().parallelStream()
+            .filter(node -> node.memberRole() != Member.Role.CATALOG && listens(node.address()))
+            .map(NodeDescription::name)
+            .toList();
+    if (!running.isEmpty()) {
+      throw new IllegalStateException(
+          "stop these nodes first, because what they have cached may be among the commits that are lost: "
+              + String.join(", ", running));
+    }
     List<Address> members =
         absent == null
             ? List.of()
             : absent.stream().map(name -> description.node(name).address()).toList();
     return administer(where, catalog -> catalog.recoverWithout(members, Deadline.after(MAX_WAIT)));
+  }
+
+  /** A frozen node still accepts connections, so it is found too. */
+  private static boolean listens(Address address) {
+    try (Socket socket = new Socket()) {
+      socket.connect(new InetSocketAddress(address.host(), address.port()), CONNECT_MILLIS);
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   private static int administer(
