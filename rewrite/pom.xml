@@ -35,6 +35,7 @@
         <plugins>
           <plugin>
             <artifactId>maven-jar-plugin</artifactId>
+            <version>3.5.1</version>
             <executions>
               <execution>
                 <goals>

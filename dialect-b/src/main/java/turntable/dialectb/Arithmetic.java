@@ -3,6 +3,7 @@ package turntable.dialectb;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
+import java.util.function.Function;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.function.ScalarFunction.Intrinsic;
@@ -72,16 +73,16 @@ final class Arithmetic {
       return Formula.apply(
           operator, operand, type, value -> value < 0 ? subtract(0, value) : value);
     }
-    return Calls.strict(
-        operator,
-        List.of(operand.expr()),
-        type,
-        abs ? Intrinsic.NONE : Intrinsic.NEGATE,
+    Function<Object[], Object> body =
         a ->
             a[0] instanceof NonFinite
                 ? a[0]
                 : Conversions.fit(
-                    abs ? Conversions.exact(a[0]).abs() : Conversions.exact(a[0]).negate(), type));
+                    abs ? Conversions.exact(a[0]).abs() : Conversions.exact(a[0]).negate(), type);
+    Intrinsic intrinsic = abs ? Intrinsic.NONE : Intrinsic.NEGATE;
+    return type instanceof Decimal decimal
+        ? Calls.exact(operator, List.of(operand.expr()), decimal, intrinsic, body)
+        : Calls.strict(operator, List.of(operand.expr()), type, intrinsic, body);
   }
 
   private static Typed decimals(String operator, List<Typed> operands) {
@@ -136,17 +137,15 @@ final class Arithmetic {
   private static Typed binary(
       String operator, List<Typed> operands, SparkType type, Intrinsic intrinsic) {
     Intrinsic meaning = intrinsic(operator);
-    return Calls.strict(
-        operator,
-        Typed.exprs(operands),
-        type,
-        intrinsic,
+    Function<Object[], Object> body =
         a ->
             a[0] instanceof NonFinite || a[1] instanceof NonFinite
                 ? NonFinite.NAN
                 : Conversions.fit(
-                    compute(meaning, Conversions.exact(a[0]), Conversions.exact(a[1]), type),
-                    type));
+                    compute(meaning, Conversions.exact(a[0]), Conversions.exact(a[1]), type), type);
+    return type instanceof Decimal decimal && intrinsic != Intrinsic.NONE
+        ? Calls.exact(operator, Typed.exprs(operands), decimal, intrinsic, body)
+        : Calls.strict(operator, Typed.exprs(operands), type, intrinsic, body);
   }
 
   private static BigDecimal compute(

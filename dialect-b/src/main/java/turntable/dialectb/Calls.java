@@ -66,6 +66,19 @@ final class Calls {
         new Named(name, a -> function.applyAsLong((Long) a[0]), function));
   }
 
+  /**
+   * A decimal operation that can neither round nor overflow. Its result has no modifier, by which
+   * the kernel knows that it may run it early.
+   */
+  static Typed exact(
+      String name,
+      List<Expr> arguments,
+      SparkType.Decimal result,
+      Intrinsic intrinsic,
+      Function<Object[], Object> body) {
+    return strict(name, arguments, SparkType.Packed.NUMERIC, intrinsic, body).as(result);
+  }
+
   static Typed of(
       String name,
       List<Expr> arguments,

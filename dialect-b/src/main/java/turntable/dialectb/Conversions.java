@@ -12,6 +12,7 @@ import turntable.sql.pack.SparkType.Decimal;
 import turntable.sql.pack.SparkType.Simple;
 import turntable.sql.plan.Expr;
 import turntable.sql.type.NonFinite;
+import turntable.sql.type.SqlType;
 import turntable.sql.type.Types;
 
 /**
@@ -19,6 +20,8 @@ import turntable.sql.type.Types;
  * it passes through decimal operations as NaN.
  */
 final class Conversions {
+  private static final int BIGINT_DIGITS = 19;
+
   private Conversions() {}
 
   static Typed cast(Typed value, SparkType to) {
@@ -49,6 +52,12 @@ final class Conversions {
       throw SqlException.unsupported(
           "a cast from " + from.sql() + " to " + to.sql() + " on engine B");
     }
+    if (from.isInteger()
+        && to instanceof Decimal wide
+        && wide.scale() == 0
+        && wide.precision() >= Math.min(BIGINT_DIGITS, Coercions.asDecimal(from).precision())) {
+      return Calls.exact("cast", operand, wide, Intrinsic.CONVERT, a -> exact(a[0]));
+    }
     // The kernel's own loop rounds, and Spark cuts the fraction off an integer.
     boolean truncates = from instanceof Decimal decimal && decimal.scale() > 0 && to.isInteger();
     return Calls.strict(
@@ -68,11 +77,7 @@ final class Conversions {
 
   /** The integer that was cast to this decimal without any risk of overflow, or else the value. */
   static Expr integerBehind(Typed value) {
-    boolean lossless =
-        value.expr().type().hasModifier()
-            && value.expr().type().scale() == 0
-            && value.expr().type().precision() >= 19;
-    return lossless
+    return value.expr().type().equals(SqlType.NUMERIC)
             && value.expr() instanceof Expr.Call(var function, var arguments)
             && function.intrinsic() == Intrinsic.CONVERT
             && SparkType.computed(arguments.getFirst().type()).isInteger()

@@ -3,6 +3,7 @@ package turntable.dialectb;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +32,16 @@ import turntable.sql.type.Types;
  * The stand-in keeps packed values decoded, so a call costs what it does on engine A.
  */
 final class Pack {
-  private record ZonedBody(ScalarFunction.Body body, ZoneId zone) implements ScalarFunction.Body {
+  private record ZonedBody(ScalarFunction.Body body, ZoneId zone)
+      implements ScalarFunction.LongBody {
+    @Override
+    public @Nullable LongUnaryOperator over(
+        int varying, @Nullable Object[] arguments, Environment environment) {
+      return body instanceof ScalarFunction.LongBody fast
+          ? fast.over(varying, arguments, new FixedZone(environment, zone))
+          : null;
+    }
+
     @Override
     public @Nullable Object apply(@Nullable Object[] arguments, Environment environment) {
       return body.apply(arguments, new FixedZone(environment, zone));
@@ -80,7 +90,7 @@ final class Pack {
     if (!signature.zone().equals(ZoneOffset.UTC)) {
       function =
           new ScalarFunction(
-              signature.text(),
+              function.name(),
               function.parameters(),
               function.result(),
               function.volatility(),
@@ -136,7 +146,7 @@ final class Pack {
     return signature.zone().equals(ZoneOffset.UTC)
         ? function
         : new AggregateFunction(
-            signature.text(),
+            function.name(),
             function.parameters(),
             function.result(),
             function.intrinsic(),

@@ -1,14 +1,21 @@
 package turntable.dialectb;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import turntable.sql.SqlException;
+import turntable.sql.function.ScalarFunction;
 import turntable.sql.function.ScalarFunction.Intrinsic;
 import turntable.sql.pack.SparkType.Simple;
 import turntable.sql.plan.Expr;
+import turntable.sql.type.SqlType;
 import turntable.sql.type.Texts;
 
 /** Spark's string functions. */
 final class Strings {
+  private static final ScalarFunction.Body LIKE =
+      (a, _) -> like((String) requireNonNull(a[0]), (String) requireNonNull(a[1]));
+
   private Strings() {}
 
   static Typed bind(String name, List<Typed> operands) {
@@ -45,8 +52,18 @@ final class Strings {
         if (operands.getLast().text().indexOf('\\') >= 0) {
           throw SqlException.unsupported("an escape in a LIKE pattern on engine B");
         }
-        yield Calls.strict(
-            name, arguments, Simple.BOOLEAN, Intrinsic.NONE, a -> like(text(a, 0), text(a, 1)));
+        // The kernel seeks by a pattern's prefix when the function has this name.
+        yield Typed.condition(
+            new Expr.Call(
+                new ScalarFunction(
+                    "~~",
+                    List.of(SqlType.TEXT, SqlType.TEXT),
+                    SqlType.BOOL,
+                    ScalarFunction.Volatility.IMMUTABLE,
+                    true,
+                    Intrinsic.NONE,
+                    LIKE),
+                arguments));
       }
       default -> throw Coercions.unknownFunction(name, operands);
     };

@@ -1,10 +1,7 @@
 package turntable.dialectb;
 
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.function.ScalarFunction.Intrinsic;
 import turntable.sql.function.TableFunction;
@@ -17,26 +14,9 @@ import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
 import turntable.sql.type.RowValue;
 import turntable.sql.type.SqlType;
-import turntable.sql.type.TypeCodec;
-import turntable.sql.type.TypeKind;
-import turntable.sql.type.Types;
 
 /** Spark's functions on arrays of structs, which hold the state of a recursive UNION. */
 final class StructArrays {
-  private static final TypeCodec RECORDS = Types.codec(SqlType.of(TypeKind.RECORD));
-
-  /** A struct under SQL's equality, by which NULL equals NULL and 1.0 equals 1.00. */
-  private record Key(Object struct) {
-    @Override
-    public boolean equals(@Nullable Object other) {
-      return other instanceof Key key && RECORDS.compare(struct, key.struct) == 0;
-    }
-
-    @Override
-    public int hashCode() {
-      return Long.hashCode(RECORDS.hash(struct));
-    }
-  }
 
   private StructArrays() {}
 
@@ -67,22 +47,23 @@ final class StructArrays {
               arguments,
               type,
               Intrinsic.NONE,
-              a -> Stream.concat(((List<?>) a[0]).stream(), ((List<?>) a[1]).stream()).toList());
+              a -> GrowingArray.of((List<?>) a[0]).plus((List<?>) a[1]));
       case "array_distinct/1" ->
           Calls.strict(
-              name, arguments, type, Intrinsic.NONE, a -> except((List<?>) a[0], List.of()));
+              name,
+              arguments,
+              type,
+              Intrinsic.NONE,
+              a -> GrowingArray.of(List.of()).absent((List<?>) a[0]));
       case "array_except/2" ->
           Calls.strict(
-              name, arguments, type, Intrinsic.NONE, a -> except((List<?>) a[0], (List<?>) a[1]));
+              name,
+              arguments,
+              type,
+              Intrinsic.NONE,
+              a -> GrowingArray.of((List<?>) a[1]).absent((List<?>) a[0]));
       default -> throw Coercions.unknownFunction(name, operands);
     };
-  }
-
-  private static List<Object> except(List<?> kept, List<?> removed) {
-    Set<Key> keys = new LinkedHashSet<>();
-    kept.forEach(struct -> keys.add(new Key(struct)));
-    removed.forEach(struct -> keys.remove(new Key(struct)));
-    return keys.stream().map(Key::struct).toList();
   }
 
   /** One row for each struct. */

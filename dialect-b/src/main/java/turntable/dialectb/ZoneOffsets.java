@@ -6,27 +6,60 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import turntable.sql.type.DateTimes;
 
 /**
- * One zone's offsets, in microseconds. The years that most data falls in are searched as arrays.
+ * One zone's offsets, in microseconds. The years that most data falls in are looked up in arrays.
  */
 final class ZoneOffsets {
   private static final Instant FIRST = Instant.parse("2000-01-01T00:00:00Z");
   private static final Instant LAST = Instant.parse("2040-01-01T00:00:00Z");
 
+  /** About 25 days, so that few buckets hold a change. */
+  private static final int BUCKET_BITS = 41;
+
+  /** Offsets that apply from each start until the next. The last start only ends a span. */
+  private static final class Spans {
+    private final long[] starts;
+    private final long[] offsets;
+    private final int[] firstInBucket;
+
+    Spans(long[] starts, long[] offsets) {
+      this.starts = starts;
+      this.offsets = offsets;
+      firstInBucket =
+          new int
+              [starts.length == 0
+                  ? 0
+                  : (int) ((starts[starts.length - 1] - starts[0]) >> BUCKET_BITS) + 1];
+      for (int bucket = 1; bucket < firstInBucket.length; bucket++) {
+        firstInBucket[bucket] =
+            advance(firstInBucket[bucket - 1], starts[0] + ((long) bucket << BUCKET_BITS));
+      }
+    }
+
+    boolean covers(long time) {
+      return starts.length > 0 && time >= starts[0] && time < starts[starts.length - 1];
+    }
+
+    long offsetAt(long time) {
+      return offsets[advance(firstInBucket[(int) ((time - starts[0]) >> BUCKET_BITS)], time)];
+    }
+
+    private int advance(int from, long time) {
+      int span = from;
+      while (span + 1 < starts.length && starts[span + 1] <= time) {
+        span++;
+      }
+      return span;
+    }
+  }
+
   private final ZoneRules rules;
-
-  /**
-   * When each offset starts to apply, as an instant and on the clock. The last only ends a span.
-   */
-  private final long[] instants;
-
-  private final long[] clocks;
-  private final long[] offsets;
+  private final Spans instants;
+  private final Spans clocks;
 
   ZoneOffsets(ZoneId zone) {
     rules = zone.getRules();
@@ -36,39 +69,37 @@ final class ZoneOffsets {
                 change -> change != null && change.getInstant().isBefore(LAST),
                 change -> rules.nextTransition(change.getInstant()))
             .toList();
-    instants = new long[changes.size()];
-    clocks = new long[changes.size()];
-    offsets = new long[changes.size()];
-    for (int i = 0; i < changes.size(); i++) {
-      ZoneOffsetTransition change = changes.get(i);
-      instants[i] = change.toEpochSecond() * DateTimes.SECOND;
-      offsets[i] = micros(change.getOffsetAfter());
-      clocks[i] = instants[i] + Math.max(offsets[i], micros(change.getOffsetBefore()));
-    }
+    long[] offsets =
+        changes.stream().mapToLong(change -> micros(change.getOffsetAfter())).toArray();
+    instants =
+        new Spans(
+            changes.stream().mapToLong(change -> DateTimes.micros(change.getInstant())).toArray(),
+            offsets);
+    clocks =
+        new Spans(
+            changes.stream()
+                .mapToLong(change ->
+                    DateTimes.micros(change.getInstant())
+                        + Math.max(
+                            micros(change.getOffsetBefore()), micros(change.getOffsetAfter())))
+                .toArray(),
+            offsets);
   }
 
   long atInstant(long instant) {
-    int span = span(instants, instant);
-    return span >= 0
-        ? offsets[span]
+    return instants.covers(instant)
+        ? instants.offsetAt(instant)
         : micros(rules.getOffset(Instant.ofEpochSecond(Math.floorDiv(instant, DateTimes.SECOND))));
   }
 
   /** In a skipped or a repeated hour, this is the offset from before the change. */
   long atClock(long clock) {
-    int span = span(clocks, clock);
-    return span >= 0
-        ? offsets[span]
+    return clocks.covers(clock)
+        ? clocks.offsetAt(clock)
         : micros(
             rules.getOffset(
                 LocalDateTime.ofEpochSecond(
                     Math.floorDiv(clock, DateTimes.SECOND), 0, ZoneOffset.UTC)));
-  }
-
-  private static int span(long[] starts, long time) {
-    int found = Arrays.binarySearch(starts, time);
-    int span = found >= 0 ? found : -found - 2;
-    return span == starts.length - 1 ? -1 : span;
   }
 
   private static long micros(ZoneOffset offset) {

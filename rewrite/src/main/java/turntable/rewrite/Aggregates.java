@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import turntable.sql.SqlException;
 import turntable.sql.function.AggregateFunction;
 import turntable.sql.pack.Directions;
 import turntable.sql.pack.SparkType;
@@ -18,6 +19,7 @@ import turntable.sql.pack.SparkType.Simple;
 import turntable.sql.plan.AggregateCall;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Plan;
+import turntable.sql.plan.Plans;
 import turntable.sql.plan.SortKey;
 
 /** Prints groupings and aggregate calls. */
@@ -100,6 +102,9 @@ record Aggregates(PlanPrinter plans) {
   }
 
   private Unions.Branch grandTotal(Plan.Aggregate aggregate) {
+    if (aggregate.sets().size() > 1 && Plans.anyExpression(aggregate, ExprPrinter::isVolatile)) {
+      throw SqlException.unsupported("a volatile function under a grand total on engine B");
+    }
     plans.context().use(Rule.GRAND_TOTAL);
     Select input = plans.openFor(aggregate, plans.select(aggregate.input()));
     Map<Integer, Sql> calls = new LinkedHashMap<>();

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import turntable.sql.SqlException;
 import turntable.sql.pack.SparkType;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
@@ -19,6 +20,9 @@ import turntable.sql.plan.Source;
 
 /** What the printers of one statement share. */
 final class Context {
+  /** A grand total prints its input again, so nested ones double the text at each level. */
+  private static final int MAX_RELATIONS = 20_000;
+
   private final List<Source> sources;
   private final ZoneId zone;
   private final Set<Rule> used = EnumSet.noneOf(Rule.class);
@@ -86,6 +90,10 @@ final class Context {
 
   /** Aliases never repeat, so an inner query cannot hide an outer one's column. */
   String newAlias() {
+    if (aliases > MAX_RELATIONS) {
+      throw SqlException.unsupported(
+          "a rewrite of more than " + MAX_RELATIONS + " relations on engine B");
+    }
     return "r" + aliases++;
   }
 

@@ -180,8 +180,11 @@ record ExprPrinter(Context context, Scope scope) {
 
   /** Whether printing this node twice changes nothing but the length. */
   static boolean isRepeatable(Expr node) {
-    return Exprs.subquery(node) == null
-        && !(node instanceof Expr.Call call
-            && call.function().volatility() == ScalarFunction.Volatility.VOLATILE);
+    return Exprs.subquery(node) == null && !isVolatile(node);
+  }
+
+  static boolean isVolatile(Expr node) {
+    return node instanceof Expr.Call call
+        && call.function().volatility() == ScalarFunction.Volatility.VOLATILE;
   }
 }

@@ -2,29 +2,28 @@ package turntable.rewrite;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import turntable.sql.SqlException;
-import turntable.sql.pack.SparkType;
 import turntable.sql.pack.SparkType.Simple;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Expr.Comparison;
+import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
 
 /** Prints IN, ANY and ALL over a subquery. */
 record Quantifiers(ExprPrinter exprs) {
   /** Each level of nesting doubles the text. */
-  private static final int MAX_REPEATED_CHARS = 4 << 20;
+  private static final int MAX_REPEATED_CHARS = 1 << 20;
 
   Sql print(Expr.CompareSubquery compare) {
     Sql any = any(compare);
     if (underAny(compare) == Comparison.EQUAL) {
-      exprs.context().use(Rule.NULL_IN_SUBQUERY);
-      if (any.text().length() > MAX_REPEATED_CHARS) {
-        throw SqlException.unsupported("so large an IN subquery outside a filter on engine B");
-      }
+      use(Rule.NULL_IN_SUBQUERY, compare);
+
       any =
           Sql.atom(
               "CASE WHEN %s THEN TRUE WHEN %s THEN FALSE END"
-                  .formatted(any.text(), not(any).text()),
+                  .formatted(repeatable(any.text()), not(any).text()),
               Simple.BOOLEAN);
     }
     return compare.all() ? not(any) : any;
@@ -44,7 +43,7 @@ record Quantifiers(ExprPrinter exprs) {
     List<Sql> values = exprs.print(compare.values());
     return underAny(compare) == Comparison.EQUAL
         ? in(values, compare.query())
-        : byExtremes(values.getFirst(), underAny(compare), compare.query());
+        : byExtremes(values.getFirst(), compare);
   }
 
   private static Sql not(Sql condition) {
@@ -65,19 +64,53 @@ record Quantifiers(ExprPrinter exprs) {
     return Sql.condition(row + " IN (" + select.render(right) + ")");
   }
 
-  private Sql byExtremes(Sql value, Comparison comparison, Plan query) {
-    Context context = exprs.context();
-    context.use(Rule.QUANTIFIED_SUBQUERY);
-    Query rows = exprs.subqueries().query(query);
-    String totals = context.newAlias();
-    SparkType type = rows.types().getFirst();
-    Sql low = exprs.compare(comparison, value, Sql.atom(totals + ".low", type));
-    Sql high = exprs.compare(comparison, value, Sql.atom(totals + ".high", type));
-    String text =
-        ("(SELECT %1$s.n > 0 AND (%2$s OR %3$s OR IF(%1$s.n > %1$s.known, NULL, FALSE)) FROM (SELECT count(*) n, count(%4$s.c0) known,"
-                + " min(%4$s.c0) low, max(%4$s.c0) high FROM (%5$s) %4$s) %1$s)")
-            .formatted(totals, low.text(), high.text(), context.newAlias(), rows.text());
-    return Sql.atom(text, Simple.BOOLEAN);
+  /** The subqueries do not mention the value, so each runs once and not once for each row. */
+  private Sql byExtremes(Sql value, Expr.CompareSubquery compare) {
+    use(Rule.QUANTIFIED_SUBQUERY, compare);
+    Comparison comparison = underAny(compare);
+
+    Query rows = exprs.subqueries().query(compare.query());
+    String from = " FROM (" + repeatable(rows.text()) + ") r)";
+    List<String> extremes =
+        switch (comparison) {
+          case LESS, LESS_OR_EQUAL -> List.of("max");
+          case GREATER, GREATER_OR_EQUAL -> List.of("min");
+          default -> List.of("min", "max");
+        };
+    String holds =
+        extremes.stream()
+            .map(extreme ->
+                exprs
+                    .compare(
+                        comparison,
+                        value,
+                        Sql.atom("(SELECT " + extreme + "(r.c0)" + from, rows.types().getFirst()))
+                    .text())
+            .collect(Collectors.joining(" OR "));
+    // Failing that, it is false if there are no rows, or if neither side has a NULL.
+    String doubt =
+        "(SELECT CASE WHEN count(*) = 0 THEN 0 WHEN count(*) = count(r.c0) THEN 1 ELSE 2 END"
+            + from;
+    return Sql.atom(
+        "CASE WHEN %s THEN TRUE WHEN %s < IF(%s IS NULL, 1, 2) THEN FALSE END"
+            .formatted(holds, doubt, repeatable(value.operand())),
+        Simple.BOOLEAN);
+  }
+
+  /** Both rules print their operands more than once. */
+  private void use(Rule rule, Expr.CompareSubquery compare) {
+    if (Exprs.any(compare, ExprPrinter::isVolatile)) {
+      throw SqlException.unsupported(
+          "a volatile function under ANY, ALL or an IN outside a filter on engine B");
+    }
+    exprs.context().use(rule);
+  }
+
+  private static String repeatable(String text) {
+    if (text.length() > MAX_REPEATED_CHARS) {
+      throw SqlException.unsupported("so large a subquery under IN, ANY or ALL on engine B");
+    }
+    return text;
   }
 
   private static Comparison negate(Comparison comparison) {

@@ -52,7 +52,7 @@ public enum Rule {
   ARRAY_COMPARISON(
       "Spark has no ANY or ALL over an array.", "SELECT id FROM payments WHERE id = ANY ($1)"),
   QUANTIFIED_SUBQUERY(
-      "Spark has no ANY or ALL over a subquery. The least value, the greatest and the counts decide it.",
+      "Spark has no ANY or ALL over a subquery. Its least or greatest value and its NULLs decide the answer.",
       "SELECT id FROM payments WHERE qty > ALL (SELECT qty FROM payments WHERE id < 3)"),
   NULL_IN_SUBQUERY(
       "Spark's IN over a subquery gives false where PostgreSQL's gives NULL. Outside a filter, both IN and NOT IN are asked.",

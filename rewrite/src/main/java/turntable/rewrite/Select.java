@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.stream.IntStream;
 import turntable.sql.pack.SparkType;
 import turntable.sql.plan.Column;
 
@@ -157,6 +158,15 @@ final class Select {
     return this;
   }
 
+  /** Two calls of random() have the same text, and are different columns. */
+  @SuppressWarnings("ReferenceEquality")
+  private static int positionOf(Sql column, List<Sql> items) {
+    return IntStream.range(0, items.size())
+        .filter(i -> items.get(i) == column)
+        .findFirst()
+        .orElse(-1);
+  }
+
   Query query(List<Sql> items) {
     return new Query(render(items), items.stream().map(Sql::type).toList());
   }
@@ -172,7 +182,7 @@ final class Select {
         .append(grouping);
     for (int i = 0; i < order.size(); i++) {
       Key key = order.get(i);
-      int position = computed ? items.indexOf(key.value()) : -1;
+      int position = computed ? positionOf(key.value(), items) : -1;
       text.append(i == 0 ? " ORDER BY " : ", ")
           .append(position < 0 ? key.text() : (position + 1) + key.direction());
     }

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,6 +72,30 @@ class RulesTest {
         .hasSize(2)
         .allMatch(
             condition -> condition instanceof Expr.Compare(_, Expr.Reference _, Expr.Parameter _));
+  }
+
+  @Test
+  void equalLookingVolatileColumnsStayApart() {
+    Case test =
+        new Case(
+            warehouse,
+            "SELECT random() a, random() b FROM generate_series(1, 50) ORDER BY b",
+            NEW_YORK);
+    List<String[]> rows = test.onB().stream().limit(50).map(row -> row.split("\\|", -1)).toList();
+
+    assertThat(rows)
+        .noneMatch(row -> row[0].equals(row[1]))
+        .isSortedAccordingTo(Comparator.comparingDouble(row -> Double.parseDouble(row[1])));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT sum(random()) FROM payments GROUP BY ROLLUP (id)",
+        "SELECT random() IN (SELECT risk FROM payments)"
+      })
+  void aVolatileFunctionIsNeverRunTwice(String sql) {
+    assertThatThrownBy(() -> rewrite(sql)).hasMessageContaining("volatile");
   }
 
   @Test

@@ -93,6 +93,7 @@ SELECT status, captured, grouping(status, captured), sum(qty), max(status) FROM 
 SELECT amount, count(*) FROM payments WHERE id < 0 GROUP BY ROLLUP (amount)
 SELECT loose > 1, qty FROM payments GROUP BY GROUPING SETS ((1), (qty), (qty), (), ())
 SELECT count(*) FROM payments GROUP BY ()
+SELECT qty, array_agg(risk ORDER BY id) FROM payments GROUP BY GROUPING SETS ((qty), (captured), (), (qty))
 
 -- Windows
 SELECT id, row_number() OVER w, rank() OVER w, dense_rank() OVER w, percent_rank() OVER w, cume_dist() OVER w, ntile(3) OVER w FROM payments WINDOW w AS (PARTITION BY captured ORDER BY qty, id)
@@ -119,6 +120,7 @@ SELECT id, parent_id IN (SELECT merchant_id FROM payments), id NOT IN (SELECT me
 SELECT id, (id, parent_id) IN (SELECT qty, merchant_id FROM payments), id IN (SELECT loose FROM payments WHERE id <> 4) FROM merchants
 SELECT id FROM merchants WHERE (id, parent_id) NOT IN (SELECT id, merchant_id FROM payments)
 SELECT id, qty > ALL (SELECT id FROM limits), qty < ANY (SELECT parent_id FROM merchants), qty = ALL (SELECT 3), qty <> ANY (SELECT id FROM limits WHERE id < 0), loose >= ALL (SELECT fee FROM payments WHERE id < 4) FROM payments
+SELECT id FROM merchants m WHERE id <> ANY (SELECT qty FROM payments p WHERE p.merchant_id = m.id) OR id >= ALL (SELECT id FROM limits)
 SELECT id, ARRAY(SELECT p.id FROM payments p WHERE p.merchant_id = m.id ORDER BY p.id DESC) FROM merchants m
 
 -- Sets, literal rows, common tables and functions in FROM

@@ -185,7 +185,14 @@ public final class Vectors {
       case null -> 0;
       case String text -> OBJECT_BYTES + text.length();
       case byte[] bytes -> OBJECT_BYTES + bytes.length;
-      case List<?> list -> OBJECT_BYTES + list.stream().mapToLong(Vectors::valueBytes).sum();
+      case List<?> list -> {
+        int step = list.size() / SIZE_SAMPLES + 1;
+        long sampled = 0;
+        for (int i = 0; i < list.size(); i += step) {
+          sampled += valueBytes(list.get(i));
+        }
+        yield OBJECT_BYTES + sampled * step;
+      }
       default -> OBJECT_BYTES;
     };
   }

@@ -144,7 +144,7 @@ record Comparison(
   }
 
   private static boolean isFloat(SqlType type) {
-    return type.kind() == TypeKind.FLOAT4 || type.kind() == TypeKind.FLOAT8;
+    return !type.array() && (type.kind() == TypeKind.FLOAT4 || type.kind() == TypeKind.FLOAT8);
   }
 
   private static boolean picksAmongTies(Plan node, Uniqueness uniqueness) {
