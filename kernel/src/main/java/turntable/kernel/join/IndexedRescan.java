@@ -2,7 +2,8 @@ package turntable.kernel.join;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 import turntable.kernel.eval.Evaluator;
 import turntable.kernel.runtime.KeyHint;
 import turntable.kernel.runtime.Lazy;
@@ -11,32 +12,48 @@ import turntable.kernel.runtime.RowStream;
 import turntable.kernel.runtime.Rows;
 import turntable.kernel.runtime.Run;
 import turntable.kernel.runtime.Slot;
+import turntable.sql.SqlException;
 import turntable.sql.type.SqlType;
 
 /**
- * The rows of an input whose keys equal some outer values. A correlated subquery would otherwise
- * read the whole input for each outer row, so from the second time on it is kept in a hash table.
- * It may return other rows too.
+ * The rows of an input whose first columns equal some outer values, in order, and perhaps other
+ * rows too. From the second time on they come from a hash table, if that fits in memory.
  *
+ * @param input runs just inside the run that owns the slot
  * @param slot where the table is kept, at the depth where the input stays the same
  */
-public record IndexedRescan(Operator input, List<SqlType> types, List<Evaluator> keys, Slot slot)
+public record IndexedRescan(
+    Operator input, int inputSlots, List<SqlType> types, List<Evaluator> keys, Slot slot)
     implements Operator {
-  private record Index(AtomicInteger uses, Lazy<Optional<JoinTable>> table) {}
+  private record Index(AtomicBoolean used, Lazy<Optional<JoinTable>> table) {}
 
   @Override
   public List<RowStream> open(Run run, List<KeyHint> hints, int maxStreams) {
     Index index =
-        run.once(slot, owner -> new Index(new AtomicInteger(), new Lazy<>(() -> build(owner))));
-    JoinTable table = index.uses.getAndUpdate(_ -> 1) == 0 ? null : index.table.get().orElse(null);
-    if (table == null) {
-      return input.open(run, hints, maxStreams);
+        run.once(slot, owner -> new Index(new AtomicBoolean(), new Lazy<>(() -> build(owner))));
+    JoinTable table = index.used.getAndSet(true) ? index.table.get().orElse(null) : null;
+    Rows wanted = table == null ? null : wanted(run);
+    if (table == null || wanted == null) {
+      return input.open(inputRun(run), hints, maxStreams);
     }
     int[] columns = Rows.sequence(keys.size(), types.size());
-    return List.of(
-        table
-            .probe(new Rows(Evaluator.evaluateAll(keys, Rows.ONE, run), 1), run)
-            .map(rows -> rows.select(columns)));
+    return List.of(table.probe(wanted, run).map(rows -> rows.select(columns)));
+  }
+
+  private @Nullable Rows wanted(Run run) {
+    try {
+      return new Rows(Evaluator.evaluateAll(keys, Rows.ONE, run), 1);
+    } catch (SqlException _) {
+      // The filter above raises the same error if a row reaches this value, and none may.
+      return null;
+    }
+  }
+
+  /** A run for the input, which closes with {@code holder}. */
+  private Run inputRun(Run holder) {
+    Run nested = holder.at(slot.depth()).nest(new Object[0], inputSlots);
+    holder.hold(nested::close);
+    return nested;
   }
 
   private Optional<JoinTable> build(Run owner) {
@@ -44,6 +61,6 @@ public record IndexedRescan(Operator input, List<SqlType> types, List<Evaluator>
     return HashJoin.tableIfItFits(
         new JoinSpec(JoinMode.INNER, keyTypes, false, keyTypes, types, null),
         owner,
-        input.split(owner, List.of()));
+        input.split(inputRun(owner), List.of()));
   }
 }

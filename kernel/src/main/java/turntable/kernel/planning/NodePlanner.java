@@ -79,6 +79,13 @@ public final class NodePlanner {
   }
 
   Planned plan(Plan plan, Demand demand) {
+    Planned indexed =
+        RescanPlanner.ignoresFilters(plan)
+            ? RescanPlanner.plan(this, plan, demand.filters(), demand.columns())
+            : null;
+    if (indexed != null) {
+      return indexed;
+    }
     return switch (plan) {
       case Plan.Scan scan -> new ScanPlanner(this, scan).plan(demand);
       case Plan.Filter filter -> planFilter(filter, demand);

@@ -6,13 +6,10 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.eval.Comparer;
 import turntable.kernel.eval.Compiler;
-import turntable.kernel.eval.Evaluator;
 import turntable.kernel.eval.Scope;
-import turntable.kernel.join.IndexedRescan;
 import turntable.kernel.runtime.Operator;
 import turntable.kernel.scan.Bound;
 import turntable.kernel.scan.Field;
@@ -63,11 +60,18 @@ final class ScanPlanner {
                 !Exprs.any(
                     term,
                     node -> Exprs.subquery(node) != null && Terms.reads(node).intersects(own)));
-    Planned read = read(terms, demand.allColumns());
-    return planner.filter(indexedIfRepeated(read, terms, demand), later, demand.columns(), false);
+    Traits traits = traits(key(), terms);
+    boolean readsAll = traits.cost() >= traits.tableRows() && source.role() != Source.Role.SYSTEM;
+    Planned indexed =
+        readsAll ? RescanPlanner.plan(planner, scan, terms, demand.allColumns()) : null;
+    return planner.filter(
+        indexed != null ? indexed : read(terms, demand.allColumns(), traits),
+        later,
+        demand.columns(),
+        false);
   }
 
-  private Planned read(List<Expr> terms, BitSet needed) {
+  private Planned read(List<Expr> terms, BitSet needed, Traits traits) {
     List<Column> layout = new ArrayList<>(scan.output());
     layout.removeIf(column -> !needed.get(column.id()));
     Compiler compiler = planner.compiler(layout);
@@ -90,47 +94,7 @@ final class ScanPlanner {
     Operator rows =
         new Scan(
             scan.slot(), indexes, fields, bounds, keyPlaces, source.role() == Source.Role.SYSTEM);
-    return new Planned(
-        NodePlanner.filter(new HintFilter(rows), terms, compiler), layout, traits(key, terms));
-  }
-
-  /** In a correlated subquery, replaces a scan for each outer row by a probe of a hash table. */
-  private Planned indexedIfRepeated(Planned read, List<Expr> terms, Demand demand) {
-    Scope scope = planner.scope();
-    if (scope.depth() == 0
-        || read.traits().cost() < read.traits().tableRows()
-        || source.role() == Source.Role.SYSTEM) {
-      return read;
-    }
-    List<Expr> correlated = new ArrayList<>(terms);
-    List<Expr> fixed =
-        Terms.take(
-            correlated,
-            term ->
-                !Terms.mayFail(term)
-                    && Exprs.freeColumns(term).stream().allMatch(column -> own.get(column.id())));
-    BitSet outer = Terms.with(new BitSet(), correlated);
-    outer.andNot(own);
-    List<Expr.Compare> keys =
-        correlated.stream()
-            .filter(term -> !Terms.mayFail(term))
-            .flatMap(term -> Stream.ofNullable(Terms.across(term, Comparison.EQUAL, own, outer)))
-            .toList();
-    if (keys.isEmpty()) {
-      return read;
-    }
-    Planned all =
-        planner.keysFirst(
-            read(fixed, demand.allColumns()),
-            keys.stream().map(Expr.Compare::left).toList(),
-            demand.allColumns());
-    List<Evaluator> values =
-        planner.compiler(List.of()).compile(keys.stream().map(Expr.Compare::right).toList());
-    Operator probed = new IndexedRescan(all.operator(), all.types(), values, scope.at(0).newSlot());
-    return new Planned(
-        NodePlanner.filter(probed, correlated, planner.compiler(all.layout())),
-        all.layout(),
-        read.traits().withoutSeek());
+    return new Planned(NodePlanner.filter(new HintFilter(rows), terms, compiler), layout, traits);
   }
 
   private List<Column> key() {

@@ -93,3 +93,8 @@ SELECT id, k, row_number() OVER w, sum(n) OVER w, max(s) OVER w FROM large WINDO
 SELECT id, k, rank() OVER w, dense_rank() OVER w, avg(n) FILTER (WHERE j > 0) OVER w FROM large WINDOW w AS (ORDER BY id) ORDER BY id, k
 SELECT id, k, rank() OVER w, dense_rank() OVER w, count(*) OVER w FROM large WINDOW w AS (PARTITION BY id > 20 ORDER BY j) ORDER BY id, k
 SELECT id, k, row_number() OVER w, sum(j) OVER w FROM large WINDOW w AS (PARTITION BY id ORDER BY k ROWS UNBOUNDED PRECEDING) ORDER BY id, k
+
+-- What a correlated subquery reads again is kept in a hash table.
+WITH w AS MATERIALIZED (SELECT * FROM large) SELECT id, (SELECT w.n FROM w WHERE w.id = m.k + 1 AND w.k > m.j ORDER BY w.k LIMIT 1) FROM medium m ORDER BY id
+SELECT id, (SELECT max(r) / 1 FROM (SELECT j, (SELECT count(*) + l.j FROM small s WHERE s.j > l.j) AS r FROM large l ORDER BY id, k LIMIT 900) t WHERE t.j = m.j) FROM medium m ORDER BY id
+SELECT id, (SELECT k FROM large l WHERE l.s = 'none' AND l.j = 1 / m.j) FROM medium m ORDER BY id
