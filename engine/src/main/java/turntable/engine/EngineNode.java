@@ -87,7 +87,13 @@ public final class EngineNode implements AutoCloseable {
         EngineProtocol.STATEMENTS, _ -> CompletableFuture.completedFuture(statements.sum()));
     transport.serveBlocking(EngineProtocol.CANCEL, silently(id -> jobs.cancel(id.request())));
     transport.serveBlocking(EngineProtocol.RELEASE, silently(writer::release));
-    transport.serveBlocking(EngineProtocol.FINISH, silently(writer::finish));
+    transport.serve(
+        EngineProtocol.FINISH,
+        finish -> {
+          writer.expectFinish(finish.transaction());
+          return CompletableFuture.supplyAsync(
+              () -> silently(writer::finish).apply(finish), Thread::startVirtualThread);
+        });
     transport.serveBlocking(
         EngineProtocol.WARM,
         silently(warm ->

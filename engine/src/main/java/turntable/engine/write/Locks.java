@@ -29,10 +29,16 @@ final class Locks {
     private final long transaction;
     private final List<Lock> locks = new ArrayList<>(2);
     private volatile boolean holdsAny;
+    private volatile boolean leaving;
     private boolean ended;
 
     Holder(long transaction) {
       this.transaction = transaction;
+    }
+
+    /** Its client may already know that it is over, so even NOWAIT waits for its locks. */
+    void leave() {
+      leaving = true;
     }
 
     boolean holdsAny() {
@@ -90,7 +96,7 @@ final class Locks {
 
   synchronized List<RowKey> heldByOthers(Holder holder) {
     return rows.values().stream()
-        .filter(lock -> lock.holder != holder)
+        .filter(lock -> lock.holder != holder && !lock.holder.leaving)
         .map(lock -> lock.key)
         .toList();
   }
@@ -102,7 +108,7 @@ final class Locks {
       Claim claim = claimOver(key, holder);
       // One who holds locks passes a claim that is still waiting, as it may be waiting for them.
       if (claim != null && (claim.granted || !holder.holdsAny)) {
-        if (claim.granted && !patient) {
+        if (claim.granted && !patient && !claim.holder.leaving) {
           return false;
         }
         waiting.until(claim.gone, () -> claim.holder.transaction);
@@ -124,7 +130,8 @@ final class Locks {
           rows.put(key, lock);
           grant(lock, holder, waiting.step());
         }
-        if (lock.holder == holder || !patient) {
+        if (lock.holder == holder
+            || !(patient || (lock.holder.leaving && lock.waiters.isEmpty()))) {
           return lock.holder == holder;
         }
         waiter = new Waiter(holder, waiting.step(), new CompletableFuture<>());

@@ -23,7 +23,6 @@ import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.BatchStream;
 import turntable.kernel.vector.Batches;
 import turntable.sql.SqlException;
-import turntable.sql.SqlState;
 import turntable.sql.plan.Source;
 import turntable.table.Change;
 
@@ -40,27 +39,35 @@ final class WriteRequest {
 
   private static final int MAX_DRAFT_BYTES = 32 << 20;
 
-  /** Locks, keys and boxed values make a row about this much larger than its columns. */
-  private static final int ROW_OVERHEAD_BYTES = 600;
-
-  private static final long MAX_HELD_BYTES = Runtime.getRuntime().maxMemory() / 3;
-
   private final WriteRun run;
   private final @Nullable Locking locking;
 
-  WriteRequest(WriteRun run, @Nullable Locking locking) {
+  private final RowMemory.Share memory;
+
+  WriteRequest(WriteRun run, @Nullable Locking locking, RowMemory memory) {
+    this.memory = memory.new Share();
     this.run = run;
     this.locking = locking;
   }
 
   CompletableFuture<Reply> reply() {
+    try (memory) {
+      return startOrResume();
+    }
+  }
+
+  private CompletableFuture<Reply> startOrResume() {
     Draft draft = run.request().draft();
     if (draft != null) {
       run.execution().restoreSaved(draft.saved());
     }
     return switch (draft) {
       case null -> compute(BulkDraft.suits(run.program()));
-      case Draft.Proposals proposals -> apply(Values.decodeRows(proposals.rows()));
+      case Draft.Proposals proposals -> {
+        List<@Nullable Object[]> rows = Values.decodeRows(proposals.rows());
+        memory.add(rows.size(), proposals.rows().length);
+        yield apply(rows);
+      }
       case Draft.Bulk bulk ->
           now(
               new CatchUp(run, requireNonNull(locking), run.changes().decode(bulk.change()))
@@ -72,22 +79,13 @@ final class WriteRequest {
     List<Batch> batches = new ArrayList<>();
     try (BatchStream stream = run.open()) {
       long rows = 0;
-      long bytes = 0;
       for (Batch batch = stream.next(); batch != null; batch = stream.next()) {
         batches.add(batch);
         rows += batch.size();
-        bytes += Batches.bytes(batch);
         if (mayStream && rows > MAX_LOCKED_ROWS) {
           return now(stream(batches, stream));
         }
-        if (bytes + rows * ROW_OVERHEAD_BYTES > MAX_HELD_BYTES) {
-          throw new SqlException(
-                  SqlState.OUT_OF_MEMORY,
-                  "out of memory: too many rows for a statement that locks each of them")
-              .with(
-                  'H',
-                  "Split the statement, or do without RETURNING, ON CONFLICT and changes to key columns.");
-        }
+        memory.add(batch.size(), Batches.bytes(batch));
       }
     } catch (BulkDraft.KeysChange _) {
       return compute(false);

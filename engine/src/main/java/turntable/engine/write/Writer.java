@@ -58,6 +58,7 @@ public final class Writer {
 
   private final Services services;
   private final Deadlocks deadlocks;
+  private final RowMemory memory = new RowMemory(Runtime.getRuntime().maxMemory() / 3);
   private final Map<TableWriter.Key, TableWriter> tables = new ConcurrentHashMap<>();
   private final Map<Long, OpenTransaction> transactions = new ConcurrentHashMap<>();
 
@@ -90,7 +91,8 @@ public final class Writer {
                   changes,
                   view,
                   services.ids().next()),
-              null)
+              null,
+              memory)
           .reply();
     }
     Locking locking = locking(job, request.step(), request.target(), definition);
@@ -109,7 +111,7 @@ public final class Writer {
               writer.changes(),
               execution.view(program.target()),
               services.ids().next());
-      CompletableFuture<Reply> reply = new WriteRequest(run, locking).reply();
+      CompletableFuture<Reply> reply = new WriteRequest(run, locking, memory).reply();
       keepLocks = reply.getNow(null) instanceof Reply.Written written && written.staged() != null;
       return reply;
     } finally {
@@ -217,6 +219,14 @@ public final class Writer {
     OpenTransaction transaction = transactions.get(release.transaction());
     if (transaction != null) {
       transaction.release(release.first(), release.last());
+    }
+  }
+
+  /** Says at once, without blocking, that {@link #finish} is about to be called. */
+  public void expectFinish(long owner) {
+    OpenTransaction transaction = transactions.get(owner);
+    if (transaction != null) {
+      transaction.holders().values().forEach(Locks.Holder::leave);
     }
   }
 

@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Engine;
@@ -53,6 +54,11 @@ final class Nodes {
   private final Map<Address, Health> health = new ConcurrentHashMap<>();
   private final Set<Member> suspects = ConcurrentHashMap.newKeySet();
 
+  /**
+   * Silent for a shorter while. Reads go elsewhere, but writes stay, as moving them loses locks.
+   */
+  private final Set<Member> laggards = ConcurrentHashMap.newKeySet();
+
   Nodes(Transport transport, Catalog catalog) {
     this.transport = transport;
     this.catalog = catalog;
@@ -92,6 +98,11 @@ final class Nodes {
   /** The table's writer, which has it cached, or a much idler node if that one is busy. */
   @Nullable Member reader(Engine engine, long tableId, List<Member> avoided) {
     Member preferred = writer(engine, tableId, avoided);
+    if (preferred != null && laggards.contains(preferred)) {
+      Member prompt =
+          writer(engine, tableId, Stream.concat(avoided.stream(), laggards.stream()).toList());
+      return prompt != null ? prompt : preferred;
+    }
     int load = preferred == null ? 0 : health(preferred).inFlight.get();
     if (preferred == null || load < BUSY_REQUESTS) {
       return preferred;
@@ -99,17 +110,25 @@ final class Nodes {
     // The further the load is over the mark, the more nodes the table may spill to.
     Member spare =
         writer(engine, tableId + 1 + ThreadLocalRandom.current().nextInt(load / 2), avoided);
-    return spare != null && health(spare).inFlight.get() < load / 2 ? spare : preferred;
+    return spare != null && !laggards.contains(spare) && health(spare).inFlight.get() < load / 2
+        ? spare
+        : preferred;
   }
 
   /** Avoids a node until it answers again or leaves the fleet. */
   void suspect(Member node) {
     if (suspects.add(node)) {
-      recheck(node);
+      recheck(node, suspects);
     }
   }
 
-  private void recheck(Member node) {
+  void noteLagging(Member node) {
+    if (laggards.add(node)) {
+      recheck(node, laggards);
+    }
+  }
+
+  private void recheck(Member node, Set<Member> avoided) {
     var _ =
         transport
             .call(
@@ -119,10 +138,10 @@ final class Nodes {
                 Deadline.after(RECHECK_WAIT))
             .whenComplete((_, failure) -> {
               if (failure == null || !catalog.fleet().members().contains(node)) {
-                suspects.remove(node);
+                avoided.remove(node);
               } else {
                 CompletableFuture.delayedExecutor(RECHECK_WAIT.toMillis(), TimeUnit.MILLISECONDS)
-                    .execute(() -> recheck(node));
+                    .execute(() -> recheck(node, avoided));
               }
             });
   }

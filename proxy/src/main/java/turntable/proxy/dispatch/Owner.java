@@ -1,14 +1,19 @@
 package turntable.proxy.dispatch;
 
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import turntable.catalog.api.Member;
 import turntable.engineapi.EngineProtocol;
+import turntable.engineapi.Futures;
 import turntable.engineapi.Request;
+import turntable.net.Deadline;
 
 /** One transaction, or one lone write, as the engines know it: an id that locks are held under. */
 final class Owner {
+  private static final Duration RELEASE_WAIT = Duration.ofMillis(200);
+
   private final Links links;
   private final Set<Member> contacted = new HashSet<>(4);
   private long id;
@@ -49,14 +54,17 @@ final class Owner {
     contacted.remove(node);
   }
 
+  /** Waits for the nodes, or a later step could find a lock still held and then lose it. */
   void releaseAfter(int kept) {
-    contacted.forEach(node ->
-        links
-            .transport()
-            .send(
-                node.address(),
-                EngineProtocol.RELEASE,
-                new EngineProtocol.Release(id, kept + 1, step)));
+    if (kept < step) {
+      EngineProtocol.Release release = new EngineProtocol.Release(id, kept + 1, step);
+      Deadline deadline = Deadline.after(RELEASE_WAIT);
+      contacted.stream()
+          .map(node ->
+              links.transport().call(node.address(), EngineProtocol.RELEASE, release, deadline))
+          .toList()
+          .forEach(reply -> Futures.awaitFor(reply, deadline.remainingNanos()));
+    }
   }
 
   /** If a message is lost, the node finds out when it next asks what is still open. */

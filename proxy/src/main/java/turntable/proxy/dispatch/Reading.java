@@ -97,6 +97,7 @@ final class Reading {
       attempts.forEach(attempt -> attempt.exchange().tend());
       if (attempts.size() == 1
           && attempts.getFirst().exchange().silentNanos() >= HEDGE_AFTER_NANOS) {
+        links.nodes().noteLagging(attempts.getFirst().exchange().node());
         startAttempt(owner);
       }
       return null;

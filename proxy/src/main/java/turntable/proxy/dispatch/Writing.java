@@ -122,9 +122,6 @@ final class Writing {
       }
       case Reply.Again(Reply.Why why) when why == Reply.Why.NOT_CACHED && !resend -> resend = true;
       case Reply.Again _ -> {
-        if (!lone) {
-          owner.releaseAfter(step - 1);
-        }
         retry("the table's writer could not commit in time");
       }
       case Reply.Failed _, Reply.InDoubt _, Reply.Rows _, Reply.Sealed _ ->
