@@ -45,10 +45,7 @@ final class BoxedCall implements Evaluator {
         IntStream.range(0, arguments.size())
             .filter(i -> !(arguments.get(i) instanceof Invariant))
             .toArray();
-    this.varying =
-        varied.length == 1 && function.volatility() != ScalarFunction.Volatility.VOLATILE
-            ? varied[0]
-            : -1;
+    this.varying = varied.length == 1 && !function.runsEveryTime() ? varied[0] : -1;
   }
 
   @Override

@@ -49,8 +49,7 @@ public final class Compiler {
   }
 
   public static boolean isVolatile(Expr node) {
-    return node instanceof Expr.Call call
-        && call.function().volatility() == ScalarFunction.Volatility.VOLATILE;
+    return node instanceof Expr.Call call && call.function().runsEveryTime();
   }
 
   public List<Evaluator> compile(List<Expr> exprs) {

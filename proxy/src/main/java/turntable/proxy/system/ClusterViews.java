@@ -64,6 +64,14 @@ record ClusterViews(Catalog catalog, Dispatcher dispatcher) {
             .with("incarnation", Member::incarnation));
   }
 
+  /** Of PostgreSQL's statistics, only the estimate of rows exists here. */
+  Contents<?> tableStatistics() {
+    return new Contents<>(Contents.PER_RELATION, this::routes)
+        .named("schemaname", "relname", Routed::table)
+        .key("relid", Seek.Key.ID, r -> r.table().id())
+        .with("n_live_tup", r -> r.head().rows());
+  }
+
   private Stream<Routed> routes(Seek seek) {
     List<RelationInfo> tables = seek.relations().filter(RelationInfo::isStoredTable).toList();
     ReadPoint point =

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Catalog;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.StoredObject;
@@ -29,7 +30,7 @@ final class RelationCatalogs {
 
   private RelationCatalogs() {}
 
-  static void register(BiConsumer<String, Contents<?>> add) {
+  static void register(BiConsumer<String, Contents<?>> add, Catalog catalog) {
     add.accept(
         "pg_namespace",
         new Contents<>(Contents.PER_SCHEMA, Seek::schemas)
@@ -73,10 +74,10 @@ final class RelationCatalogs {
             .with("seqincrement", r -> sequence(r).increment())
             .with("seqmin", r -> sequence(r).min())
             .with("seqmax", r -> sequence(r).max()));
-    registerViews(add);
+    registerViews(add, catalog);
   }
 
-  private static void registerViews(BiConsumer<String, Contents<?>> add) {
+  private static void registerViews(BiConsumer<String, Contents<?>> add, Catalog catalog) {
     add.accept(
         "pg_tables",
         ofKind('r')
@@ -104,6 +105,7 @@ final class RelationCatalogs {
             .named("schemaname", "sequencename", r -> r)
             .with("sequenceowner", (r, directory) -> directory.ownerName(r))
             .with("data_type", r -> Types.oid(sequenceType(r)))
+            .with("last_value", (r, directory) -> SessionFunctions.lastValue(catalog, r, directory))
             .constant("cycle", false)
             .constant("cache_size", 1)
             .with("start_value", r -> sequence(r).start())

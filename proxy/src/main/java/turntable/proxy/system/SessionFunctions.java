@@ -39,6 +39,9 @@ record SessionFunctions(Directory directory, Catalog catalog, long startTime)
       case SESSION_USER -> session.sessionUser().name();
       case CURRENT_SETTING -> setting(a.text(0), a.count() > 1 && a.bool(1));
       case SET_CONFIG -> {
+        if (a.anyNull()) {
+          throw SqlException.unsupported("set_config with a NULL argument");
+        }
         session.set(a.text(0), a.text(1), a.bool(2));
         yield session.setting(a.text(0));
       }
@@ -188,16 +191,29 @@ record SessionFunctions(Directory directory, Catalog catalog, long startTime)
       throw SqlException.unsupported(
           "setval to a value that the sequence cannot reach from its start");
     }
-    long taken = reserve(relation, 0);
+    long taken = reserve(catalog, relation, 0);
     if (steps < taken) {
       throw SqlException.unsupported("moving a sequence back with setval")
           .with('H', "Use ALTER SEQUENCE ... RESTART.");
     }
-    reserve(relation, steps - taken);
+    reserve(catalog, relation, steps - taken);
     return value;
   }
 
-  private long reserve(RelationInfo sequence, long steps) {
+  /** For pg_sequences: null before the first value, or if the user may not read it. */
+  static @Nullable Long lastValue(Catalog catalog, RelationInfo relation, Directory directory) {
+    Definition.Sequence sequence = RelationCatalogs.sequence(relation);
+    long taken = directory.isDisclosed(relation) ? reserve(catalog, relation, 0) : 0;
+    return taken == 0
+        ? null
+        : Long.valueOf(
+            Math.clamp(
+                sequence.start() + (taken - 1) * sequence.increment(),
+                sequence.min(),
+                sequence.max()));
+  }
+
+  private static long reserve(Catalog catalog, RelationInfo sequence, long steps) {
     return Transport.await(catalog.reserve(sequence.id(), steps, ClusterViews.deadline()));
   }
 }

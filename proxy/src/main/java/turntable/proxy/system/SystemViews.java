@@ -36,11 +36,13 @@ public final class SystemViews implements SystemCatalog {
     SchemaInfo.SYSTEM.stream()
         .flatMap(schema -> layouts.from(schema, ""))
         .forEach(relation -> serve(relation, Contents.empty()));
-    RelationCatalogs.register(into("pg_catalog"));
+    RelationCatalogs.register(into("pg_catalog"), catalog);
     TypeCatalogs.register(into("pg_catalog"));
     ServerCatalogs.register(into("pg_catalog"));
     InformationSchema.register(into("information_schema"));
-    new ClusterViews(catalog, dispatcher).register(into("turntable"));
+    ClusterViews cluster = new ClusterViews(catalog, dispatcher);
+    cluster.register(into("turntable"));
+    into("pg_catalog").accept("pg_stat_user_tables", cluster.tableStatistics());
   }
 
   /**

@@ -68,15 +68,34 @@ final class DateTimeFields {
         a.type(1).kind() == TypeKind.DATE
             ? extract(a, TypeKind.TIMESTAMP, DateTimes.midnight(a.int8(1)))
             : extract(a, a.type(1).kind(), a.get(1));
-    if (part instanceof BigDecimal exact
-        && (field(a) == TimeField.SECOND || field(a) == TimeField.MILLISECOND)) {
-      // PostgreSQL adds the fraction as a float, which can differ from the nearest float in the
-      // last bit.
-      long micros = exact.unscaledValue().longValue();
-      double perUnit = Math.pow(10, exact.scale());
-      return (micros - micros % SECOND) / perUnit + micros % SECOND / perUnit;
+    if (!(part instanceof BigDecimal exact)) {
+      return part == null ? null : Conversions.toFloat(part, TypeKind.FLOAT8);
     }
-    return part == null ? null : Conversions.toFloat(part, TypeKind.FLOAT8);
+    // PostgreSQL adds these up in floats, which can differ from the nearest float in the last bit.
+    return switch (field(a)) {
+      case SECOND, MILLISECOND ->
+          floatSum(exact.unscaledValue().longValue(), Math.pow(10, exact.scale()));
+      case EPOCH ->
+          a.get(1) instanceof Interval x
+              ? x.micros() / 1e6
+                  + 365.25 * 86_400 * (int) (x.months() / 12.0)
+                  + 30.0 * 86_400 * (x.months() % 12)
+                  + 86_400.0 * x.days()
+              : exact.doubleValue();
+      case JULIAN ->
+          Math.floor(exact.doubleValue())
+              + floatSum(
+                      Conversions.toInteger(
+                          exact.remainder(BigDecimal.ONE).multiply(whole(DAY)), TypeKind.INT8),
+                      SECOND)
+                  / 86_400;
+      default -> exact.doubleValue();
+    };
+  }
+
+  /** Whole seconds plus their fraction, each converted to the unit on its own. */
+  private static double floatSum(long micros, double microsInUnit) {
+    return (micros - micros % SECOND) / microsInUnit + micros % SECOND / microsInUnit;
   }
 
   private static @Nullable Object extract(Arguments a, TypeKind kind, Object value) {

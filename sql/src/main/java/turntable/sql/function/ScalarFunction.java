@@ -20,6 +20,14 @@ public record ScalarFunction(
     boolean strict,
     Intrinsic intrinsic,
     Body body) {
+  /**
+   * Whether a call has an effect or a fresh result, so that it may not be skipped, shared or moved.
+   */
+  public boolean runsEveryTime() {
+    return volatility == Volatility.VOLATILE
+        || (volatility == Volatility.SESSION && SessionFunction.hasEffect(name));
+  }
+
   /** What the result depends on besides the arguments. */
   public enum Volatility {
     IMMUTABLE,

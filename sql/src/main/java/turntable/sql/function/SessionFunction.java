@@ -50,7 +50,7 @@ public enum SessionFunction {
   CURRENT_VALUE("currval(regclass): int8"),
   LAST_VALUE("lastval(): int8");
 
-  /** No argument is NULL. */
+  /** Only SET_CONFIG sees NULL arguments. */
   public interface Evaluator {
     @Nullable Object call(SessionFunction function, Arguments arguments);
   }
@@ -69,16 +69,25 @@ public enum SessionFunction {
         .toArray(String[]::new);
   }
 
+  static boolean hasEffect(String name) {
+    return Stream.of(SET_CONFIG, SET_VALUE, CANCEL_BACKEND, TERMINATE_BACKEND)
+        .anyMatch(function -> function.signatures.startsWith(name + "("));
+  }
+
   static void register(Registry r) {
     for (SessionFunction function : values()) {
       function
           .signatures
           .lines()
           .forEach(signature ->
-              r.add(
+              r.put(
                   signature,
-                  ScalarFunction.Volatility.SESSION,
-                  a -> a.environment().service(Evaluator.class).call(function, a)));
+                  new Registry.Scalar(
+                      ScalarFunction.Volatility.SESSION,
+                      function != SET_CONFIG,
+                      false,
+                      ScalarFunction.Intrinsic.NONE,
+                      a -> a.environment().service(Evaluator.class).call(function, a))));
     }
   }
 }

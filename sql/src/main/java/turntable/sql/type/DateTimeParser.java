@@ -221,7 +221,8 @@ final class DateTimeParser {
 
   private void word(String word) {
     switch (word) {
-      case "at", "on", "t", "j", "julian", "ad" -> {}
+      case "t" -> require(kind == TypeKind.TIME || hasDate());
+      case "at", "on", "j", "julian", "ad" -> {}
       case "bc" -> beforeChrist = true;
       case "am", "pm" -> meridiem = word;
       case "infinity" -> special = DateTimes.INFINITY;

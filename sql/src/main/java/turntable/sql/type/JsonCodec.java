@@ -6,7 +6,7 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Json and jsonb. SQL gives only jsonb an order; json is ordered the same way for internal use. */
+/** Json and jsonb. SQL gives only jsonb an order; json is ordered by its text for internal use. */
 record JsonCodec(TypeKind kind) implements TypeCodec {
   private static final List<String> TYPE_ORDER =
       List.of("null", "string", "number", "boolean", "array", "object");
@@ -14,8 +14,8 @@ record JsonCodec(TypeKind kind) implements TypeCodec {
 
   @Override
   public int compare(Object left, Object right) {
-    if (left.equals(right)) {
-      return 0;
+    if (kind == TypeKind.JSON || left.equals(right)) {
+      return Texts.compare((String) left, (String) right);
     }
     Json a = parse(left);
     Json b = parse(right);
@@ -62,7 +62,7 @@ record JsonCodec(TypeKind kind) implements TypeCodec {
 
   @Override
   public long hash(Object value) {
-    return hashTree(parse(value));
+    return kind == TypeKind.JSON ? Wire.mix(value.hashCode()) : hashTree(parse(value));
   }
 
   private static long hashTree(Json json) {

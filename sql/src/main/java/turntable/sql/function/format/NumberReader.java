@@ -1,8 +1,10 @@
 package turntable.sql.function.format;
 
+import java.math.BigDecimal;
 import turntable.sql.SqlException;
 import turntable.sql.function.format.Template.Item;
 import turntable.sql.type.Numerics;
+import turntable.sql.type.SqlType;
 import turntable.sql.type.Texts;
 
 /**
@@ -28,7 +30,8 @@ public final class NumberReader {
     }
     NumberReader reader = new NumberReader(text, template);
     template.items.stream().takeWhile(_ -> reader.at < text.length()).forEach(reader::read);
-    return Numerics.parse(reader.sign + reader.digits);
+    BigDecimal value = (BigDecimal) Numerics.parse(reader.sign + reader.digits);
+    return Numerics.fit(value, SqlType.numeric(template.before + value.scale(), value.scale()));
   }
 
   private void read(Item item) {

@@ -176,8 +176,9 @@ public final class NumberWriter {
         afterDigit = c != '.';
       }
       next++;
-    } else if (template.after > 0) {
-      // NaN has no decimals, and PostgreSQL's output ends where they would be.
+    } else if (zero || lastShown < 0) {
+      // PostgreSQL's output ends at a position that it has no digit for, as with NaN's decimals.
+
       ended = true;
       return;
     }
