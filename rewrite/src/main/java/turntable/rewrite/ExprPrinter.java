@@ -46,7 +46,7 @@ record ExprPrinter(Context context, Scope scope) {
     };
   }
 
-  /** Prints a condition for a place where NULL counts as false. */
+  /** Prints the condition of a WHERE clause, where NULL counts as false. */
   Sql filter(Expr condition) {
     return switch (condition) {
       case Expr.And(var terms) -> connect(terms, " AND ", "TRUE", this::filter);

@@ -33,7 +33,10 @@ record PlanPrinter(Context context, Scope outer) {
             .keep(plan.output());
       }
       case Plan.Project project -> project(project);
-      case Plan.Join join -> join(join);
+      case Plan.Join join ->
+          join.kind() == Plan.JoinKind.INNER && !subqueries(List.of(join.condition())).isEmpty()
+              ? filteredJoin(join)
+              : join(join);
       case Plan.Aggregate aggregate -> new Aggregates(this).print(aggregate);
       case Plan.Window window -> new Windows(this).print(window);
       case Plan.Sort(var input, var keys) -> sort(select(input), keys);
@@ -177,7 +180,7 @@ record PlanPrinter(Context context, Scope outer) {
     }
     Map<Integer, Sql> columns = new LinkedHashMap<>(left.columns());
     columns.putAll(right.columns());
-    Sql condition = new ExprPrinter(context, outer.with(columns)).filter(join.condition());
+    Sql condition = new ExprPrinter(context, outer.with(columns)).print(join.condition());
     String kind = join.kind() == Plan.JoinKind.INNER ? "" : " " + join.kind();
     return new Select(
             context,
@@ -189,6 +192,14 @@ record PlanPrinter(Context context, Scope outer) {
                 + condition.text(),
             columns)
         .keep(join.output());
+  }
+
+  /** Spark takes few subqueries in ON, and an inner join means the same with them in WHERE. */
+  private Select filteredJoin(Plan.Join join) {
+    return select(
+        new Plan.Filter(
+            new Plan.Join(join.kind(), join.left(), join.right(), Exprs.TRUE, join.lateral()),
+            join.condition()));
   }
 
   private static boolean isJoin(Plan plan) {

@@ -1,37 +1,72 @@
 package turntable.rewrite;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import turntable.sql.SqlException;
 import turntable.sql.pack.SparkType.Simple;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Expr.Comparison;
 import turntable.sql.plan.Exprs;
-import turntable.sql.plan.Plan;
 
 /** Prints IN, ANY and ALL over a subquery. */
 record Quantifiers(ExprPrinter exprs) {
   /** Each level of nesting doubles the text. */
   private static final int MAX_REPEATED_CHARS = 1 << 20;
 
-  Sql print(Expr.CompareSubquery compare) {
-    Sql any = any(compare);
-    if (underAny(compare) == Comparison.EQUAL) {
-      use(Rule.NULL_IN_SUBQUERY, compare);
-
-      any =
-          Sql.atom(
-              "CASE WHEN %s THEN TRUE WHEN %s THEN FALSE END"
-                  .formatted(repeatable(any.text()), not(any).text()),
-              Simple.BOOLEAN);
+  /** The two sides, on carriers that can be compared. The query's columns are c0, c1 and so on. */
+  private record Sides(List<Sql> values, Query rows) {
+    Sql in() {
+      return Sql.condition(
+          (values.size() == 1 ? values.getFirst().operand() : "(" + Sql.list(values) + ")")
+              + " IN ("
+              + rows.text()
+              + ")");
     }
+
+    String from() {
+      return " FROM (" + rows.text() + ") r";
+    }
+  }
+
+  /**
+   * Apart from a row's IN, no subquery mentions the value, so each runs once and not for each row.
+   */
+  Sql print(Expr.CompareSubquery compare) {
+    if (Exprs.any(compare, ExprPrinter::isVolatile)) {
+      throw SqlException.unsupported(
+          "a volatile function under ANY, ALL or an IN outside WHERE on engine B");
+    }
+    Comparison comparison = underAny(compare);
+    exprs
+        .context()
+        .use(comparison == Comparison.EQUAL ? Rule.NULL_IN_SUBQUERY : Rule.QUANTIFIED_SUBQUERY);
+    Sides sides = sides(compare);
+    if (sides.in().text().length() > MAX_REPEATED_CHARS) {
+      throw SqlException.unsupported("so large a subquery under IN, ANY or ALL on engine B");
+    }
+    String holds =
+        comparison == Comparison.EQUAL ? sides.in().text() : byExtremes(comparison, sides);
+    Sql any =
+        Sql.atom(
+            "CASE WHEN " + holds + " THEN TRUE WHEN " + noDoubt(sides) + " THEN FALSE END",
+            Simple.BOOLEAN);
     return compare.all() ? not(any) : any;
   }
 
-  /** As {@link #print}, for a place where NULL counts as false. */
+  /**
+   * As {@link #print}, for a WHERE clause. A correlated one becomes a join's condition in Spark.
+   */
   Sql filter(Expr.CompareSubquery compare, boolean negated) {
-    return compare.all() != negated ? not(any(compare)) : any(compare);
+    boolean notIn = compare.all() != negated;
+    boolean correlated =
+        compare.values().stream()
+            .flatMap(value -> Exprs.freeColumns(value).stream())
+            .anyMatch(column -> !exprs.scope().columns().containsKey(column.id()));
+    if (underAny(compare) != Comparison.EQUAL || (notIn && correlated)) {
+      return negated ? not(print(compare)) : print(compare);
+    }
+    return notIn ? not(sides(compare).in()) : sides(compare).in();
   }
 
   /** {@code x op ALL (q)} is {@code NOT (x negated-op ANY (q))}, NULLs included. */
@@ -39,78 +74,53 @@ record Quantifiers(ExprPrinter exprs) {
     return compare.all() ? negate(compare.comparison()) : compare.comparison();
   }
 
-  private Sql any(Expr.CompareSubquery compare) {
-    List<Sql> values = exprs.print(compare.values());
-    return underAny(compare) == Comparison.EQUAL
-        ? in(values, compare.query())
-        : byExtremes(values.getFirst(), compare);
-  }
-
   private static Sql not(Sql condition) {
     return Sql.condition("NOT " + condition.operand());
   }
 
-  private Sql in(List<Sql> values, Plan query) {
-    Select select = exprs.subqueries().select(query).open();
-    List<Sql> left = new ArrayList<>();
-    List<Sql> right = new ArrayList<>();
-    for (int i = 0; i < values.size(); i++) {
-      List<Sql> pair =
-          exprs.carriers().comparable(List.of(values.get(i), select.column(query.output().get(i))));
-      left.add(pair.get(0));
-      right.add(pair.get(1));
-    }
-    String row = left.size() == 1 ? left.getFirst().operand() : "(" + Sql.list(left) + ")";
-    return Sql.condition(row + " IN (" + select.render(right) + ")");
+  private Sides sides(Expr.CompareSubquery compare) {
+    List<Sql> values = exprs.print(compare.values());
+    Select select = exprs.subqueries().select(compare.query()).open();
+    List<List<Sql>> pairs =
+        IntStream.range(0, values.size())
+            .mapToObj(i ->
+                exprs
+                    .carriers()
+                    .comparable(
+                        List.of(values.get(i), select.column(compare.query().output().get(i)))))
+            .toList();
+    return new Sides(
+        pairs.stream().map(List::getFirst).toList(),
+        select.query(pairs.stream().map(List::getLast).toList()));
   }
 
-  /** The subqueries do not mention the value, so each runs once and not once for each row. */
-  private Sql byExtremes(Sql value, Expr.CompareSubquery compare) {
-    use(Rule.QUANTIFIED_SUBQUERY, compare);
-    Comparison comparison = underAny(compare);
-
-    Query rows = exprs.subqueries().query(compare.query());
-    String from = " FROM (" + repeatable(rows.text()) + ") r)";
+  private String byExtremes(Comparison comparison, Sides sides) {
     List<String> extremes =
         switch (comparison) {
           case LESS, LESS_OR_EQUAL -> List.of("max");
           case GREATER, GREATER_OR_EQUAL -> List.of("min");
           default -> List.of("min", "max");
         };
-    String holds =
-        extremes.stream()
-            .map(extreme ->
-                exprs
-                    .compare(
-                        comparison,
-                        value,
-                        Sql.atom("(SELECT " + extreme + "(r.c0)" + from, rows.types().getFirst()))
-                    .text())
-            .collect(Collectors.joining(" OR "));
-    // Failing that, it is false if there are no rows, or if neither side has a NULL.
-    String doubt =
-        "(SELECT CASE WHEN count(*) = 0 THEN 0 WHEN count(*) = count(r.c0) THEN 1 ELSE 2 END"
-            + from;
-    return Sql.atom(
-        "CASE WHEN %s THEN TRUE WHEN %s < IF(%s IS NULL, 1, 2) THEN FALSE END"
-            .formatted(holds, doubt, repeatable(value.operand())),
-        Simple.BOOLEAN);
+    return extremes.stream()
+        .map(extreme ->
+            Sql.atom(
+                "(SELECT " + extreme + "(r.c0)" + sides.from() + ")",
+                sides.rows().types().getFirst()))
+        .map(extreme -> exprs.compare(comparison, sides.values().getFirst(), extreme).text())
+        .collect(Collectors.joining(" OR "));
   }
 
-  /** Both rules print their operands more than once. */
-  private void use(Rule rule, Expr.CompareSubquery compare) {
-    if (Exprs.any(compare, ExprPrinter::isVolatile)) {
-      throw SqlException.unsupported(
-          "a volatile function under ANY, ALL or an IN outside a filter on engine B");
+  /** Given that no row matches: that none might have, were it not for a NULL. */
+  private static String noDoubt(Sides sides) {
+    List<Sql> values = sides.values();
+    if (values.size() > 1) {
+      return IntStream.range(0, values.size())
+          .mapToObj(i -> "coalesce(" + values.get(i).operand() + " = r.c" + i + ", TRUE)")
+          .collect(
+              Collectors.joining(" AND ", "NOT EXISTS (SELECT 1" + sides.from() + " WHERE ", ")"));
     }
-    exprs.context().use(rule);
-  }
-
-  private static String repeatable(String text) {
-    if (text.length() > MAX_REPEATED_CHARS) {
-      throw SqlException.unsupported("so large a subquery under IN, ANY or ALL on engine B");
-    }
-    return text;
+    return "(SELECT CASE WHEN count(*) = 0 THEN 0 WHEN count(*) = count(r.c0) THEN 1 ELSE 2 END%s) < IF(%s IS NULL, 1, 2)"
+        .formatted(sides.from(), values.getFirst().operand());
   }
 
   private static Comparison negate(Comparison comparison) {

@@ -55,7 +55,7 @@ public enum Rule {
       "Spark has no ANY or ALL over a subquery. Its least or greatest value and its NULLs decide the answer.",
       "SELECT id FROM payments WHERE qty > ALL (SELECT qty FROM payments WHERE id < 3)"),
   NULL_IN_SUBQUERY(
-      "Spark's IN over a subquery gives false where PostgreSQL's gives NULL. Outside a filter, both IN and NOT IN are asked.",
+      "Spark's IN over a subquery gives false where PostgreSQL's gives NULL. Its NOT IN forgets NULLs within a join's condition. So outside WHERE, a second subquery looks for them.",
       "SELECT merchant_id IN (SELECT parent_id FROM merchants) FROM payments"),
   FAR_REFERENCE(
       "A subquery in Spark sees only the query just around it, so a column from further out is handed down a level at a time.",

@@ -103,6 +103,7 @@ SELECT id, first_value(fee) OVER w, last_value(loose) OVER w, nth_value(status, 
 SELECT id, sum(id) OVER (ORDER BY qty GROUPS 1 PRECEDING), sum(id) OVER (ORDER BY qty RANGE BETWEEN 2 PRECEDING AND 5 FOLLOWING EXCLUDE TIES), count(*) FILTER (WHERE captured) OVER (ORDER BY id) FROM payments
 SELECT id, count(*) OVER (ORDER BY paid_at RANGE interval '1 day' PRECEDING), sum(id) OVER (ORDER BY id ROWS BETWEEN 1 PRECEDING AND 2 PRECEDING), sum(id) OVER (ORDER BY id ROWS $1 PRECEDING) FROM payments -- with 2
 SELECT ntile(0) OVER () FROM payments
+SELECT id, sum(fee) FILTER (WHERE captured) OVER (PARTITION BY id), avg(loose) OVER (PARTITION BY id) FROM payments
 SELECT merchant_id, sum(sum(qty)) OVER (ORDER BY merchant_id) FROM payments GROUP BY 1
 
 -- Joins and subqueries
@@ -110,6 +111,8 @@ SELECT p.id, m.name FROM payments p JOIN merchants m ON m.id = p.merchant_id WHE
 SELECT p.id, m.id, t.one FROM payments p FULL JOIN merchants m ON m.id = p.merchant_id LEFT JOIN (SELECT 1 one, id FROM limits) t ON t.id = m.id
 SELECT a.id, b.id, c.id FROM limits a RIGHT JOIN (merchants b LEFT JOIN payments c ON c.id = b.parent_id) ON a.id = c.merchant_id
 SELECT * FROM merchants JOIN limits USING (id)
+SELECT m.id, l.id FROM merchants m LEFT JOIN limits l ON l.id = m.id AND m.parent_id NOT IN (SELECT id FROM limits WHERE id > 1) AND (m.id, m.parent_id) NOT IN (SELECT id, merchant_id FROM payments WHERE id > 3)
+SELECT m.id, l.id FROM merchants m JOIN limits l ON l.id = (SELECT max(p.id) FROM payments p WHERE p.qty < m.id) AND m.parent_id NOT IN (SELECT id FROM limits WHERE id > 1)
 SELECT m.id, t.* FROM merchants m LEFT JOIN LATERAL (SELECT p.id, m.name FROM payments p WHERE p.merchant_id = m.id ORDER BY p.id DESC LIMIT 2) t ON true
 SELECT id, (SELECT count(*) FROM payments p WHERE p.merchant_id = m.id), (SELECT avg(amount) FROM payments p WHERE p.merchant_id = m.id), EXISTS (SELECT FROM payments p WHERE p.qty = m.id) FROM merchants m
 SELECT (SELECT id FROM payments p WHERE p.merchant_id = m.id) FROM merchants m

@@ -96,6 +96,11 @@ record Bodies(long transactionTime, long statementTime) implements Environment, 
   /** Each row holds the arguments, then the sort keys. */
   @Nullable Object aggregate(Signature signature, String directions, List<List<Constant>> rows) {
     AggregateFunction function = signature.aggregate();
+    if (rows.isEmpty()) {
+      return toSpark(
+          function.accumulator().get().result(new FixedZone(this, signature.zone())),
+          function.result());
+    }
     int count = function.parameters().size();
     Plan input = table(rows, count + Directions.count(directions));
     List<Expr> columns = Exprs.references(input.output());
@@ -129,7 +134,7 @@ record Bodies(long transactionTime, long statementTime) implements Environment, 
                         .toList())
                 .toList(),
             width + 1);
-    // A frame's offsets must be constants, and a column of NULLs has no type of its own.
+    // A frame's offsets must be constants.
     List<Expr> operands =
         IntStream.range(0, width)
             .<Expr>mapToObj(i ->
@@ -161,8 +166,8 @@ record Bodies(long transactionTime, long statementTime) implements Environment, 
                     "c",
                     rows.stream()
                         .map(row -> row.get(i))
-                        .filter(cell -> cell.value() != null)
                         .map(Constant::type)
+                        .filter(type -> !type.equals(SqlType.UNKNOWN))
                         .findFirst()
                         .orElse(SqlType.UNKNOWN)))
             .toList();

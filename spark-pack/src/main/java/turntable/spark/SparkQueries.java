@@ -34,6 +34,7 @@ public final class SparkQueries {
           "UTC",
           "spark.sql.cteRecursionRowLimit",
           "-1",
+
           // In Spark 4.1 the first breaks some unions of limited queries, and the second overflows
           // on an infinite date.
           "spark.sql.optimizer.excludedRules",

@@ -3,8 +3,11 @@ package turntable.spark;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.Decimal;
@@ -19,11 +22,14 @@ import turntable.sql.pack.SparkType;
 import turntable.sql.pack.SparkType.Simple;
 import turntable.sql.plan.Expr;
 import turntable.sql.type.SqlType;
-import turntable.sql.type.TypeKind;
 
 /** Converts between our values and the ones inside Spark's rows. */
 final class SparkValues {
   private static final DataType PACKED = StringType$.MODULE$.apply("UTF8_LCASE");
+
+  private static final Map<DataType, SqlType> SIMPLE_TYPES =
+      Stream.of(Simple.values())
+          .collect(Collectors.toUnmodifiableMap(SparkValues::dataType, Simple::inMemory));
 
   private SparkValues() {}
 
@@ -88,18 +94,14 @@ final class SparkValues {
 
   /** A value with a type that orders it rightly. */
   static Expr.Constant constant(@Nullable Object value, DataType type) {
-    Object own = fromSpark(value, type);
+    if (value != null && type.equals(PACKED)) {
+      Unpacker.Value packed = Unpacker.unpack(value.toString());
+      return new Expr.Constant(packed.value(), packed.type());
+    }
     return new Expr.Constant(
-        own,
-        switch (own) {
-          case null -> SqlType.UNKNOWN;
-          case Object _ when type.equals(PACKED) -> Unpacker.unpack(String.valueOf(value)).type();
-          case Long _ -> SqlType.INT8;
-          case Double _ -> SqlType.FLOAT8;
-          case Boolean _ -> SqlType.BOOL;
-          case String _ -> SqlType.TEXT;
-          case BigDecimal _ -> SqlType.NUMERIC;
-          default -> SqlType.of(TypeKind.BYTEA);
-        });
+        fromSpark(value, type),
+        type instanceof DecimalType
+            ? SqlType.NUMERIC
+            : SIMPLE_TYPES.getOrDefault(type, SqlType.UNKNOWN));
   }
 }
