@@ -69,7 +69,7 @@ public final class DriftGuard implements AutoCloseable {
     every(250, () -> link.exchange(witnesses.builds()));
     every(10, this::checkAhead);
     every(
-        50,
+        500,
         () -> sampler.takeTurn(watch -> runs(Engine.A) && runs(Engine.B) && ban(watch).isEmpty()));
   }
 

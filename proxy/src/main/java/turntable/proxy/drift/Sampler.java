@@ -1,6 +1,5 @@
 package turntable.proxy.drift;
 
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -29,7 +28,7 @@ final class Sampler {
   private static final long MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private static final int MAX_OFFERS = 5_000;
-  private static final int SAMPLES_PER_TURN = 4;
+  private static final int SAMPLES_PER_TURN = 32;
 
   private record Offer(
       Watch watch,
@@ -74,13 +73,12 @@ final class Sampler {
     earnedFrom = earned;
     long now = System.nanoTime();
     offers.values().removeIf(offer -> now - offer.at() > MAX_AGE_NANOS);
-    for (int i = 0; i < SAMPLES_PER_TURN && !offers.isEmpty(); i++) {
-      // Counting what it would cost lets cheap shapes go first, and makes the budget save up for a
-      // dear one in its turn.
-      Offer next =
-          Collections.min(
-              offers.values(),
-              Comparator.comparingLong(offer -> offer.watch().sampledMicros + offer.micros()));
+    // Counting what it would cost lets cheap shapes go first, and makes the budget save up for a
+    // dear one in its turn.
+    Comparator<Offer> leastSampled =
+        Comparator.comparingLong(offer -> offer.watch().sampledMicros + offer.micros());
+    for (Offer next :
+        offers.values().stream().sorted(leastSampled).limit(SAMPLES_PER_TURN).toList()) {
       if (creditMicros < 2.0 * next.micros()) {
         return;
       }

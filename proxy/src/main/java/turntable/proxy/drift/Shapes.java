@@ -52,7 +52,7 @@ final class Shapes {
     if (statement.notes().get(zone) instanceof Watch watch) {
       return again(watch);
     }
-    long key = Fingerprint.of(statement.bound(), zone.getId());
+    long key = statement.planHash().low() + zone.getId().hashCode();
     Watch watch = watches.getIfPresent(key);
     if (watch == null) {
       watch =

@@ -31,7 +31,8 @@ final class LiteralLifter {
       Keywords.words("where on or not in values any all when coalesce");
   private static final Set<String> LIFTED_CASTS =
       Keywords.words(
-          "date timestamp timestamptz uuid numeric bytea text varchar jsonb float float8 int integer bigint");
+          "date time timestamp timestamptz uuid numeric decimal bytea text varchar jsonb bool boolean "
+              + "real float float4 float8 double smallint int2 int int4 integer int8 bigint");
   private static final Set<String> LIFTED_TYPED_LITERALS =
       Keywords.words("date timestamp timestamptz");
 

@@ -21,6 +21,7 @@ class ShapeTest {
           INSERT INTO t VALUES (1, 'it''s', f(2)) RETURNING 3 + 4         @ INSERT INTO t VALUES ( $1, $2, f(2)) RETURNING 3 + 4            @ [1, it's]
           SELECT a + 1 FROM t WHERE d > date '2024-01-01' GROUP BY a + 1  @ SELECT a + 1 FROM t WHERE d > $1::date GROUP BY a + 1           @ [2024-01-01]
           SELECT 1 WHERE x::numeric(5, 2) = -1::int2 AND i > interval '1' @ SELECT 1 WHERE x::numeric(5, 2) = -1::int2 AND i > interval '1' @ []
+          UPDATE t SET f = ('0.5'::double precision) WHERE id = ('5'::int8) @ UPDATE t SET f = ( $1::double precision) WHERE id = ( $2::int8) @ [0.5, 5]
           SELECT 1 FROM t ORDER BY t.where, 1, set, 1                     @ SELECT 1 FROM t ORDER BY t.where, 1, set, 1                     @ []
           SELECT 1 WHERE a IN (SELECT b FROM u WHERE c = 2 GROUP BY 1, 1) @ SELECT 1 WHERE a IN (SELECT b FROM u WHERE c = $1 GROUP BY 1, 1) @ [2]
           SELECT 1 WHERE a='x'and b BETWEEN.5 AND 2                       @ SELECT 1 WHERE a= $1 and b BETWEEN $2 AND $3                    @ [x, .5, 2]
