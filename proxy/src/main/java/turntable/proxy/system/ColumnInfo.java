@@ -9,9 +9,6 @@ import turntable.sql.schema.Definition.TableColumn;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.type.SqlType;
-import turntable.sql.type.Texts;
-import turntable.sql.type.TypeKind;
-import turntable.sql.type.Types;
 
 /** A row of pg_attribute. */
 record ColumnInfo(RelationInfo relation, TableColumn column) {
@@ -28,10 +25,7 @@ record ColumnInfo(RelationInfo relation, TableColumn column) {
     return column.defaultExpression() != null && column.identity() == Identity.NONE;
   }
 
-  /**
-   * The default as written, except that strings get their type and sequences their shortest name,
-   * which clients look for.
-   */
+  /** A sequence goes by its shortest name, which clients look for. */
   @Nullable String defaultText(Directory directory) {
     String text = column.defaultExpression();
     if (text == null || !hasDefault()) {
@@ -41,19 +35,7 @@ record ColumnInfo(RelationInfo relation, TableColumn column) {
     if (sequence != null) {
       return "nextval(" + Identifiers.literal(directory.shortestName(sequence)) + "::regclass)";
     }
-    if (Parser.parseExpression(text) instanceof Expression.Literal literal) {
-      return switch (literal.kind()) {
-        case STRING ->
-            Identifiers.literal(literal.text())
-                + "::"
-                + (type().kind() == TypeKind.BPCHAR
-                    ? "bpchar"
-                    : Types.displayName(type().unmodified()));
-        case BOOLEAN -> Texts.lower(text);
-        case NULL, NUMBER -> text;
-      };
-    }
-    return text;
+    return new ExpressionText(relation, false).of(text, type());
   }
 
   /** The sequence whose next value is the whole default. */

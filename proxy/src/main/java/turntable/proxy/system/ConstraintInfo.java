@@ -7,9 +7,13 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import turntable.sql.bind.Binder;
 import turntable.sql.parse.Identifiers;
+import turntable.sql.parse.Parser;
 import turntable.sql.schema.Definition;
+import turntable.sql.schema.Relation;
 import turntable.sql.schema.StoredObject;
+import turntable.sql.type.SqlType;
 
 /**
  * A row of pg_constraint. A key shares its id with its index.
@@ -58,6 +62,24 @@ record ConstraintInfo(
   }
 
   String definition(boolean pretty) {
-    return typeName() + (kind == 'c' && !pretty ? " ((" + body + "))" : " (" + body + ")");
+    return typeName() + " (" + (kind == 'c' ? condition(pretty) : body) + ")";
+  }
+
+  String condition(boolean pretty) {
+    return new ExpressionText(table, pretty).of(body, SqlType.BOOL);
+  }
+
+  /** A key's columns, or those that a check reads. */
+  List<Integer> columnsUsed(Directory directory) {
+    if (kind != 'c') {
+      return columnIds;
+    }
+    Relation relation =
+        new Relation(table.id(), table.schema().name(), table.name(), table.definition());
+    return Binder.checkConstraint(
+            Parser.parseExpression(body), relation, directory.session().namespace())
+        .stream()
+        .map(Definition.TableColumn::id)
+        .toList();
   }
 }

@@ -101,7 +101,7 @@ final class InformationSchema {
                 new Contents<>(
                     PER_RELATION, seek -> constraints(seek).filter(c -> c.kind() == 'c')),
                 c -> c)
-            .with("check_clause", c -> c.id() == 0 ? c.body() : "((" + c.body() + "))"));
+            .with("check_clause", c -> c.id() == 0 ? c.body() : "(" + c.condition(false) + ")"));
     add.accept("key_column_usage", keyColumns().with("ordinal_position", k -> k.position() + 1));
     add.accept("constraint_column_usage", keyColumns());
   }

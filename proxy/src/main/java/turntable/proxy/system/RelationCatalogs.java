@@ -198,8 +198,8 @@ final class RelationCatalogs {
         .constant("convalidated conislocal", true)
         .constant("confupdtype confdeltype confmatchtype", ' ')
         .with("connoinherit", c -> c.kind() != 'c')
-        .with("conkey", c -> c.kind() == 'c' ? null : longs(c.columnIds()))
-        .with("conbin", c -> c.kind() == 'c' ? "(" + c.body() + ")" : null);
+        .with("conkey", (c, directory) -> longs(c.columnsUsed(directory)))
+        .with("conbin", c -> c.kind() == 'c' ? c.condition(false) : null);
   }
 
   private static Contents<RelationInfo> ofKind(char kind) {

@@ -17,6 +17,7 @@ import turntable.sql.function.SessionFunction;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Definition;
+import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 
 /** The meaning of each {@link SessionFunction} in one statement. */
@@ -57,6 +58,11 @@ record SessionFunctions(Directory directory, Catalog catalog, long startTime)
           directory.relation(a.int8(0)) instanceof RelationInfo relation
               ? Boolean.valueOf(directory.isOnSearchPath(relation))
               : null;
+      // The catalogs hold expressions in their plain form already.
+      case EXPRESSION ->
+          a.count() > 2 && a.bool(2) && directory.relation(a.int8(1)) instanceof RelationInfo table
+              ? new ExpressionText(table, true).of(a.text(0), SqlType.TEXT)
+              : a.text(0);
       case CONSTRAINT_DEFINITION -> constraintDefinition(a.int8(0), a.count() > 1 && a.bool(1));
       case INDEX_DEFINITION -> indexDefinition(a);
       case VIEW_DEFINITION ->

@@ -42,8 +42,7 @@ final class CatalogFunctions {
     r.nullAware(
         "format_type(oid, int4): text",
         a -> a.isNull(0) ? null : formatType(a.int8(0), (Long) a.nullable(1)));
-    // The catalogs hold expressions as text already.
-    r.add("pg_get_expr(text, oid; bool): text", a -> a.get(0));
+
     r.add(
         "pg_type_is_visible(oid): bool", a -> Types.ofOid(a.int4(0)) == null ? null : Boolean.TRUE);
     r.add("pg_function_is_visible or pg_collation_is_visible(oid): bool", _ -> true);

@@ -1,14 +1,18 @@
 package turntable.sql.function;
 
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 import turntable.sql.type.DateTimeText;
 import turntable.sql.type.Environment;
 import turntable.sql.type.Json;
 import turntable.sql.type.RowValue;
+import turntable.sql.type.SqlArrays;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Texts;
 import turntable.sql.type.TypeKind;
@@ -37,6 +41,7 @@ final class JsonBuilders {
                       .collect(Collectors.joining(", ", "[", "]"))));
       r.showing(
           "T_build_object(; any...): T".replace("T", type), a -> finish.apply(buildObject(a)));
+      r.add("T_object(text[]; text[]): T".replace("T", type), a -> finish.apply(fromPairs(a)));
       r.aggregate(
           "T_agg(any): T".replace("T", type),
           types -> new Collecting(types, true, rows -> finish.apply(aggregate(rows))));
@@ -72,6 +77,32 @@ final class JsonBuilders {
     return IntStream.range(0, a.count() / 2)
         .mapToObj(pair -> field(a, 2 * pair))
         .collect(Collectors.joining(", ", "{", "}"));
+  }
+
+  /** Keys and values come in turn in one array, or from two arrays. */
+  private static String fromPairs(Arguments a) {
+    List<?> first = SqlArrays.flatten(a.array(0));
+    int pairs = a.count() > 1 ? first.size() : first.size() / 2;
+    if (a.count() > 1
+        ? !SqlArrays.dimensions(a.array(1)).equals(SqlArrays.dimensions(first))
+        : first.size() % 2 != 0) {
+      throw new SqlException(SqlState.ARRAY_SUBSCRIPT_ERROR, "each key must have one value");
+    }
+    StringJoiner out = new StringJoiner(", ", "{", "}");
+    for (int i = 0; i < pairs; i++) {
+      if (!(first.get(a.count() > 1 ? i : 2 * i) instanceof String key)) {
+        throw new SqlException(
+            SqlState.NULL_VALUE_NOT_ALLOWED, "null value not allowed for object key");
+      }
+      out.add(
+          Json.quote(key)
+              + " : "
+              + of(
+                  a.count() > 1 ? a.array(1).get(i) : first.get(2 * i + 1),
+                  SqlType.TEXT,
+                  a.environment()));
+    }
+    return out.toString();
   }
 
   private static String field(Arguments a, int index) {

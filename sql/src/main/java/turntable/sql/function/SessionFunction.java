@@ -24,6 +24,7 @@ public enum SessionFunction {
   IS_OTHER_TEMP_SCHEMA("pg_is_other_temp_schema(oid): bool"),
   ROLE_NAME("pg_get_userbyid(oid): name"),
   TABLE_IS_VISIBLE("pg_table_is_visible(oid): bool"),
+  EXPRESSION("pg_get_expr(text, oid; bool): text"),
   CONSTRAINT_DEFINITION("pg_get_constraintdef(oid; bool): text"),
   INDEX_DEFINITION("pg_get_indexdef(oid): text", "pg_get_indexdef(oid, int4, bool): text"),
   VIEW_DEFINITION(

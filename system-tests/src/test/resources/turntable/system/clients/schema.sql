@@ -25,6 +25,19 @@ CREATE TABLE orders (
   PRIMARY KEY (number, customer)
 );
 ALTER TABLE orders DROP COLUMN dropped;
+CREATE TABLE payouts (
+  amount numeric(12,2) DEFAULT 0 CHECK (amount >= 0),
+  cents bigint DEFAULT -1 CHECK (cents between -5 and 3000000000),
+  state varchar(10) DEFAULT 'open' CHECK (state in ('open', 'paid')),
+  note text DEFAULT '' CHECK (note != '' and length(note) < 80 or note is null),
+  currency char(3) DEFAULT 'EUR' CHECK (currency ~ '^[A-Z]{3}$' AND currency NOT IN ('XXX', 'XTS')),
+  rate double precision DEFAULT 1.5 CHECK (not rate > 1.5),
+  due date DEFAULT current_date CHECK (due > '2020-1-1'),
+  expires timestamptz DEFAULT now() + interval '24 hours',
+  token uuid DEFAULT gen_random_uuid(),
+  detail jsonb DEFAULT '{"a":1}'::jsonb,
+  CONSTRAINT balanced CHECK ((amount + 1) * 100 - cents / 2 <> 0 AND (state LIKE 'o%' OR cents IN (1, 2) OR due < expires))
+);
 CREATE INDEX orders_due ON orders (due, placed);
 CREATE VIEW emails AS SELECT id, email FROM customers;
 CREATE SEQUENCE tickets START 10 INCREMENT 5;
