@@ -43,12 +43,8 @@ record PackCalls(Context context) {
     return quote(signature, function.equals(signature.table()));
   }
 
-  /** Aggregates and set-returning functions do not declare whether they read the zone. */
   private Signature zonedIfNeeded(String name, List<SqlType> parameters, SqlType result) {
-    boolean zoned =
-        parameters.stream()
-            .anyMatch(
-                type -> type.kind() == TypeKind.TIMESTAMPTZ || type.kind() == TypeKind.RECORD);
+    boolean zoned = Volatility.ofOperands(parameters) == Volatility.ZONED;
     return new Signature(name, parameters, result, zoned ? context.zone() : ZoneOffset.UTC);
   }
 

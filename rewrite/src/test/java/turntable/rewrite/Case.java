@@ -83,7 +83,7 @@ public final class Case {
   }
 
   public List<String> run(Program<Plan> program, Environment environment) {
-    List<Plan> plans = Warehouse.queries(program);
+    List<Plan> plans = program.queries();
     return answer(
         i ->
             warehouse.run(
@@ -97,7 +97,7 @@ public final class Case {
   /** For each of the program's queries, its types and its rows as text, or else its SQLSTATE. */
   public List<String> answer(IntFunction<List<Object[]>> rows, IntFunction<List<SqlType>> types) {
     List<String> lines = new ArrayList<>();
-    for (int i = 0; i < Warehouse.queries(statement.program()).size(); i++) {
+    for (int i = 0; i < statement.program().queries().size(); i++) {
       List<SqlType> columns = types.apply(i);
       try {
         Stream<String> texts = rows.apply(i).stream().map(row -> text(row, columns));

@@ -34,7 +34,7 @@ class RulesTest {
   }
 
   private String text(String sql) {
-    return Warehouse.queries(rewrite(sql).program()).getFirst();
+    return rewrite(sql).program().queries().getFirst();
   }
 
   @ParameterizedTest
@@ -61,7 +61,7 @@ class RulesTest {
     Rewritten rewritten = rewrite("SELECT amount FROM payments WHERE id = $1 AND amount > $2");
     List<Expr> conditions = new ArrayList<>();
     Plans.forEach(
-        Warehouse.queries(DialectB.compile(rewritten)).getFirst(),
+        DialectB.compile(rewritten).queries().getFirst(),
         plan -> {
           if (plan instanceof Plan.Filter filter) {
             conditions.addAll(Exprs.conjuncts(filter.condition()));

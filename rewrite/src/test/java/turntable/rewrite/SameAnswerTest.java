@@ -3,10 +3,12 @@ package turntable.rewrite;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
+import turntable.sql.function.ScalarFunction;
 
 /** Engine B, given the rewritten text, answers as engine A does. */
 class SameAnswerTest {
@@ -30,6 +32,12 @@ class SameAnswerTest {
 
   private void check(String sql, ZoneId zone) {
     Case test = new Case(warehouse, sql, zone);
+    if (test.statement().volatility() == ScalarFunction.Volatility.IMMUTABLE) {
+      // The proxy shares such a statement's rewrite between all zones.
+      assertThat(test.rewritten())
+          .as(sql)
+          .isEqualTo(Rewriter.rewrite(test.statement(), ZoneOffset.UTC));
+    }
     assertThat(test.onB())
         .as(() -> sql + " in " + zone + "\n" + test.rewritten().program())
         .isEqualTo(test.onA());

@@ -162,10 +162,4 @@ public final class Warehouse implements Namespace {
             parameters,
             environment));
   }
-
-  public static <Q> List<Q> queries(Program<Q> program) {
-    List<Q> queries = new ArrayList<>();
-    program.map(queries::add);
-    return queries;
-  }
 }

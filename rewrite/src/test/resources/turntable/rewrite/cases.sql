@@ -161,3 +161,8 @@ SELECT id, (SELECT count(*) FROM payments p WHERE EXISTS (SELECT FROM limits l W
 SELECT id, (SELECT (SELECT m.id + 1)) FROM merchants m
 SELECT id FROM merchants m WHERE EXISTS (SELECT FROM payments p, LATERAL (SELECT l.id FROM limits l WHERE l.id = m.parent_id AND l.id < p.id) t)
 WITH RECURSIVE n(i, x) AS (VALUES (1, 1.0), (1, 1.00) UNION SELECT i % 3 + 1, x * 1.0 FROM n) SELECT * FROM n
+
+-- Only an aggregate reads the zone
+SELECT json_agg(paid_at ORDER BY id), jsonb_object_agg(id, paid_at) FROM payments
+SELECT json_agg(paid_at) OVER (ORDER BY id) FROM payments
+SELECT generate_series(paid_at, paid_at + interval '50 hours', interval '1 day') FROM payments WHERE id = 8

@@ -103,7 +103,7 @@ class RealSparkTest {
     for (int slot = 0; slot < rewritten.sources().size(); slot++) {
       spark.load(slot, rewritten.sources().get(slot), warehouse.rows(test.statement(), slot));
     }
-    List<String> texts = Warehouse.queries(rewritten.program());
+    List<String> texts = rewritten.program().queries();
     assertThat(
             test.answer(i -> spark.run(texts.get(i), test.parameters()), rewritten.outputs()::get))
         .as("%s in %s\n%s", sql, zone, texts)

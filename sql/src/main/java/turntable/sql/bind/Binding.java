@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
@@ -20,6 +21,7 @@ import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
 import turntable.sql.plan.Program;
+import turntable.sql.plan.WindowCall;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Namespace;
 import turntable.sql.type.SqlType;
@@ -154,10 +156,28 @@ final class Binding {
 
   /** Every call is made here, so that the statement's volatility is known. */
   Expr call(ScalarFunction function, List<Expr> arguments) {
-    if (function.volatility().compareTo(volatility) > 0) {
-      volatility = function.volatility();
-    }
+    note(function.volatility());
     return new Expr.Call(function, arguments);
+  }
+
+  private void note(Volatility called) {
+    if (called.compareTo(volatility) > 0) {
+      volatility = called;
+    }
+  }
+
+  private void noteFunctionsOf(Plan node) {
+    switch (node) {
+      case Plan.FunctionScan scan -> note(Volatility.ofOperands(scan.function().parameters()));
+      case Plan.Aggregate group ->
+          group.calls().forEach(call -> note(Volatility.ofOperands(call.function().parameters())));
+      case Plan.Window window ->
+          window.calls().stream()
+              .map(WindowCall::aggregate)
+              .filter(Objects::nonNull)
+              .forEach(function -> note(Volatility.ofOperands(function.parameters())));
+      default -> {}
+    }
   }
 
   boolean isVolatile(Expr expr) {
@@ -218,6 +238,7 @@ final class Binding {
       Origin origin = origins.getOrDefault(column.id(), new Origin(-1, 0));
       results.add(new ResultColumn(column.name(), column.type(), origin.slot(), origin.columnId()));
     }
+    program.queries().forEach(query -> Plans.forEach(query, this::noteFunctionsOf));
     return new BoundStatement(
         program,
         slots.sources(),

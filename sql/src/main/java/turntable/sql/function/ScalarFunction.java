@@ -5,6 +5,7 @@ import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.type.Environment;
 import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeKind;
 
 /**
  * One overload of a function, operator or cast, in either dialect, with concrete types.
@@ -37,7 +38,18 @@ public record ScalarFunction(
     STABLE,
     /** The session or the system catalogs, which only a proxy has. */
     SESSION,
-    VOLATILE
+    VOLATILE;
+
+    /**
+     * That of an aggregate or a set-returning function, which may print or step through instants.
+     */
+    public static Volatility ofOperands(List<SqlType> types) {
+      return types.stream()
+              .anyMatch(
+                  type -> type.kind() == TypeKind.TIMESTAMPTZ || type.kind() == TypeKind.RECORD)
+          ? ZONED
+          : IMMUTABLE;
+    }
   }
 
   /**

@@ -1,5 +1,6 @@
 package turntable.sql.plan;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,13 @@ import org.jspecify.annotations.Nullable;
  * dialect.
  */
 public sealed interface Program<Q> {
+  /** Each query, in the order of the fields. */
+  default List<Q> queries() {
+    List<Q> queries = new ArrayList<>();
+    var _ = map(queries::add);
+    return queries;
+  }
+
   /** Converts each query, in the order of the fields. */
   default <R> Program<R> map(Function<Q, R> convert) {
     return switch (this) {
