@@ -7,6 +7,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
 import turntable.bench.BenchCommand;
+import turntable.bench.faults.FaultsCommand;
 import turntable.blob.BlobException;
 import turntable.net.RpcException;
 
@@ -28,7 +29,8 @@ import turntable.net.RpcException;
       CheckCommand.class,
       DownCommand.class,
       DeployCommand.class,
-      BenchCommand.class
+      BenchCommand.class,
+      FaultsCommand.class
     })
 public final class Main {
   private Main() {}

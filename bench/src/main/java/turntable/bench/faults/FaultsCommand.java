@@ -1,0 +1,99 @@
+package turntable.bench.faults;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import turntable.bench.client.Endpoint;
+import turntable.bench.faults.check.Checker;
+import turntable.bench.faults.check.Summary;
+import turntable.bench.faults.check.Verdict;
+import turntable.bench.faults.history.Event;
+import turntable.bench.faults.history.History;
+import turntable.bench.faults.work.Workload;
+
+/** {@code turntable faults}. */
+@Command(
+    name = "faults",
+    showDefaultValues = true,
+    description =
+        "Record clients while tables flip and nodes fail, and check the record against each promise.")
+public final class FaultsCommand implements Callable<Integer> {
+  @Option(names = "--seed", description = "Chooses the faults and each client's statements.")
+  private long seed = 1;
+
+  @Option(names = "--seconds", description = "How long the clients run.")
+  private int seconds = 120;
+
+  @Option(
+      names = "--clients",
+      description = "Clients that send short statements, up to 100 operations a second each.")
+  private int clients = 16;
+
+  @Option(names = "--flip-millis", description = "The mean pause between two flips of a table.")
+  private int flipMillis = 100;
+
+  @Option(
+      names = "--history",
+      paramLabel = "FILE",
+      description = "Where to write the record; a temporary file by default.")
+  private @Nullable Path historyFile;
+
+  @Option(
+      names = "--observe",
+      description =
+          "Cause no faults, and use the running cluster that the PG* variables name. PGHOST lists each proxy's host:port, with commas between.")
+  private boolean observe;
+
+  @Option(names = "--check", paramLabel = "FILE", description = "Only check a record made earlier.")
+  private @Nullable Path recorded;
+
+  @Override
+  public Integer call() throws IOException, SQLException {
+    if (seconds < 1 || clients < 1 || flipMillis < 0) {
+      throw new IllegalArgumentException(
+          "--seconds and --clients must be at least 1, and --flip-millis at least 0");
+    }
+    List<Event> history = History.read(recorded == null ? record() : recorded);
+    Verdict verdict = Checker.check(history);
+    System.out.println(new Summary(history).text());
+    System.out.print(verdict.text());
+    return verdict.broken().isEmpty() ? 0 : 1;
+  }
+
+  private Path record() throws IOException, SQLException {
+    Path file =
+        historyFile == null ? Files.createTempFile("turntable-history", ".jsonl") : historyFile;
+    System.out.println("Seed " + seed + ", recording to " + file);
+    try (History history = new History(file)) {
+      if (!observe) {
+        throw new IllegalArgumentException("give --observe or --check");
+      }
+      observe(history);
+    }
+    return file;
+  }
+
+  private Workload workload(Endpoint endpoint, History history) {
+    return new Workload(
+        new Workload.Settings(
+            endpoint, endpoint.hosts(), seed, clients, Duration.ofMillis(flipMillis)),
+        history);
+  }
+
+  private void observe(History history) throws SQLException {
+    try (Workload workload = workload(Endpoint.fromEnvironment(System.getenv()), history)) {
+      workload.start();
+      workload.watchProxies();
+      System.out.println("The clients are running, and faults may begin.");
+      Workload.pause(Duration.ofSeconds(seconds));
+      workload.finish();
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package turntable.bench.faults.check;
+
+import java.util.List;
+import java.util.Set;
+import turntable.bench.faults.history.Call;
+import turntable.bench.faults.history.Event;
+import turntable.bench.faults.history.Event.Commit;
+import turntable.bench.faults.history.Event.End;
+import turntable.bench.faults.history.Event.Fault;
+import turntable.bench.faults.history.Event.Flip;
+import turntable.bench.faults.history.Event.Operation;
+import turntable.bench.faults.history.Event.Read;
+import turntable.bench.faults.history.Event.Trail;
+import turntable.bench.faults.history.Event.Trouble;
+import turntable.bench.faults.history.Event.Write;
+
+/** Runs every check on a history. */
+public final class Checker {
+  private static final long LONGEST_WAIT_MICROS = 10_000_000;
+
+  /**
+   * Beside the contract's own: a deadlock, a server that shuts down, and the driver's three for a
+   * lost connection.
+   */
+  private static final Set<String> ALLOWED_STATES =
+      Set.of("", "40001", "08007", "40P01", "57P01", "08001", "08003", "08006");
+
+  private Checker() {}
+
+  public static Verdict check(List<Event> history) {
+    Verdict verdict = new Verdict();
+    all(history, Trouble.class)
+        .forEach(trouble -> verdict.add(Promise.RECOVERS, trouble.description()));
+    checkAnswers(history, verdict);
+    if (all(history, End.class).isEmpty()) {
+      verdict.add(
+          Promise.RECOVERS, "the final state was never read, so no write or read could be checked");
+      return verdict;
+    }
+    List<Write> writes = all(history, Write.class);
+    Trails trails = new Trails(all(history, Trail.class), writes, verdict);
+    writes.forEach(trails::checkEffects);
+    Order order = new Order();
+    trails.orderWrites(order);
+    all(history, Read.class).stream()
+        .filter(read -> read.call().outcome() == Call.Outcome.DONE)
+        .forEach(read -> trails.place(read, order));
+    order.check(verdict);
+    Epochs.check(all(history, Commit.class), all(history, Flip.class), verdict);
+    return verdict;
+  }
+
+  static <T extends Event> List<T> all(List<Event> history, Class<T> type) {
+    return history.stream().filter(type::isInstance).map(type::cast).toList();
+  }
+
+  private static void checkAnswers(List<Event> history, Verdict verdict) {
+    List<Fault> muting = all(history, Fault.class).stream().filter(Fault::mutes).toList();
+    for (Operation operation : all(history, Operation.class)) {
+      Call call = operation.call();
+      if (!ALLOWED_STATES.contains(call.state())) {
+        verdict.add(Promise.SQLSTATE, call.toString());
+      }
+      if (call.slowestMicros() > LONGEST_WAIT_MICROS
+          && muting.stream().noneMatch(fault -> hitItsProxy(fault, call))) {
+        verdict.add(Promise.PROMPT, call.toString());
+      }
+    }
+  }
+
+  static boolean hitItsProxy(Fault fault, Call call) {
+    return fault.proxies().contains(call.proxy()) && overlap(fault, call);
+  }
+
+  static boolean overlap(Fault fault, Call call) {
+    return call.since() <= fault.end() && fault.start() <= call.end();
+  }
+}

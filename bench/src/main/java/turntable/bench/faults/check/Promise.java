@@ -1,0 +1,26 @@
+package turntable.bench.faults.check;
+
+/** What a history is tested for. */
+public enum Promise {
+  DURABLE("an acknowledged write survives, exactly once"),
+  VISIBLE("every later read sees an acknowledged write"),
+  NO_EFFECT("a refused or rolled-back write has no effect"),
+  ATOMIC("a write is all or nothing"),
+  ISOLATED("nothing comes between a write and the locked or repeatable read that it rests on"),
+  SNAPSHOT("a read sees one committed snapshot"),
+  SESSION("a session sees its own writes and never goes backward"),
+  FENCED("nothing commits through a stale engine or epoch"),
+  PROMPT("no statement waits over 10 seconds"),
+  SQLSTATE("a fault shows only as 40001, 08007 or a lost connection"),
+  RECOVERS("the cluster recovers from each fault that it is said to survive");
+
+  private final String text;
+
+  Promise(String text) {
+    this.text = text;
+  }
+
+  public String text() {
+    return text;
+  }
+}

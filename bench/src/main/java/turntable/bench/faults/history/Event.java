@@ -1,0 +1,78 @@
+package turntable.bench.faults.history;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+
+/** One line of a history. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
+@JsonSubTypes({
+  @JsonSubTypes.Type(Event.Write.class),
+  @JsonSubTypes.Type(Event.Read.class),
+  @JsonSubTypes.Type(Event.Flip.class),
+  @JsonSubTypes.Type(Event.Fault.class),
+  @JsonSubTypes.Type(Event.Trail.class),
+  @JsonSubTypes.Type(Event.Commit.class),
+  @JsonSubTypes.Type(Event.Trouble.class),
+  @JsonSubTypes.Type(Event.End.class)
+})
+public sealed interface Event {
+  /** Something that a client did. */
+  sealed interface Operation extends Event {
+    Call call();
+  }
+
+  /** A statement or transaction that appends its unique id to some trails. */
+  record Write(Call call, long id, List<Touch> touches) implements Operation {}
+
+  /** {@code place} is where in the trail, from 1, the answers say that the write went. */
+  record Touch(Ledger ledger, long key, long amount, int place) {
+    public static final int ANYWHERE = 0;
+
+    /** The row count was wrong, or the transaction did not see its own write. */
+    public static final int MISSED = -1;
+  }
+
+  /** A statement, or a repeatable-read transaction, that only reads. */
+  record Read(Call call, List<Scan> scans) implements Operation {}
+
+  /** All that was found from one key to another, both included. */
+  record Scan(Ledger ledger, long from, long to, List<Seen> found) {}
+
+  /** The state of {@code rows} rows under one key. */
+  record Seen(long key, int count, long latest, long total, int rows) {}
+
+  /** A change of engine, and the routes that the same session then saw. */
+  record Flip(Call call, List<Route> routes) implements Operation {}
+
+  record Route(String table, long version, String engine, long epoch) {}
+
+  /**
+   * Something done to the cluster.
+   *
+   * @param end when it had been undone
+   * @param proxies those that it hit
+   * @param mutes whether those proxies could not answer at all
+   */
+  record Fault(
+      String kind,
+      String role,
+      List<String> nodes,
+      long start,
+      long end,
+      List<String> proxies,
+      boolean mutes)
+      implements Event {}
+
+  /** A key as it stood after the run. */
+  record Trail(Ledger ledger, Seen state, List<Long> ids) implements Event {}
+
+  /** A row of turntable.commits after the run. */
+  record Commit(String operation, Route route) implements Event {}
+
+  /** The cluster did not recover as its documents say that it does. */
+  record Trouble(String description) implements Event {}
+
+  /** The final state was read in full. */
+  record End() implements Event {}
+}

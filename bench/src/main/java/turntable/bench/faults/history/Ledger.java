@@ -1,0 +1,40 @@
+package turntable.bench.faults.history;
+
+import java.util.Locale;
+
+/**
+ * The workload's tables. Under each key is a trail of the ids of the writes that touched it, with
+ * their count and the total of their amounts.
+ */
+public enum Ledger {
+  ACCOUNTS(true, 1),
+  SAVINGS(true, 1),
+  PAYOUTS(true, 1),
+  TALLIES(false, 1),
+  ENTRIES(false, 1),
+  /** A key has so many rows that each write of it goes to files. */
+  BATCHES(false, 5_000);
+
+  /** A prefilled table starts with an empty trail under each key below this. */
+  public static final int PREFILLED_KEYS = 20_000;
+
+  private final boolean prefilled;
+  private final int rowsPerKey;
+
+  Ledger(boolean prefilled, int rowsPerKey) {
+    this.prefilled = prefilled;
+    this.rowsPerKey = rowsPerKey;
+  }
+
+  public boolean prefilled() {
+    return prefilled;
+  }
+
+  public int rowsPerKey() {
+    return rowsPerKey;
+  }
+
+  public String table() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

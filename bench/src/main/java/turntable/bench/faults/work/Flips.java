@@ -1,0 +1,75 @@
+package turntable.bench.faults.work;
+
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import turntable.bench.faults.history.Call;
+import turntable.bench.faults.history.Event.Flip;
+import turntable.bench.faults.history.Event.Route;
+import turntable.bench.faults.history.Ledger;
+
+/** Moves tables between the engines. */
+final class Flips {
+  private static final int FORCE_ONE_IN = 20;
+
+  /** PostgreSQL's "object not in prerequisite state". */
+  private static final String MIGRATION_UNDER_WAY = "55000";
+
+  private Flips() {}
+
+  static Route route(ResultSet row) throws SQLException {
+    return new Route(
+        row.getString("table_name"),
+        row.getLong("version"),
+        row.getString("engine"),
+        row.getLong("epoch"));
+  }
+
+  static Flip flip(Session session, String schema, Ledger ledger, RandomGenerator random) {
+    boolean force = random.nextInt(FORCE_ONE_IN) == 0;
+    List<Route> routes = new ArrayList<>();
+    Call call =
+        session.attempt(
+            force ? "flip by force" : "flip",
+            () -> {
+              routes.addAll(
+                  session.query(
+                      "SELECT table_name, version, engine, epoch FROM turntable.routes WHERE table_schema = '"
+                          + schema
+                          + "' AND table_name = '"
+                          + ledger.table()
+                          + "'",
+                      Flips::route));
+              session.execute(
+                  "ALTER TABLE "
+                      + ledger.table()
+                      + " SET ENGINE "
+                      + (routes.stream().anyMatch(route -> route.engine().equals("a")) ? "b" : "a")
+                      + (force ? " FORCE" : ""));
+            });
+    return new Flip(call, routes);
+  }
+
+  static Flip migrate(Session session, String schema, RandomGenerator random) {
+    return new Flip(
+        session.attempt(
+            "migrate",
+            () -> {
+              try {
+                session.execute(
+                    "CALL turntable.migrate('"
+                        + (random.nextBoolean() ? "a" : "b")
+                        + "', '"
+                        + schema
+                        + ".*')");
+              } catch (SQLException e) {
+                if (!MIGRATION_UNDER_WAY.equals(e.getSQLState())) {
+                  throw e;
+                }
+              }
+            }),
+        List.of());
+  }
+}

@@ -1,0 +1,247 @@
+package turntable.bench.faults.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import turntable.bench.faults.history.Call;
+import turntable.bench.faults.history.Call.Outcome;
+import turntable.bench.faults.history.Event;
+import turntable.bench.faults.history.Event.Commit;
+import turntable.bench.faults.history.Event.End;
+import turntable.bench.faults.history.Event.Fault;
+import turntable.bench.faults.history.Event.Flip;
+import turntable.bench.faults.history.Event.Read;
+import turntable.bench.faults.history.Event.Route;
+import turntable.bench.faults.history.Event.Scan;
+import turntable.bench.faults.history.Event.Seen;
+import turntable.bench.faults.history.Event.Touch;
+import turntable.bench.faults.history.Event.Trail;
+import turntable.bench.faults.history.Event.Write;
+import turntable.bench.faults.history.History;
+import turntable.bench.faults.history.Ledger;
+
+/** Small histories of keys 1 and 2, each right or broken in one way. A write's amount is its id. */
+class CheckerTest {
+  private static final long SECOND = 1_000_000;
+
+  private static Call call(int session, long start, long end, Outcome outcome, String state) {
+    return new Call("test", session, "proxy", start, start, end, end - start, outcome, state, "");
+  }
+
+  private static Write write(int id, long start, long end, Outcome outcome, long... keys) {
+    return new Write(
+        call(id, start, end, outcome, ""),
+        id,
+        LongStream.of(keys)
+            .mapToObj(key -> new Touch(Ledger.TALLIES, key, id, Touch.ANYWHERE))
+            .toList());
+  }
+
+  private static Write claiming(int id, int place) {
+    return new Write(
+        call(id, 0, 9, Outcome.DONE, ""), id, List.of(new Touch(Ledger.TALLIES, 1, id, place)));
+  }
+
+  private static Seen seen(long key, long... ids) {
+    return new Seen(key, ids.length, ids[ids.length - 1], LongStream.of(ids).sum(), 1);
+  }
+
+  private static Read read(int session, long start, long end, Seen... found) {
+    return new Read(
+        call(session, start, end, Outcome.DONE, ""),
+        List.of(new Scan(Ledger.TALLIES, 1, 2, List.of(found))));
+  }
+
+  private static Trail trail(long key, long... ids) {
+    return new Trail(Ledger.TALLIES, seen(key, ids), LongStream.of(ids).boxed().toList());
+  }
+
+  private static Commit commit(long version, String operation, String engine, long epoch) {
+    return new Commit(operation, new Route("t", version, engine, epoch));
+  }
+
+  private static Set<Promise> broken(Event... events) {
+    return Checker.check(Stream.concat(Stream.of(events), Stream.of(new End())).toList()).broken();
+  }
+
+  @Test
+  void acceptsARightHistoryReadBackFromItsFile(@TempDir Path directory) throws IOException {
+    List<Event> events =
+        List.of(
+            write(1, 0, 10, Outcome.DONE, 1, 2),
+            read(7, 2, 3),
+            read(7, 4, 5, seen(1, 1), seen(2, 1)),
+            write(2, 11, 12, Outcome.UNKNOWN, 1),
+            write(3, 11, 12, Outcome.UNKNOWN, 1, 2),
+            write(4, 11, 12, Outcome.NO_EFFECT, 2),
+            read(7, 20, 21, seen(1, 1), seen(2, 1)),
+            read(7, 30, 31, seen(1, 1, 2), seen(2, 1)),
+            trail(1, 1, 2),
+            trail(2, 1),
+            commit(1, "insert", "a", 1),
+            commit(2, "route", "b", 2),
+            commit(3, "update", "b", 2),
+            new End());
+    try (History history = new History(directory.resolve("history"))) {
+      events.forEach(history::add);
+    }
+    assertThat(History.read(directory.resolve("history"))).isEqualTo(events);
+    assertThat(Checker.check(events).broken()).isEmpty();
+  }
+
+  @Test
+  void catchesALostWrite() {
+    assertThat(broken(write(1, 0, 1, Outcome.DONE, 1))).containsExactly(Promise.DURABLE);
+  }
+
+  @Test
+  void catchesAWriteAppliedTwice() {
+    assertThat(broken(write(1, 0, 1, Outcome.UNKNOWN, 1), trail(1, 1, 1)))
+        .containsExactly(Promise.DURABLE);
+  }
+
+  @Test
+  void catchesARefusedWriteThatApplied() {
+    assertThat(broken(write(1, 0, 1, Outcome.NO_EFFECT, 1), trail(1, 1)))
+        .containsExactly(Promise.NO_EFFECT);
+  }
+
+  @Test
+  void catchesAChangeThatOutlivedItsSavepoint() {
+    assertThat(broken(write(1, 0, 1, Outcome.DONE, 1), trail(1, 1), trail(2, 1)))
+        .contains(Promise.NO_EFFECT);
+  }
+
+  @Test
+  void catchesHalfAWrite() {
+    assertThat(broken(write(1, 0, 1, Outcome.UNKNOWN, 1, 2), trail(1, 1)))
+        .containsExactly(Promise.ATOMIC);
+  }
+
+  @Test
+  void catchesABatchWithRowsMissing() {
+    Write batch =
+        new Write(call(1, 0, 1, Outcome.DONE, ""), 1, List.of(new Touch(Ledger.BATCHES, 1, 1, 1)));
+    assertThat(broken(batch, new Trail(Ledger.BATCHES, new Seen(1, 1, 1, 1, 4_999), List.of(1L))))
+        .containsExactly(Promise.ATOMIC);
+  }
+
+  @Test
+  void catchesAPayoutMadeTwice() {
+    assertThat(broken(claiming(1, 1), claiming(2, 1), trail(1, 1, 2)))
+        .containsExactly(Promise.ISOLATED);
+  }
+
+  @Test
+  void catchesATransactionBlindToItsOwnWrite() {
+    assertThat(broken(claiming(1, Touch.MISSED), trail(1, 1))).containsExactly(Promise.SESSION);
+  }
+
+  @Test
+  void catchesAStaleRead() {
+    assertThat(broken(write(1, 0, 1, Outcome.DONE, 1), read(7, 2, 3), trail(1, 1)))
+        .containsExactly(Promise.VISIBLE);
+    assertThat(broken(write(1, 0, 1, Outcome.DONE, 1), read(1, 2, 3), trail(1, 1)))
+        .containsExactly(Promise.SESSION);
+  }
+
+  @Test
+  void catchesASessionGoingBackward() {
+    assertThat(
+            broken(
+                write(1, 0, 9, Outcome.UNKNOWN, 1),
+                read(7, 2, 3, seen(1, 1)),
+                read(7, 4, 5),
+                trail(1, 1)))
+        .containsExactly(Promise.SESSION);
+  }
+
+  @Test
+  void catchesAReadOfHalfATransfer() {
+    assertThat(
+            broken(
+                write(1, 0, 9, Outcome.DONE, 1, 2),
+                read(7, 2, 3, seen(1, 1)),
+                trail(1, 1),
+                trail(2, 1)))
+        .containsExactly(Promise.SNAPSHOT);
+  }
+
+  @Test
+  void catchesAReadThatMixesTwoVersions() {
+    assertThat(
+            broken(
+                write(1, 1, 2, Outcome.DONE, 1),
+                write(2, 3, 4, Outcome.DONE, 2),
+                read(7, 0, 9, seen(2, 2)),
+                trail(1, 1),
+                trail(2, 2)))
+        .containsExactly(Promise.VISIBLE);
+  }
+
+  @Test
+  void catchesAReadOfWhatNeverCommitted() {
+    assertThat(broken(write(1, 0, 9, Outcome.UNKNOWN, 1), read(7, 2, 3, seen(1, 1))))
+        .containsExactly(Promise.SNAPSHOT);
+  }
+
+  @Test
+  void catchesAStaleCommit() {
+    assertThat(broken(commit(1, "route", "b", 2), commit(2, "update", "a", 2)))
+        .containsExactly(Promise.FENCED);
+    assertThat(
+            broken(
+                commit(1, "update", "a", 1),
+                commit(2, "route", "b", 2),
+                commit(3, "route", "a", 3),
+                commit(4, "update", "a", 1)))
+        .containsExactly(Promise.FENCED);
+  }
+
+  @Test
+  void catchesALostFlip() {
+    assertThat(
+            broken(
+                new Flip(call(1, 0, 1, Outcome.DONE, ""), List.of(new Route("t", 1, "b", 2))),
+                commit(1, "update", "a", 1)))
+        .containsExactly(Promise.FENCED);
+  }
+
+  @Test
+  void catchesALongWaitUnlessItsOwnProxyWasFrozen() {
+    Read slow = read(7, 0, 11 * SECOND);
+    assertThat(
+            broken(
+                slow,
+                new Fault("freeze", "proxy", List.of(), 0, 12 * SECOND, List.of("other"), true)))
+        .containsExactly(Promise.PROMPT);
+    assertThat(
+            broken(
+                slow,
+                new Fault("isolate", "proxy", List.of(), 0, 12 * SECOND, List.of("proxy"), false)))
+        .containsExactly(Promise.PROMPT);
+    assertThat(
+            broken(
+                slow,
+                new Fault("freeze", "proxy", List.of(), 0, 12 * SECOND, List.of("proxy"), true)))
+        .isEmpty();
+  }
+
+  @Test
+  void catchesAnErrorOutsideTheContract() {
+    assertThat(broken(new Read(call(1, 0, 1, Outcome.UNKNOWN, "XX000"), List.of())))
+        .containsExactly(Promise.SQLSTATE);
+  }
+
+  @Test
+  void failsAHistoryWithNoEnd() {
+    assertThat(Checker.check(List.of()).broken()).containsExactly(Promise.RECOVERS);
+  }
+}
