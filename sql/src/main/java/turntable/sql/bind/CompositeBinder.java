@@ -1,5 +1,7 @@
 package turntable.sql.bind;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -17,7 +19,7 @@ import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.Expression.ArrayOf;
 import turntable.sql.syntax.Expression.FieldOf;
 import turntable.sql.syntax.Expression.RowOf;
-import turntable.sql.syntax.Expression.Slice;
+import turntable.sql.syntax.Expression.Dimension;
 import turntable.sql.syntax.Expression.Subscript;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
@@ -63,28 +65,28 @@ final class CompositeBinder {
   }
 
   static Expr subscript(Subscript subscript, Scope scope) {
-    Deque<Expression> indexes = new ArrayDeque<>();
-    Expression base = subscript;
-    for (; base instanceof Subscript inner; base = inner.array()) {
-      indexes.addFirst(inner.index());
-    }
-    Expr container = subscripted(base, scope);
-    if (!container.type().array()) {
-      Expr path =
-          CallBinder.scalar(
-              scope.binding(),
-              "array",
-              indexes.stream().map(index -> jsonStep(index, scope)).toList());
-      return ExpressionBinder.operator(scope.binding(), "#>", List.of(container, path));
-    }
-    return CallBinder.scalar(
-        scope.binding(),
-        "[]",
-        Stream.concat(Stream.of(container), indexes.stream().map(index -> index(index, scope)))
-            .toList());
-  }
+    Expr container = scope.bind(subscript.container());
+boolean slices = subscript.dimensions().stream().anyMatch(Dimension::slice);
+if (!container.type().array()) { return jsonPath(container, slices, subscript.dimensions(), scope); }
+List<Expr> arguments = new ArrayList<>(List.of(container));
+for (Dimension dimension : subscript.dimensions()) {
+// Beside a slice, a plain index means the slice from one up to it.
+if (slices) { arguments.add(index(dimension.lower(), dimension.slice() ? Integer.MIN_VALUE : 1, scope)); }
+arguments.add(index(dimension.upper(), Integer.MAX_VALUE, scope));
+}
+return CallBinder.scalar(scope.binding(), slices ? "[:]" : "[]", arguments);
+}
 
-  private static Expr jsonStep(Expression index, Scope scope) {
+private static Expr jsonPath(Expr container, boolean slices, List<Dimension> steps, Scope scope) {
+if (container.type().kind() == TypeKind.NAME) { throw SqlException.unsupported("a subscript on type name"); }
+if (container.type().kind() != TypeKind.JSONB || slices) {
+throw new SqlException(SqlState.DATATYPE_MISMATCH, "type " + Coercions.name(container.type()) + " does not support " + (slices ? "slices" : "subscripting"));
+}
+Expr path = CallBinder.scalar(scope.binding(), "array", steps.stream().map(step -> jsonStep(requireNonNull(step.upper()), scope)).toList());
+return ExpressionBinder.operator(scope.binding(), "#>", List.of(container, path));
+}
+
+private static Expr jsonStep(Expression index, Scope scope) {
     Expr step = scope.typed(index);
     if (Stream.of(SqlType.TEXT, SqlType.INT4)
         .allMatch(type -> Casts.find(step.type(), type, Casts.Context.IMPLICIT) == null)) {
@@ -95,43 +97,7 @@ final class CompositeBinder {
     return Coercions.convert(scope.binding(), step, SqlType.TEXT, Casts.Context.EXPLICIT);
   }
 
-  static Expr slice(Slice slice, Scope scope) {
-    Expr array = subscripted(slice.array(), scope);
-    if (!array.type().array()) {
-      throw new SqlException(SqlState.DATATYPE_MISMATCH, "jsonb subscript does not support slices");
-    }
-    return CallBinder.scalar(
-        scope.binding(),
-        "[:]",
-        List.of(
-            array,
-            slice.lower() == null ? Coercions.int4(Integer.MIN_VALUE) : index(slice.lower(), scope),
-            slice.upper() == null
-                ? Coercions.int4(Integer.MAX_VALUE)
-                : index(slice.upper(), scope)));
-  }
-
-  private static Expr subscripted(Expression expression, Scope scope) {
-    if (expression instanceof Subscript || expression instanceof Slice) {
-      throw SqlException.unsupported("a slice of several dimensions");
-    }
-    Expr array = scope.bind(expression);
-    if (array.type().array() || array.type().kind() == TypeKind.JSONB) {
-      return array;
-    }
-    if (array.type().kind() == TypeKind.NAME) {
-      throw SqlException.unsupported("a subscript on type " + Coercions.name(array.type()));
-    }
-    throw new SqlException(
-        SqlState.DATATYPE_MISMATCH,
-        "cannot subscript type "
-            + Coercions.name(array.type())
-            + " because it does not support subscripting");
-  }
-
-  private static Expr index(Expression index, Scope scope) {
-    return scope.argument(index, SqlType.INT4, "an array subscript");
-  }
+  private static Expr index(@Nullable Expression index, int ifOmitted, Scope scope) { return index == null ? Coercions.int4(ifOmitted) : scope.argument(index, SqlType.INT4, "an array subscript"); }
 
   static Expr row(RowOf row, Scope scope) {
     List<Field> fields = new ArrayList<>();

@@ -36,7 +36,6 @@ import turntable.sql.syntax.Expression.Prefix;
 import turntable.sql.syntax.Expression.QuantifiedArray;
 import turntable.sql.syntax.Expression.QuantifiedQuery;
 import turntable.sql.syntax.Expression.RowOf;
-import turntable.sql.syntax.Expression.Slice;
 import turntable.sql.syntax.Expression.SpecialForm;
 import turntable.sql.syntax.Expression.Star;
 import turntable.sql.syntax.Expression.Subquery;
@@ -95,7 +94,6 @@ final class ExpressionBinder {
       case ArrayOf array -> CompositeBinder.array(array, null, scope);
       case RowOf row -> CompositeBinder.row(row, scope);
       case Subscript subscript -> CompositeBinder.subscript(subscript, scope);
-      case Slice slice -> CompositeBinder.slice(slice, scope);
       case FieldOf field -> CompositeBinder.field(field, scope);
       case Star star ->
           CompositeBinder.wholeRow(scope.range(star.qualifier(), star.position()), scope.binding());

@@ -26,7 +26,6 @@ import turntable.sql.syntax.Expression.FunctionCall;
 import turntable.sql.syntax.Expression.Literal;
 import turntable.sql.syntax.Expression.LiteralKind;
 import turntable.sql.syntax.Expression.RowOf;
-import turntable.sql.syntax.Expression.Slice;
 import turntable.sql.syntax.Expression.SpecialForm;
 import turntable.sql.syntax.Expression.Star;
 import turntable.sql.syntax.Expression.Subquery;
@@ -128,8 +127,7 @@ final class SelectList {
       case Cast cast -> cast.type().name().name();
       case CaseWhen _ -> "case";
       case Collate collate -> label(collate.operand());
-      case Subscript subscript -> label(subscript.array());
-      case Slice slice -> label(slice.array());
+      case Subscript subscript -> label(subscript.container());
       default -> NO_NAME;
     };
   }
@@ -144,8 +142,7 @@ final class SelectList {
       case SpecialForm form -> form.form().name().toLowerCase(Locale.ROOT);
       case Cast cast -> ownName(cast.operand());
       case Collate collate -> ownName(collate.operand());
-      case Subscript subscript -> ownName(subscript.array());
-      case Slice slice -> ownName(slice.array());
+      case Subscript subscript -> ownName(subscript.container());
       case CaseWhen choice -> choice.otherwise() == null ? null : ownName(choice.otherwise());
       case ArrayOf _, ArrayQuery _ -> "array";
       case RowOf _ -> "row";

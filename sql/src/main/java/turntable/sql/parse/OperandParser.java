@@ -20,7 +20,7 @@ import turntable.sql.syntax.Expression.Literal;
 import turntable.sql.syntax.Expression.LiteralKind;
 import turntable.sql.syntax.Expression.Placeholder;
 import turntable.sql.syntax.Expression.RowOf;
-import turntable.sql.syntax.Expression.Slice;
+import turntable.sql.syntax.Expression.Dimension;
 import turntable.sql.syntax.Expression.Star;
 import turntable.sql.syntax.Expression.Subquery;
 import turntable.sql.syntax.Expression.Subscript;
@@ -213,9 +213,13 @@ final class OperandParser {
     Expression result = base;
     while (true) {
       int position = in.position();
-      if (in.accept("[")) {
-        result = subscript(in, result, position);
-        in.expect("]");
+      if (in.at("[")) {
+List<Dimension> dimensions = new ArrayList<>();
+while (in.accept("[")) {
+dimensions.add(dimension(in));
+in.expect("]");
+}
+result = new Subscript(result, dimensions, position);
       } else if (in.accept(".")) {
         result = new FieldOf(result, in.accept("*") ? null : in.label(), position);
       } else {
@@ -224,12 +228,8 @@ final class OperandParser {
     }
   }
 
-  private static Expression subscript(Tokens in, Expression array, int position) {
-    Expression lower = in.at(":") ? null : ExpressionParser.expression(in);
-    if (lower != null && !in.at(":")) {
-      return new Subscript(array, lower, position);
-    }
-    in.expect(":");
-    return new Slice(array, lower, in.at("]") ? null : ExpressionParser.expression(in), position);
-  }
+  private static Dimension dimension(Tokens in) {
+Expression first = in.at(":") ? null : ExpressionParser.expression(in);
+return in.accept(":") ? new Dimension(first, in.at("]") ? null : ExpressionParser.expression(in), true) : new Dimension(null, first, false);
+}
 }

@@ -168,7 +168,7 @@ final class QueryParser {
         !distinct && (in.at(Token.Kind.END) || ENDS_SELECT_LIST.contains(in.peek().symbol()));
     List<Item> items = empty ? List.of() : in.list(QueryParser::item);
     if (in.at("into")) {
-      throw in.unsupported("SELECT INTO").with('H', "Use CREATE TABLE AS.");
+      throw Tokens.syntaxError("SELECT ... INTO is not allowed here", in.position());
     }
     List<FromItem> from = in.accept("from") ? in.list(FromParser::item) : List.of();
     Expression where = clause(in, "where");

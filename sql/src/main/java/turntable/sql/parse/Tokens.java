@@ -47,7 +47,10 @@ final class Tokens {
     } while (tokens.getLast().kind() != Kind.END);
   }
 
-  Token peek() {
+  /** A cursor over other text of the same session. */
+Tokens over(String text) { return new Tokens(text, database); }
+
+Token peek() {
     return tokens.get(index);
   }
 
