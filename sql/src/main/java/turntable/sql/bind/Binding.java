@@ -49,16 +49,19 @@ final class Binding {
     this.parameters = new Parameters(declared);
   }
 
-  /** Binds a statement, a second time if it turns out to need {@link #marksRows}. */
+  /**
+   * Binds a statement, a second time if it needs {@link #marksRows} or had parameters to infer. An
+   * engine is told every parameter's type, and must arrive at the very same plan.
+   */
   static BoundStatement run(
       Namespace namespace, List<SqlType> declared, Function<Scope, BoundStatement> statement) {
     Binding first = new Binding(namespace, declared);
     BoundStatement bound = statement.apply(Scope.root(first));
-    if (!first.wantsMarks) {
+    if (!first.wantsMarks && bound.parameters().equals(declared)) {
       return bound;
     }
-    Binding second = new Binding(namespace, declared);
-    second.marksRows = true;
+    Binding second = new Binding(namespace, bound.parameters());
+    second.marksRows = first.wantsMarks;
     return statement.apply(Scope.root(second));
   }
 

@@ -2,9 +2,7 @@ package turntable.sql.bind;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,9 +15,9 @@ import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.Expression.ArrayOf;
+import turntable.sql.syntax.Expression.Dimension;
 import turntable.sql.syntax.Expression.FieldOf;
 import turntable.sql.syntax.Expression.RowOf;
-import turntable.sql.syntax.Expression.Dimension;
 import turntable.sql.syntax.Expression.Subscript;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
@@ -66,27 +64,42 @@ final class CompositeBinder {
 
   static Expr subscript(Subscript subscript, Scope scope) {
     Expr container = scope.bind(subscript.container());
-boolean slices = subscript.dimensions().stream().anyMatch(Dimension::slice);
-if (!container.type().array()) { return jsonPath(container, slices, subscript.dimensions(), scope); }
-List<Expr> arguments = new ArrayList<>(List.of(container));
-for (Dimension dimension : subscript.dimensions()) {
-// Beside a slice, a plain index means the slice from one up to it.
-if (slices) { arguments.add(index(dimension.lower(), dimension.slice() ? Integer.MIN_VALUE : 1, scope)); }
-arguments.add(index(dimension.upper(), Integer.MAX_VALUE, scope));
-}
-return CallBinder.scalar(scope.binding(), slices ? "[:]" : "[]", arguments);
-}
+    boolean slices = subscript.dimensions().stream().anyMatch(Dimension::slice);
+    if (!container.type().array()) {
+      return jsonPath(container, slices, subscript.dimensions(), scope);
+    }
+    List<Expr> arguments = new ArrayList<>(List.of(container));
+    for (Dimension dimension : subscript.dimensions()) {
+      // Beside a slice, a plain index means the slice from one up to it.
+      if (slices) {
+        arguments.add(index(dimension.lower(), dimension.slice() ? Integer.MIN_VALUE : 1, scope));
+      }
+      arguments.add(index(dimension.upper(), Integer.MAX_VALUE, scope));
+    }
+    return CallBinder.scalar(scope.binding(), slices ? "[:]" : "[]", arguments);
+  }
 
-private static Expr jsonPath(Expr container, boolean slices, List<Dimension> steps, Scope scope) {
-if (container.type().kind() == TypeKind.NAME) { throw SqlException.unsupported("a subscript on type name"); }
-if (container.type().kind() != TypeKind.JSONB || slices) {
-throw new SqlException(SqlState.DATATYPE_MISMATCH, "type " + Coercions.name(container.type()) + " does not support " + (slices ? "slices" : "subscripting"));
-}
-Expr path = CallBinder.scalar(scope.binding(), "array", steps.stream().map(step -> jsonStep(requireNonNull(step.upper()), scope)).toList());
-return ExpressionBinder.operator(scope.binding(), "#>", List.of(container, path));
-}
+  private static Expr jsonPath(Expr container, boolean slices, List<Dimension> steps, Scope scope) {
+    if (container.type().kind() == TypeKind.NAME) {
+      throw SqlException.unsupported("a subscript on type name");
+    }
+    if (container.type().kind() != TypeKind.JSONB || slices) {
+      throw new SqlException(
+          SqlState.DATATYPE_MISMATCH,
+          "type "
+              + Coercions.name(container.type())
+              + " does not support "
+              + (slices ? "slices" : "subscripting"));
+    }
+    Expr path =
+        CallBinder.scalar(
+            scope.binding(),
+            "array",
+            steps.stream().map(step -> jsonStep(requireNonNull(step.upper()), scope)).toList());
+    return ExpressionBinder.operator(scope.binding(), "#>", List.of(container, path));
+  }
 
-private static Expr jsonStep(Expression index, Scope scope) {
+  private static Expr jsonStep(Expression index, Scope scope) {
     Expr step = scope.typed(index);
     if (Stream.of(SqlType.TEXT, SqlType.INT4)
         .allMatch(type -> Casts.find(step.type(), type, Casts.Context.IMPLICIT) == null)) {
@@ -97,7 +110,11 @@ private static Expr jsonStep(Expression index, Scope scope) {
     return Coercions.convert(scope.binding(), step, SqlType.TEXT, Casts.Context.EXPLICIT);
   }
 
-  private static Expr index(@Nullable Expression index, int ifOmitted, Scope scope) { return index == null ? Coercions.int4(ifOmitted) : scope.argument(index, SqlType.INT4, "an array subscript"); }
+  private static Expr index(@Nullable Expression index, int ifOmitted, Scope scope) {
+    return index == null
+        ? Coercions.int4(ifOmitted)
+        : scope.argument(index, SqlType.INT4, "an array subscript");
+  }
 
   static Expr row(RowOf row, Scope scope) {
     List<Field> fields = new ArrayList<>();

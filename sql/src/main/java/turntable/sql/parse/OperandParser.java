@@ -14,13 +14,13 @@ import turntable.sql.syntax.Expression.CaseWhen;
 import turntable.sql.syntax.Expression.Cast;
 import turntable.sql.syntax.Expression.ColumnName;
 import turntable.sql.syntax.Expression.Default;
+import turntable.sql.syntax.Expression.Dimension;
 import turntable.sql.syntax.Expression.ExistsQuery;
 import turntable.sql.syntax.Expression.FieldOf;
 import turntable.sql.syntax.Expression.Literal;
 import turntable.sql.syntax.Expression.LiteralKind;
 import turntable.sql.syntax.Expression.Placeholder;
 import turntable.sql.syntax.Expression.RowOf;
-import turntable.sql.syntax.Expression.Dimension;
 import turntable.sql.syntax.Expression.Star;
 import turntable.sql.syntax.Expression.Subquery;
 import turntable.sql.syntax.Expression.Subscript;
@@ -214,12 +214,12 @@ final class OperandParser {
     while (true) {
       int position = in.position();
       if (in.at("[")) {
-List<Dimension> dimensions = new ArrayList<>();
-while (in.accept("[")) {
-dimensions.add(dimension(in));
-in.expect("]");
-}
-result = new Subscript(result, dimensions, position);
+        List<Dimension> dimensions = new ArrayList<>();
+        while (in.accept("[")) {
+          dimensions.add(dimension(in));
+          in.expect("]");
+        }
+        result = new Subscript(result, dimensions, position);
       } else if (in.accept(".")) {
         result = new FieldOf(result, in.accept("*") ? null : in.label(), position);
       } else {
@@ -229,7 +229,9 @@ result = new Subscript(result, dimensions, position);
   }
 
   private static Dimension dimension(Tokens in) {
-Expression first = in.at(":") ? null : ExpressionParser.expression(in);
-return in.accept(":") ? new Dimension(first, in.at("]") ? null : ExpressionParser.expression(in), true) : new Dimension(null, first, false);
-}
+    Expression first = in.at(":") ? null : ExpressionParser.expression(in);
+    return in.accept(":")
+        ? new Dimension(first, in.at("]") ? null : ExpressionParser.expression(in), true)
+        : new Dimension(null, first, false);
+  }
 }

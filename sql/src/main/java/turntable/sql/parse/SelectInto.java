@@ -10,38 +10,63 @@ import turntable.sql.syntax.Sourced;
 final class SelectInto {
   private SelectInto() {}
 
-  /** Reads the statement if it has INTO after a select list and outside all parentheses; else returns null and reads nothing. */
+  /**
+   * Reads the statement if it has INTO after a select list and outside all parentheses; else
+   * returns null and reads nothing.
+   */
   static SchemaChange.@Nullable CreateTableAs parse(Tokens in) {
     int before = tokensBeforeInto(in);
-    if (before < 0) { return null; }
+    if (before < 0) {
+      return null;
+    }
     String head = in.sourced(t -> skip(t, before)).text();
     in.expect("into");
-    boolean temporary = in.peek(1).isLabel() && !in.peek(1).is("from") && !in.acceptAny("temp", "temporary").isEmpty();
+    boolean temporary =
+        in.peek(1).isLabel()
+            && !in.peek(1).is("from")
+            && !in.acceptAny("temp", "temporary").isEmpty();
     in.accept("table");
-    var header = new SchemaChange.TableHeader(in.qualifiedName(), temporary, false, List.of(), SchemaChange.OnCommit.PRESERVE_ROWS);
-    String text = in.atStatementEnd() ? head : head + " " + in.sourced(t -> skip(t, Integer.MAX_VALUE)).text();
+    var header =
+        new SchemaChange.TableHeader(
+            in.qualifiedName(), temporary, false, List.of(), SchemaChange.OnCommit.PRESERVE_ROWS);
+    String text =
+        in.atStatementEnd()
+            ? head
+            : head + " " + in.sourced(t -> skip(t, Integer.MAX_VALUE)).text();
     Tokens rest = in.over(text);
     Sourced<Query> query = rest.sourced(QueryParser::query);
-    if (!rest.atStatementEnd()) { throw rest.unexpected(); }
+    if (!rest.atStatementEnd()) {
+      throw rest.unexpected();
+    }
     return new SchemaChange.CreateTableAs(header, List.of(), query, true);
   }
 
   private static int tokensBeforeInto(Tokens in) {
     int depth = 0;
     boolean inSelectList = false;
-    for (int ahead = 0; in.peek(ahead).kind() != Token.Kind.END && !in.peek(ahead).is(";"); ahead++) {
+    for (int ahead = 0;
+        in.peek(ahead).kind() != Token.Kind.END && !in.peek(ahead).is(";");
+        ahead++) {
       String symbol = in.peek(ahead).symbol();
       depth += symbol.equals("(") ? 1 : symbol.equals(")") ? -1 : 0;
-      if (depth > 0 || (ahead > 0 && (in.peek(ahead - 1).is("as") || in.peek(ahead - 1).is(".")))) { continue; }
-      if (symbol.equals("into")) { return inSelectList ? ahead : -1; }
-      if (symbol.equals("from") && !in.peek(ahead - 1).is("distinct")) { return -1; }
+      if (depth > 0 || (ahead > 0 && (in.peek(ahead - 1).is("as") || in.peek(ahead - 1).is(".")))) {
+        continue;
+      }
+      if (symbol.equals("into")) {
+        return inSelectList ? ahead : -1;
+      }
+      if (symbol.equals("from") && !in.peek(ahead - 1).is("distinct")) {
+        return -1;
+      }
       inSelectList |= symbol.equals("select");
     }
     return -1;
   }
 
   private static Token skip(Tokens in, int count) {
-    for (int i = 0; i < count && !in.atStatementEnd(); i++) { in.next(); }
+    for (int i = 0; i < count && !in.atStatementEnd(); i++) {
+      in.next();
+    }
     return in.peek();
   }
 }

@@ -35,8 +35,8 @@ final class StatementParser {
   static Statement statement(Tokens in) {
     String word = in.peek().symbol();
     if (PLANNABLE.contains(word)) {
-Statement into = word.equals("select") || word.equals("with") ? SelectInto.parse(in) : null;
-return into != null ? into : ModificationParser.plannable(in);
+      Statement into = word.equals("select") || word.equals("with") ? SelectInto.parse(in) : null;
+      return into != null ? into : ModificationParser.plannable(in);
     }
     if (UNSUPPORTED.contains(word)) {
       throw in.unsupported(word.toUpperCase(Locale.ROOT));

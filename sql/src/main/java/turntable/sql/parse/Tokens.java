@@ -48,9 +48,11 @@ final class Tokens {
   }
 
   /** A cursor over other text of the same session. */
-Tokens over(String text) { return new Tokens(text, database); }
+  Tokens over(String text) {
+    return new Tokens(text, database);
+  }
 
-Token peek() {
+  Token peek() {
     return tokens.get(index);
   }
 

@@ -107,10 +107,11 @@ public sealed interface Expression {
   record RowOf(List<Expression> fields, int position) implements Expression {}
 
   /** {@code container[a][b:c]}, with one dimension for each pair of brackets. */
-record Subscript(Expression container, List<Dimension> dimensions, int position) implements Expression {}
+  record Subscript(Expression container, List<Dimension> dimensions, int position)
+      implements Expression {}
 
-/** A plain index is an upper end that is no slice. An end of a slice may be left out. */
-record Dimension(@Nullable Expression lower, @Nullable Expression upper, boolean slice) {}
+  /** A plain index is an upper end that is no slice. An end of a slice may be left out. */
+  record Dimension(@Nullable Expression lower, @Nullable Expression upper, boolean slice) {}
 
   /** {@code (row).field}, or {@code (row).*} when the field is null. */
   record FieldOf(Expression row, @Nullable String field, int position) implements Expression {}

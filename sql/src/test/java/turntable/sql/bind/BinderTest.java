@@ -15,12 +15,14 @@ import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import turntable.sql.SqlException;
+import turntable.sql.parse.Parser;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
 import turntable.sql.plan.Program;
 import turntable.sql.schema.Access;
+import turntable.sql.syntax.Statement;
 import turntable.sql.type.Types;
 
 class BinderTest {
@@ -61,6 +63,15 @@ class BinderTest {
     } catch (SqlException e) {
       return e.state().code();
     }
+  }
+
+  @Test
+  void declaringTheInferredTypesGivesTheSamePlan() {
+    var insert =
+        (Statement.Plannable)
+            Parser.parseStatement("INSERT INTO u SELECT id, $1, $2 FROM t ORDER BY n");
+    BoundStatement inferred = Binder.bind(insert, tables, List.of());
+    assertThat(Binder.bind(insert, tables, inferred.parameters())).isEqualTo(inferred);
   }
 
   @Test
