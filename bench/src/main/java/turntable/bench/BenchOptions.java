@@ -17,7 +17,7 @@ public final class BenchOptions {
     NONE
   }
 
-  @Option(names = "--mix", description = "ledgerline, one_table or hot_row.")
+  @Option(names = "--mix", description = "ledgerline, one_table, hot_row or long_jobs.")
   Workload.Mix mix = Workload.Mix.LEDGERLINE;
 
   @Option(names = "--tables", description = "How many tables.")
@@ -57,7 +57,7 @@ public final class BenchOptions {
 
   @Option(
       names = "--job-seconds",
-      description = "How long each long job sleeps within its statement.")
+      description = "How long each long job sleeps within its statement; 0 for no jobs.")
   int jobSeconds = 10;
 
   @Option(names = "--result-cache", description = "Leave Turntable's result cache on.")

@@ -21,8 +21,11 @@ public final class Progress {
   private boolean finished;
 
   public synchronized void show(String step, long done, long total, String detail) {
+    if (total == 0) {
+      return;
+    }
     long now = System.nanoTime();
-    if (!step.equals(label) || (finished && done < total)) {
+    if (!step.equals(label)) {
       label = step;
       startedAt = now;
       shownAt = now - gapNanos;

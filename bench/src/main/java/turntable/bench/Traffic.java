@@ -4,7 +4,6 @@ import java.sql.SQLException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
@@ -40,9 +39,9 @@ final class Traffic implements AutoCloseable {
   // Both queues are guarded by this object's lock, and at most one of them has anything in it.
   private final Queue<Client> idle;
   private final Queue<Due> waiting = new ArrayDeque<>();
-  private final List<Thread> sources = new ArrayList<>();
+  private final ExecutorService arrivals = Executors.newSingleThreadExecutor();
+  private final ExecutorService jobs = Executors.newCachedThreadPool();
   private volatile double rate;
-  private volatile boolean stopping;
 
   Traffic(List<Client> clients, Samples samples, Findings findings) {
     this.idle = new ArrayDeque<>(clients);
@@ -68,38 +67,30 @@ final class Traffic implements AutoCloseable {
 
   void start(Workload workload, long seed) {
     SplittableRandom random = new SplittableRandom(seed);
-    sources.add(
-        Thread.ofPlatform()
-            .name("arrivals")
-            .start(() -> {
-              for (long due = System.nanoTime();
-                  !stopping;
-                  due += (long) (random.nextExponential() * 1e9 / rate)) {
-                Operation operation = workload.next();
-                for (long early = due - System.nanoTime();
-                    early > 0;
-                    early = due - System.nanoTime()) {
-                  LockSupport.parkNanos(early);
-                }
-                arrive(new Due(operation, due));
-              }
-            }));
+    arrivals.execute(() -> {
+      for (long due = System.nanoTime();
+          !arrivals.isShutdown();
+          due += (long) (random.nextExponential() * 1e9 / rate)) {
+        Operation operation = workload.next();
+        for (long early = due - System.nanoTime(); early > 0; early = due - System.nanoTime()) {
+          LockSupport.parkNanos(early);
+        }
+        arrive(new Due(operation, due));
+      }
+    });
   }
 
   /** Runs a job over and over, on a thread of its own because checking it takes a while. */
   void repeat(Operation job, Client client) {
-    sources.add(
-        Thread.ofPlatform()
-            .name("job")
-            .start(() -> {
-              try (client) {
-                while (!stopping) {
-                  if (!serve(new Due(job, System.nanoTime()), client)) {
-                    LockSupport.parkNanos(LONGEST_BACK_OFF_NANOS);
-                  }
-                }
-              }
-            }));
+    jobs.execute(() -> {
+      try (client) {
+        while (!jobs.isShutdown()) {
+          if (!serve(new Due(job, System.nanoTime()), client)) {
+            LockSupport.parkNanos(LONGEST_BACK_OFF_NANOS);
+          }
+        }
+      }
+    });
   }
 
   private void arrive(Due due) {
@@ -184,17 +175,13 @@ final class Traffic implements AutoCloseable {
     return false;
   }
 
-  /** Stops the arrivals and waits for what is under way. */
+  /**
+   * Lets the jobs finish under traffic, then stops the arrivals and waits for what is under way.
+   */
   @Override
   public void close() {
-    stopping = true;
-    try {
-      for (Thread source : sources) {
-        source.join();
-      }
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-    }
+    jobs.close();
+    arrivals.close();
     threads.close();
   }
 }

@@ -24,7 +24,9 @@ public final class Workload {
     /** Single-row inserts into one table; one statement in ten reads it. */
     ONE_TABLE,
     /** Updates of one row. */
-    HOT_ROW
+    HOT_ROW,
+    /** Updates and reads of the largest table in equal shares, with both long jobs on it. */
+    LONG_JOBS
   }
 
   private static final int DASHBOARDS_PER_LAYOUT = 24;
@@ -55,16 +57,17 @@ public final class Workload {
   }
 
   public List<Operation> jobs(int seconds) {
-    return mix == Mix.LEDGERLINE
+    Books swept = bySize.get(mix == Mix.LONG_JOBS ? 0 : Math.min(SWEPT_TABLE, bySize.size()) - 1);
+    return seconds > 0 && (mix == Mix.LEDGERLINE || mix == Mix.LONG_JOBS)
         ? List.of(
-            new LongJobs.Report(bySize.getFirst(), seconds),
-            new LongJobs.Sweep(bySize.get(Math.min(SWEPT_TABLE, bySize.size()) - 1), seconds))
+            new LongJobs.Report(bySize.getFirst(), seconds), new LongJobs.Sweep(swept, seconds))
         : List.of();
   }
 
   public Operation next() {
     int percent = random.nextInt(100);
     Books one = byPopularity.getFirst();
+    Books largest = bySize.getFirst();
     return switch (mix) {
       case LEDGERLINE ->
           percent < 55
@@ -74,6 +77,11 @@ public final class Workload {
           percent < 10
               ? read(one)
               : new ShortWrite(List.of(Step.insert(one, one.newId(), amount())));
+      case LONG_JOBS ->
+          percent < 50
+              ? read(largest)
+              : new ShortWrite(
+                  List.of(Step.update(largest, Zipf.id(random, largest.table()), amount())));
       case HOT_ROW -> new ShortWrite(List.of(Step.update(one, 1, amount())));
     };
   }
