@@ -4,6 +4,7 @@ import java.time.LocalDate;
 import java.time.temporal.IsoFields;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.LongBinaryOperator;
 import java.util.function.LongUnaryOperator;
 import turntable.sql.SqlException;
@@ -32,12 +33,15 @@ record Times(Compilation compilation) {
                 ? instant -> add(instant, zone.atInstant(instant))
                 : clock -> add(clock, -zone.atClock(clock)));
       }
-      case "date_trunc/2" ->
-          onTimestamp(
-              name + " " + arguments.get(0).text(),
-              arguments.get(1),
-              Simple.TIMESTAMP,
-              truncation(arguments.get(0).text()));
+      case "date_trunc/2" -> {
+        String unit = arguments.get(0).text();
+        Typed truncated =
+            onTimestamp(name + " " + unit, arguments.get(1), Simple.TIMESTAMP, truncation(unit));
+        // Dates repeat from row to row, so what follows starts a formula that the kernel can skip.
+        yield Set.of("second", "minute", "hour").contains(unit)
+            ? truncated
+            : new Typed(truncated.expr(), truncated.type());
+      }
       case "timestampadd/3" ->
           advance(
               arguments.get(0).text(),

@@ -112,9 +112,13 @@ final class BoxedCall implements Evaluator {
       return null;
     }
     long[] results = new long[argument.size()];
-    for (int row = 0; row < results.length; row++) {
+    for (int row = 0, previous = -1; row < results.length; row++) {
       if (nulls == null || !nulls[row]) {
-        results[row] = loop.applyAsLong(values[row]);
+        results[row] =
+            previous >= 0 && values[row] == values[previous]
+                ? results[previous]
+                : loop.applyAsLong(values[row]);
+        previous = row;
       }
     }
     return form == Form.DECIMALS

@@ -11,6 +11,7 @@ import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.Batches;
 import turntable.kernel.vector.Vector;
 import turntable.kernel.vector.Vectors;
+import turntable.sql.type.Environment;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Types;
 
@@ -21,12 +22,14 @@ final class Members {
   private final Reservation memory;
   private final List<Batch> all = new ArrayList<>();
   private final List<Batch> withNulls = new ArrayList<>();
+  private final Environment environment;
   private long keptBytes;
 
   Members(List<SqlType> types, Run run) {
     this.types = types;
     this.complete = new KeyTable(types, false);
     this.memory = new Reservation(run);
+    this.environment = run.environment();
   }
 
   static Members of(SqlType type, List<? extends @Nullable Object> values, Run run) {
@@ -77,6 +80,7 @@ final class Members {
 
   private boolean mightEqual(Rows values, int row, List<Batch> candidates) {
     for (Batch batch : candidates) {
+      environment.checkCancelled();
       for (int candidate = 0; candidate < batch.size(); candidate++) {
         if (!differs(values, row, batch, candidate)) {
           return true;

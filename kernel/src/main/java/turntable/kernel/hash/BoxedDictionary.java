@@ -56,7 +56,15 @@ final class BoxedDictionary extends Dictionary {
   @Override
   public int[] ids(Vector vector, boolean add) {
     if (vector instanceof Vector.Decimals decimals && vector.size() >= RECENT_VALUES) {
-      return byUnscaledValue(decimals, add);
+      return byCode(
+          vector, new Vector.Longs(decimals.unscaled(), decimals.nulls(), vector.size()), add);
+    }
+    if (vector instanceof Vector.Booleans booleans && vector.size() >= RECENT_VALUES) {
+      long[] bits = new long[vector.size()];
+      for (int row = 0; row < bits.length; row++) {
+        bits[row] = booleans.values()[row] ? 1 : 0;
+      }
+      return byCode(vector, new Vector.Longs(bits, booleans.nulls(), bits.length), add);
     }
     int[] ids = new int[vector.size()];
     if (plain && ids.length >= RECENT_VALUES && vector instanceof Vector.Boxed boxed) {
@@ -67,15 +75,13 @@ final class BoxedDictionary extends Dictionary {
     return ids;
   }
 
-  /** Boxes each distinct value once. */
-  private int[] byUnscaledValue(Vector.Decimals decimals, boolean add) {
-    int[] ids =
-        new LongDictionary(true)
-            .ids(new Vector.Longs(decimals.unscaled(), decimals.nulls(), decimals.size()), true);
+  /** Boxes each distinct value once, given a long that stands for each. */
+  private int[] byCode(Vector vector, Vector.Longs codes, boolean add) {
+    int[] ids = new LongDictionary(true).ids(codes, true);
     int[] translated = new int[ids.length];
     for (int row = 0, known = 0; row < ids.length; row++) {
       if (ids[row] == known) {
-        translated[known++] = idOf(decimals.get(row), add);
+        translated[known++] = idOf(vector.get(row), add);
       }
       ids[row] = translated[ids[row]];
     }

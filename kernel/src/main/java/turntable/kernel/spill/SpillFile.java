@@ -1,5 +1,6 @@
 package turntable.kernel.spill;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -16,9 +17,17 @@ import turntable.sql.SqlState;
 
 /** Batches appended to a scratch file, and read back by position. */
 public final class SpillFile implements Run.Held {
+  /**
+   * Queries leave this much of the disk, or a twentieth of a small one, to the node's other files.
+   */
+  private static final long KEPT_FREE_BYTES = 4L << 30;
+
+  private static final long BYTES_BETWEEN_CHECKS = 16 << 20;
+
   private final Run run;
   private final FileChannel channel;
   private long end;
+  private long nextCheck;
 
   /** A batch, and where the next one starts. */
   public record Read(Batch batch, long next) {}
@@ -45,6 +54,10 @@ public final class SpillFile implements Run.Held {
 
   public void write(Batch batch) {
     try {
+      if (end >= nextCheck) {
+        requireFreeDisk();
+        nextCheck = end + BYTES_BETWEEN_CHECKS;
+      }
       byte[] bytes = BatchBytes.encode(batch);
       ByteBuffer frame =
           ByteBuffer.allocate(Integer.BYTES + bytes.length).putInt(bytes.length).put(bytes).flip();
@@ -111,6 +124,13 @@ public final class SpillFile implements Run.Held {
       throw failure(e);
     }
     return buffer.flip();
+  }
+
+  private void requireFreeDisk() throws IOException {
+    File directory = run.resources().spillDirectory().toFile();
+    if (directory.getUsableSpace() < Math.min(KEPT_FREE_BYTES, directory.getTotalSpace() / 20)) {
+      throw new IOException("the disk is nearly full");
+    }
   }
 
   private static SqlException failure(IOException cause) {
