@@ -126,6 +126,22 @@ class FailuresTest {
   }
 
   @Test
+  void aLargeWriteOvertakenJustBeforeItsCommitCatchesUpAgain() {
+    one.must("INSERT INTO t SELECT i, 0 FROM generate_series(3, 9000) i", "CREATE SEQUENCE runs");
+    Tap.Trap frozen = tap("proxy-1").holdRequest(requestOf(Request.Seal.class));
+    CompletableFuture<String> write = one.start("UPDATE t SET v = v + (SELECT nextval('runs'))");
+    frozen.awaitSprung();
+    two.must(
+        "ALTER TABLE t SET ENGINE b",
+        "UPDATE t SET v = 100 WHERE id = 1",
+        "DELETE FROM t WHERE id = 2");
+    frozen.open();
+    assertThat(write.join()).isEqualTo("8999 rows");
+    assertThat(two.must("SELECT count(*), sum(v), max(v), nextval('runs') FROM t"))
+        .isEqualTo("8999|9099|101|2");
+  }
+
+  @Test
   void aTransactionOutlivesItsWriter() {
     one.must("BEGIN");
     for (int id = 3; id <= 8; id++) {

@@ -243,6 +243,80 @@ class FlipsTest {
     assertThat(one.must("SELECT nextval('runs')")).isEqualTo("4");
   }
 
+  @Test
+  void largeUpdatesFollowRowsThatChangeKeysWhileTheTableFlips() {
+    one.must(
+        "CREATE TABLE moving (id bigint PRIMARY KEY, token int UNIQUE, v bigint)",
+        "INSERT INTO moving SELECT i, i, 0 FROM generate_series(1, 6000) i");
+    AtomicBoolean stop = new AtomicBoolean();
+    AtomicInteger increments = new AtomicInteger();
+    List<CompletableFuture<Void>> work = new ArrayList<>();
+    for (int seed = 0; seed < 3; seed++) {
+      Random random = new Random(seed);
+      work.add(
+          repeat(
+              stop,
+              client -> {
+                String move = random.nextBoolean() ? ", id = id + 10000" : "";
+                assertThat(
+                        client.must(
+                            "UPDATE moving SET v = v + 1"
+                                + move
+                                + " WHERE token = "
+                                + (1 + random.nextInt(8))))
+                    .isEqualTo("1 rows");
+                increments.incrementAndGet();
+              }));
+    }
+    for (int job = 0; job < 12; job++) {
+      CompletableFuture<String> update = two.start("UPDATE moving SET v = v + 1000000");
+      awaitMore(increments, 1 + job, work);
+      one.must("ALTER TABLE moving SET ENGINE " + (job % 2 == 0 ? "b" : "a"));
+      assertThat(update.join()).isEqualTo("6000 rows");
+    }
+    stop.set(true);
+    work.forEach(CompletableFuture::join);
+    assertThat(
+            one.must(
+                "SELECT count(*), min(v / 1000000), max(v / 1000000), sum(v % 1000000) FROM moving"))
+        .isEqualTo("6000|12|12|" + increments.get());
+  }
+
+  @Test
+  void queueWorkersTakeEachJobOnceWhileTheQueueFlips() {
+    one.must(
+        "INSERT INTO t SELECT i, 0 FROM generate_series(6, 200) i", "CREATE TABLE paid (id int)");
+    AtomicBoolean stop = new AtomicBoolean();
+    AtomicInteger paid = new AtomicInteger();
+    List<CompletableFuture<Void>> work =
+        IntStream.range(0, 4)
+            .mapToObj(_ ->
+                repeat(
+                    stop,
+                    client -> {
+                      String job =
+                          client.must(
+                              "BEGIN",
+                              "SELECT id FROM t WHERE v = 0 ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED");
+                      if (!job.isEmpty()) {
+                        client.must(
+                            "INSERT INTO paid VALUES (" + job + ")",
+                            "UPDATE t SET v = 1 WHERE id = " + job);
+                      }
+                      String outcome = client.run("COMMIT");
+                      assertThat(outcome).isIn("0 rows", "error 40001");
+                      paid.addAndGet(!job.isEmpty() && outcome.equals("0 rows") ? 1 : 0);
+                    }))
+            .toList();
+    for (int flip = 0; paid.get() < 200; flip++) {
+      awaitUntil(paid, Math.min(200, paid.get() + 10), work);
+      one.must("ALTER TABLE t SET ENGINE " + (flip % 2 == 0 ? "b" : "a"));
+    }
+    stop.set(true);
+    work.forEach(CompletableFuture::join);
+    assertThat(one.must("SELECT count(*), count(DISTINCT id) FROM paid")).isEqualTo("200|200");
+  }
+
   private CompletableFuture<Void> repeat(AtomicBoolean stop, Consumer<Client> step) {
     Client client = connect();
     return CompletableFuture.runAsync(
@@ -256,7 +330,13 @@ class FlipsTest {
 
   private static void awaitMore(
       AtomicInteger counter, int more, List<CompletableFuture<Void>> work) {
-    for (int goal = counter.get() + more; counter.get() < goal; LockSupport.parkNanos(1_000_000)) {
+    awaitUntil(counter, counter.get() + more, work);
+  }
+
+  /** Fails as soon as a worker does. */
+  private static void awaitUntil(
+      AtomicInteger counter, int goal, List<CompletableFuture<Void>> work) {
+    for (; counter.get() < goal; LockSupport.parkNanos(1_000_000)) {
       work.forEach(each -> each.getNow(null));
     }
   }

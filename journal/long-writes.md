@@ -1,0 +1,35 @@
+# Long writes: catch up, not retry and not drain
+
+**Problem.** A job that rewrites a table for 40 minutes must commit while 300 short writes a second change the same rows, and
+while the table flips to the other engine. The flip must not wait, and neither should the short writes.
+
+**Measurement.** A table of 1,000,000 rows. pgbench updates one row at a time, 300 a second, open loop, keys Zipf 1.0, for 14 s.
+After 2 s a job updates every row, stretched to 5 s by a sleep, and 2 s later the table is flipped. The whole cluster and the
+clients were pinned to four cores of a machine that others had loaded to about 95, so compare the rows with each other only.
+
+| Option | How it was run | Job | Flip | Short p50 / p99 / worst, ms |
+| --- | --- | --- | --- | --- |
+| No job | | | at once | 8.5 / 44 / 110 |
+| Optimistic retry | the job under `REPEATABLE READ`, sent again on `40001` | both of 2 attempts failed, 11.1 s lost | at once | 4.0 / 18 / 28 |
+| Lock and drain | the job locks its rows first; the flip follows its commit | 5.4 s | after the job | 7.6 / 4,976 / 5,248 |
+| Catch up | the statement as it is | 6.4 s, one attempt | at once | 6.7 / 36 / 98 |
+
+Retry cannot succeed. An attempt survives only if no short write touches any of its rows, and 1,500 arrive during each. Each failure
+throws the whole job away and offers it again, so the wasted work snowballs with the job's length. Locking succeeds, but every short
+write, and the flip, waits for the rest of the job: 5 s here, and 40 minutes in production.
+
+**Choice: catch up.** The job computes its change at its snapshot with no locks, and hands that *draft* to its proxy. The proxy takes it
+to whichever node owns the table by then. That node reads the table's history since the snapshot, re-checks only the rows that are
+both in the draft and changed, and lays a patch over the draft. Each round covers what was committed during the one before. When 32
+versions or fewer are left, it locks the draft's rows, runs one last round and commits. Without pinning, on the same loaded
+machine, short p99 was 12.1 ms with no job and 11.3 ms with the job and the flip.
+
+**What did not work.**
+
+- Re-checking by simply running the statement again on the changed rows repeats its subqueries. A job whose time goes into one
+  aggregate would have paid for it in every round, the last one under lock, and `nextval` or `random` would have given new values.
+  Such subqueries are now split off before the rewrite, so both engines agree on their shape, and their rows travel with the draft.
+  A plain join to a table is still run again, for the changed rows only.
+- After a flip, a commit at first waited for a row that another transaction had locked on the new writer. Transfers that all lock in
+  the same order then deadlocked, because the first held its later locks while it waited for an earlier one. A lost lock now fails at
+  once, and the proxy repeats a short transaction if that gives the same answers.
