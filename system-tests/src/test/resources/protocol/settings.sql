@@ -46,6 +46,7 @@ PREPARE add (int) AS SELECT $1 + 1 AS sum, $2::text AS word;
 PREPARE add AS SELECT 1;
 EXECUTE add (1.6, 'a' || 'b');
 EXECUTE add (1);
+SELECT name, parameter_types FROM pg_prepared_statements;
 DEALLOCATE add;
 EXECUTE add (1, 'a');
 CREATE TABLE t (a int);

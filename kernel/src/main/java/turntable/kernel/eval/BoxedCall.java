@@ -129,7 +129,10 @@ final class BoxedCall implements Evaluator {
   private Vector applyToEach(Vector[] vectors, int size, Run run) {
     VectorBuilder results = new VectorBuilder(form, size);
     ScalarFunction.Body body = function.body();
-    Environment environment = run.environment();
+    Environment environment =
+        SequenceBlock.serves(function)
+            ? new SequenceBlock(run.environment(), size)
+            : run.environment();
     long bytes = 0;
     @Nullable Object[] values = new Object[vectors.length];
     for (int row = 0; row < size; row++) {

@@ -3,6 +3,7 @@ package turntable.kernel.operator;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,7 @@ import turntable.kernel.runtime.RowStream;
 import turntable.kernel.runtime.Rows;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.function.Functions;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
@@ -46,12 +48,14 @@ public enum Pace {
       return FREE;
     }
     // A call without arguments, such as random(), names nothing that another call could change.
-    return calls.stream()
-                .filter(call -> Compiler.isVolatile(call) && !call.arguments().isEmpty())
-                .count()
-            > 1
-        ? ROW_BY_ROW
-        : SERIAL;
+    List<Expr.Call> effects =
+        calls.stream()
+            .filter(call -> Compiler.isVolatile(call) && !call.arguments().isEmpty())
+            .toList();
+    boolean separateSequences =
+        effects.stream().allMatch(call -> call.function().equals(Functions.nextValue()))
+            && Set.copyOf(effects).size() == effects.size();
+    return effects.size() > 1 && !separateSequences ? ROW_BY_ROW : SERIAL;
   }
 
   public int limit(int maxStreams) {

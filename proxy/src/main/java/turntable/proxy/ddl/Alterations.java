@@ -2,6 +2,7 @@ package turntable.proxy.ddl;
 
 import java.util.stream.Stream;
 import turntable.catalog.api.Entry;
+import turntable.proxy.mirror.Entries;
 import turntable.proxy.mirror.Item;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -48,6 +49,8 @@ final class Alterations {
       }
       case AddColumn add -> new Columns(editor, item).add(add);
       case DropColumn drop -> new Columns(editor, item).drop(drop);
+      case RenameColumn _ when item.kind() == Entry.Kind.VIEW ->
+          throw SqlException.unsupported("renaming a view's column");
       case RenameColumn rename -> new Columns(editor, item).rename(rename);
       case SetDefault set -> new Columns(editor, item).setDefault(set);
       case SetNotNull set -> new Columns(editor, item).setNotNull(set);
@@ -91,8 +94,9 @@ final class Alterations {
     if (item.kind() == Entry.Kind.SCHEMA) {
       Grants.requireCreateOnDatabase(editor);
       SchemaChanges.claimSchema(name, false, editor);
-      editor.entries().dependents(item.id()).forEach(this::requireUnnamedElsewhere);
+      Entries before = editor.entries();
       editor.replace(item, new Entry.Name(Entry.Space.SCHEMA, 0, name), item.object());
+      before.dependents(item.id()).forEach(relation -> followName(relation, before));
     } else if (item.object() instanceof StoredObject.Index index
         && index.kind() != StoredObject.IndexKind.PLAIN) {
       new Constraints(editor).rename(editor.get(index.tableId()), item.name(), name);
@@ -121,18 +125,19 @@ final class Alterations {
   private void place(Item item, Item schema, String name) {
     editor.rights().require(schema, Access.Privilege.CREATE);
     editor.claim(schema.id(), name, false);
-    requireUnnamedElsewhere(item);
-    editor.replace(item, Editor.relationName(schema.id(), name), item.object());
+    Entries before = editor.entries();
+    Item newest = editor.get(item.id());
+    editor.replace(newest, Editor.relationName(schema.id(), name), newest.object());
+    followName(newest, before);
   }
 
-  /** Views and defaults are stored as text, which would go on using the old name. */
-  private void requireUnnamedElsewhere(Item item) {
-    if (item.kind() == Entry.Kind.SEQUENCE
-        && !StoredSequences.tablesDrawingFrom(item, editor).isEmpty()) {
-      throw SqlException.unsupported("renaming or moving a sequence that a default uses");
-    }
-    if (!Views.over(item, editor).isEmpty()) {
-      throw SqlException.unsupported("renaming or moving a relation that a view reads");
+  /** Views and defaults name what they use, so they must learn its new name. */
+  private void followName(Item old, Entries before) {
+    Item renamed = editor.get(old.id());
+    new Views(editor).follow(renamed, editor.entries().schemaName(renamed));
+    if (old.kind() == Entry.Kind.SEQUENCE) {
+      StoredSequences.replaceDefaults(
+          before.nextValueOf(old), editor.entries().nextValueOf(renamed), editor);
     }
   }
 

@@ -110,12 +110,16 @@ final class Columns {
   void rename(RenameColumn rename) {
     TableColumn column = column(rename.column());
     TableDraft.of(editor, table()).requireFreeColumnName(rename.newName());
-    if (!new Views(editor).reading(table(), column).isEmpty()
-        || !constraints.checksOn(table(), column).isEmpty()) {
-      throw SqlException.unsupported(
-          "renaming a column that a view or a CHECK constraint may read");
+    TableDraft draft = TableDraft.of(editor, table());
+    for (Definition.Check check : constraints.checksOn(table(), column)) {
+      draft.removeConstraint(check.name());
+      draft.addCheck(
+          new Definition.Check(
+              check.name(),
+              constraints.withColumnRenamed(check, table(), column, rename.newName())));
     }
-    save(column.withName(rename.newName()));
+    draft.put(column.withName(rename.newName()));
+    draft.save();
     for (Item item : indexesOn(column)) {
       StoredObject.Index index = (StoredObject.Index) item.object();
       List<String> before =

@@ -11,6 +11,7 @@ import turntable.proxy.mirror.Item;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.Binder;
+import turntable.sql.parse.ColumnRenamer;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.parse.Parser;
 import turntable.sql.schema.Definition;
@@ -146,6 +147,28 @@ final class Constraints {
                 .stream()
                 .anyMatch(read -> read.id() == column.id()))
         .toList();
+  }
+
+  /**
+   * A word is the column, and not a function or a type of that name, if a twin of the column can
+   * stand in its place.
+   */
+  String withColumnRenamed(Definition.Check check, Item table, TableColumn column, String newName) {
+    TableDraft withTwin = TableDraft.of(editor, table);
+    TableColumn twin = withTwin.addColumn(newName, column.type());
+    return ColumnRenamer.rename(
+        check.expression(),
+        column.name(),
+        newName,
+        candidate -> {
+          try {
+            return Binder.checkConstraint(
+                    Parser.parseExpression(candidate), withTwin.relation(), workspace.names())
+                .contains(twin);
+          } catch (SqlException _) {
+            return false;
+          }
+        });
   }
 
   private Optional<Item> indexOfKey(Item table, String name) {

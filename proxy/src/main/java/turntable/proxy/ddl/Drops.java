@@ -6,6 +6,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Stream;
 import turntable.catalog.api.Entry;
+import turntable.proxy.mirror.Entries;
 import turntable.proxy.mirror.Item;
 import turntable.proxy.spi.SystemCatalog;
 import turntable.sql.SqlException;
@@ -49,29 +50,23 @@ public final class Drops {
 
   /** Does nothing to an entry that has gone already, along with another. */
   public static void dropWithDependents(Item named, Editor editor) {
-    editor
-        .entries()
+    Entries before = editor.entries();
+    before
         .dependents(named.id())
-        .filter(dependent ->
-            dependent.kind() == Entry.Kind.TABLE || dependent.kind() == Entry.Kind.VIEW)
-        .forEach(dependent -> dropWithDependents(dependent, editor));
+        .filter(part -> part.kind() == Entry.Kind.TABLE || part.kind() == Entry.Kind.VIEW)
+        .forEach(part -> dropWithDependents(part, editor));
     Item item = editor.entries().byId(named.id());
     if (item == null) {
       return;
     }
+    if (item.kind() == Entry.Kind.SCHEMA) {
+      editor.entries().dependents(item.id()).forEach(rest -> dropWithDependents(rest, editor));
+    }
+    editor.drop(item);
     if (item.kind() == Entry.Kind.SEQUENCE) {
-      StoredSequences.removeDefaults(item, editor);
+      StoredSequences.replaceDefaults(before.nextValueOf(item), null, editor);
     }
-    if (item.kind() == Entry.Kind.TABLE) {
-      editor.drop(item);
-    }
-    editor
-        .entries()
-        .dependents(item.id())
-        .forEach(dependent -> dropWithDependents(dependent, editor));
-    if (item.kind() != Entry.Kind.TABLE) {
-      editor.drop(item);
-    }
+    editor.entries().dependents(item.id()).forEach(part -> dropWithDependents(part, editor));
   }
 
   static void dropViews(List<Item> views, String what, boolean cascade, Editor editor) {

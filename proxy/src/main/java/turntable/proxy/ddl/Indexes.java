@@ -7,7 +7,9 @@ import turntable.catalog.api.Entry;
 import turntable.proxy.mirror.Item;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.function.ScalarFunction;
 import turntable.sql.parse.Parser;
+import turntable.sql.plan.BoundStatement;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.StoredObject;
@@ -60,16 +62,21 @@ final class Indexes {
     }
     List<String> keys = create.keys().stream().map(Sourced::text).toList();
     String where = create.where() == null ? "" : " WHERE " + create.where().text();
-    editor
-        .workspace()
-        .bind(
-            (Query)
-                Parser.parseStatement(
-                    "SELECT "
-                        + String.join(", ", keys)
-                        + " FROM "
-                        + editor.entries().sqlName(table)
-                        + where));
+    BoundStatement bound =
+        editor
+            .workspace()
+            .bind(
+                (Query)
+                    Parser.parseStatement(
+                        "SELECT "
+                            + String.join(", ", keys)
+                            + " FROM "
+                            + editor.entries().sqlName(table)
+                            + where));
+    if (bound.volatility().compareTo(ScalarFunction.Volatility.ZONED) > 0) {
+      throw new SqlException(
+          SqlState.INVALID_OBJECT_DEFINITION, "functions in an index must be marked IMMUTABLE");
+    }
     if (create.name() != null
         && !editor.claim(table.parent(), create.name(), create.ifNotExists())) {
       return;

@@ -77,22 +77,17 @@ final class StoredSequences {
   }
 
   static List<Item> tablesDrawingFrom(Item sequence, Editor editor) {
-    String drawing = editor.entries().nextValueOf(sequence);
-    return editor
-        .entries()
-        .ofKind(Entry.Kind.TABLE)
-        .filter(table ->
-            table.table().columns().stream()
-                .anyMatch(column -> drawing.equals(column.defaultExpression())))
-        .toList();
+    return editor.entries().tablesWithDefault(editor.entries().nextValueOf(sequence));
   }
 
-  static void removeDefaults(Item sequence, Editor editor) {
-    for (Item table : tablesDrawingFrom(sequence, editor)) {
+  /** Changes a default wherever it is used; null removes it. */
+  static void replaceDefaults(String from, @Nullable String to, Editor editor) {
+    for (Item table : editor.entries().tablesWithDefault(from)) {
       TableDraft draft = TableDraft.of(editor, table);
       table.table().columns().stream()
-          .filter(column -> editor.entries().drawsFrom(column, sequence))
-          .forEach(column -> draft.put(column.withDefault(null, Identity.NONE)));
+          .filter(column -> from.equals(column.defaultExpression()))
+          .forEach(column ->
+              draft.put(column.withDefault(to, to == null ? Identity.NONE : column.identity())));
       draft.save();
     }
   }

@@ -93,8 +93,7 @@ final class Views {
             create.query().text(),
             path,
             columns(query, create.columns()),
-            query.dependencies().stream()
-                .collect(Collectors.toMap(Relation::id, Views::lastColumnId)));
+            query.dependencies().stream().map(Views::asSeenNow).toList());
     read.forEach(editor::relyOn);
     Item old = editor.entries().byName(Editor.relationName(schema.id(), create.name().name()));
     if (old == null || !create.orReplace()) {
@@ -111,17 +110,51 @@ final class Views {
     return over(table, editor).stream().filter(view -> reads(view, table.id(), field)).toList();
   }
 
-  private static int lastColumnId(Relation relation) {
-    return switch (relation.definition()) {
-      case Definition.Table table -> table.nextColumnId() - 1;
-      case Definition.View view -> view.columns().size();
-      case Definition.Sequence _, Definition.SystemView _ -> Integer.MAX_VALUE;
-    };
+  /** Tells the views that read a relation where it is now. */
+  void follow(Item relation, String schema) {
+    for (Item item : over(relation, editor)) {
+      Definition.View view = (Definition.View) item.rel().definition();
+      List<Definition.Dependency> dependencies =
+          view.dependencies().stream()
+              .map(read ->
+                  read.id() != relation.id()
+                      ? read
+                      : new Definition.Dependency(
+                          read.id(),
+                          read.schema(),
+                          read.name(),
+                          read.columns(),
+                          schema,
+                          relation.name()))
+              .toList();
+      editor.replace(
+          item,
+          item.rel()
+              .with(
+                  new Definition.View(
+                      view.query(), view.searchPath(), view.columns(), dependencies)));
+    }
+  }
+
+  private static Definition.Dependency asSeenNow(Relation relation) {
+    List<TableColumn> columns =
+        switch (relation.definition()) {
+          case Definition.Table table -> table.columns();
+          case Definition.View view -> view.columns();
+          case Definition.Sequence _, Definition.SystemView _ -> List.of();
+        };
+    return new Definition.Dependency(
+        relation.id(),
+        relation.schema(),
+        relation.name(),
+        columns.stream().collect(Collectors.toMap(TableColumn::id, TableColumn::name)),
+        relation.schema(),
+        relation.name());
   }
 
   private void replace(Item old, Definition.View view) {
     editor.rights().requireOwner(old);
-    if (view.dependencies().containsKey(old.id())) {
+    if (view.dependencies().stream().anyMatch(read -> read.id() == old.id())) {
       throw new SqlException(
           SqlState.INVALID_TABLE_DEFINITION, "view \"" + old.name() + "\" would read itself");
     }

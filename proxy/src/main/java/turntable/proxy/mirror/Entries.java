@@ -114,6 +114,15 @@ public final class Entries {
     return "nextval(" + Identifiers.literal(sqlName(sequence)) + "::regclass)";
   }
 
+  /** The tables with a default that {@link #nextValueOf} made. */
+  public List<Item> tablesWithDefault(String expression) {
+    return dependents(Item.idOfDefault(expression))
+        .filter(table ->
+            table.table().columns().stream()
+                .anyMatch(column -> expression.equals(column.defaultExpression())))
+        .toList();
+  }
+
   public boolean drawsFrom(Definition.TableColumn column, Item sequence) {
     return nextValueOf(sequence).equals(column.defaultExpression());
   }

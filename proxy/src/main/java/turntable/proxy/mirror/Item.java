@@ -87,17 +87,31 @@ public final class Item {
     return object instanceof StoredObject.Schema schema ? schema.access() : rel().access();
   }
 
-  /** The ids of the entries that this one cannot outlive. */
+  /**
+   * Stands for a default that draws from a sequence. It is no entry's id, and two defaults may
+   * share it.
+   */
+  static long idOfDefault(String expression) {
+    return Long.MIN_VALUE / 2 + expression.hashCode();
+  }
+
+  /** The ids of what this entry relies on. */
   List<Long> supports() {
     List<Long> ids = new ArrayList<>();
     ids.add(parent());
     if (object instanceof StoredObject.Index index) {
       ids.add(index.tableId());
     } else if (object instanceof Rel rel && rel.definition() instanceof Definition.View view) {
-      ids.addAll(view.dependencies().keySet());
+      view.dependencies().forEach(read -> ids.add(read.id()));
     } else if (object instanceof Rel rel
         && rel.definition() instanceof Definition.Sequence sequence) {
       ids.add(sequence.ownerTableId());
+    }
+    if (kind() == Entry.Kind.TABLE) {
+      table().columns().stream()
+          .map(Definition.TableColumn::defaultExpression)
+          .filter(text -> text != null && text.startsWith("nextval("))
+          .forEach(text -> ids.add(idOfDefault(requireNonNull(text))));
     }
     ids.removeIf(id -> id == 0);
     return ids;

@@ -44,6 +44,10 @@ final class Cursor {
     return held;
   }
 
+  boolean scrolls() {
+    return keeps;
+  }
+
   long position() {
     return position;
   }

@@ -187,10 +187,7 @@ final class Planning {
     BoundStatement bound =
         switch (recipe.form()) {
           case StatementText.Plain(String text) ->
-              Binder.bind(
-                  tree != null ? tree : (Statement.Plannable) Parser.parseStatement(text),
-                  names,
-                  recipe.declared());
+              Binder.bind(tree != null ? tree : parse(text), names, recipe.declared());
           case StatementText.CopyInto copy -> {
             names.dependOn(copy.table());
             yield Binder.bindCopy(copy.table(), copy.columns(), names);
@@ -204,6 +201,14 @@ final class Planning {
         };
     PlanCache.Key key = key(recipe);
     return key == null ? new CachedPlan(recipe.form(), bound, names) : cache.add(key, bound, names);
+  }
+
+  private Statement.Plannable parse(String text) {
+    if (Parser.parse(text, session.services().settings().database()).getFirst().tree()
+        instanceof Statement.Plannable tree) {
+      return tree;
+    }
+    throw SqlException.unsupported("a shared plan for this kind of statement");
   }
 
   private @Nullable CachedPlan cached(Recipe recipe, Entries entries) {

@@ -3,6 +3,7 @@ package turntable.proxy.session;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.proxy.dispatch.Cancellation;
+import turntable.proxy.spi.SessionInfo;
 
 /** A statement with its parameters, made by Bind or by DECLARE. */
 final class Portal {
@@ -50,6 +51,11 @@ final class Portal {
 
   boolean held() {
     return cursor != null && cursor.held();
+  }
+
+  SessionInfo.CursorInfo describe(String name) {
+    return new SessionInfo.CursorInfo(
+        name, statement.text(), held(), formats.contains(true), cursor != null && cursor.scrolls());
   }
 
   void close() {

@@ -3,9 +3,11 @@ package turntable.proxy.session;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import turntable.proxy.spi.SessionInfo;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 
@@ -62,6 +64,13 @@ final class Portals {
     if (closed != null) {
       closed.portal().close();
     }
+  }
+
+  List<SessionInfo.CursorInfo> list() {
+    return byName.entrySet().stream()
+        .filter(each -> !each.getKey().isEmpty())
+        .map(each -> each.getValue().portal().describe(each.getKey()))
+        .toList();
   }
 
   long mark() {

@@ -1,8 +1,10 @@
 package turntable.proxy.session;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import turntable.proxy.spi.SessionInfo;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 
@@ -43,6 +45,15 @@ final class PreparedStatements {
 
   @Nullable Prepared find(String name) {
     return byName.get(name);
+  }
+
+  List<SessionInfo.PreparedInfo> list() {
+    return byName.entrySet().stream()
+        .filter(each -> !each.getKey().isEmpty())
+        .map(each ->
+            new SessionInfo.PreparedInfo(
+                each.getKey(), each.getValue().text(), each.getValue().parameters()))
+        .toList();
   }
 
   void close(String name) {

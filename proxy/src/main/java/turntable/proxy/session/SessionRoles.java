@@ -13,7 +13,6 @@ import turntable.sql.SqlState;
 
 /** Who a session is. Its roles are held by id, so a new role of the same name inherits nothing. */
 final class SessionRoles {
-  private static final String NONE = "none";
 
   private final Item authenticated;
   private final Settings settings;
@@ -34,7 +33,7 @@ final class SessionRoles {
   }
 
   Item sessionUser() {
-    return requireNonNull(assumed.get(settings.values().get(Settings.SESSION_AUTHORIZATION)));
+    return requireNonNull(assumed.get(settings.values().sessionUser()));
   }
 
   Item currentUser() {
@@ -46,12 +45,11 @@ final class SessionRoles {
   }
 
   String currentName() {
-    String role = settings.values().get(Settings.ROLE);
-    return role.equals(NONE) ? settings.values().get(Settings.SESSION_AUTHORIZATION) : role;
+    return settings.values().currentUser();
   }
 
   void setRole(String name, boolean local, Entries entries) {
-    if (!name.equals(NONE)) {
+    if (!name.equals(Settings.NO_ROLE)) {
       Item role = find(name, entries);
       if (!new Rights(entries, sessionUser().id()).actsAs(role.id())) {
         throw Rights.denied("permission denied to set role \"" + name + "\"");
@@ -70,13 +68,13 @@ final class SessionRoles {
     }
     assumed.put(name, role);
     settings.put(Settings.SESSION_AUTHORIZATION, name, local);
-    setRole(NONE, local, entries);
+    setRole(Settings.NO_ROLE, local, entries);
   }
 
   /** Checks a role that the start-up settings name. */
   void assumeInitialRole(Entries entries) {
     String role = settings.values().get(Settings.ROLE);
-    if (!role.equals(NONE)) {
+    if (!role.equals(Settings.NO_ROLE)) {
       setRole(role, false, entries);
       settings.endTransaction(true);
     }

@@ -134,6 +134,16 @@ final class SessionView implements SessionInfo {
     return sessions.signal(new Sessions.Signal(processId, null, terminate));
   }
 
+  @Override
+  public List<PreparedInfo> preparedStatements() {
+    return session.statements().list();
+  }
+
+  @Override
+  public List<CursorInfo> cursors() {
+    return session.portals().list();
+  }
+
   private Item newest(Item role) {
     return Objects.requireNonNullElse(entries().byId(role.id()), role);
   }

@@ -1,5 +1,8 @@
 package turntable.proxy.session;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
@@ -10,11 +13,13 @@ import turntable.net.Transport;
 import turntable.proxy.ddl.Editor;
 import turntable.proxy.ddl.Workspace;
 import turntable.proxy.dispatch.Dispatcher;
+import turntable.proxy.dispatch.Result.Chunk;
 import turntable.proxy.dispatch.StalePlanException;
 import turntable.proxy.mirror.Entries;
 import turntable.proxy.mirror.Item;
 import turntable.proxy.plan.Names;
 import turntable.proxy.plan.Scope;
+import turntable.proxy.rows.RowFormat;
 import turntable.proxy.session.Planned.Recipe;
 import turntable.proxy.spi.SessionInfo;
 import turntable.sql.SqlException;
@@ -27,6 +32,9 @@ import turntable.sql.type.SqlType;
 
 /** A session's transaction, as one schema change uses it. */
 final class SessionWorkspace implements Workspace {
+  /** About how much larger rows are as objects than as bytes. */
+  private static final int DECODED_GROWTH = 6;
+
   private final Session session;
   private final TransactionState transaction;
   private final Planning planning;
@@ -171,6 +179,11 @@ final class SessionWorkspace implements Workspace {
 
   @Override
   public long fill(Item table, String query) {
+    Planned read = planning.plan(Recipe.of(query, types));
+    if (requireNonNull(read.plan()).needsProxy()) {
+      return fillFromHere(table, read);
+    }
+
     Planned insert =
         planning.plan(
             new Recipe(
@@ -188,6 +201,29 @@ final class SessionWorkspace implements Workspace {
                 List.of(),
                 List.of(before)));
     queries.write(insert, new Call(List.of(), null, false), null, true);
+  }
+
+  /** No engine can run the query, so its rows are sent to one as in a COPY. */
+  private long fillFromHere(Item table, Planned read) {
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    try (Answer answer = queries.run(read, new Call(parameters, List.of(true), false))) {
+      RowFormat format = new RowFormat(requireNonNull(answer.fields()), environment());
+      for (Chunk chunk = answer.rows().next(); chunk != null; chunk = answer.rows().next()) {
+        session
+            .connection()
+            .reserve(
+                (long) DECODED_GROWTH * chunk.dataRows().length,
+                "the rows of a query that reads a system view");
+        rows.addAll(format.decode(chunk));
+      }
+    }
+    Planned insert =
+        planning.plan(
+            new Recipe(
+                new StatementText.CopyInto(entries.asRelation(table), List.of()),
+                List.of(),
+                List.of()));
+    return queries.write(insert, new Call(List.of(), null, false), rows.iterator(), false);
   }
 
   /** Rows that an older snapshot lacks would be left unchecked, or lost in a rewrite. */

@@ -117,8 +117,8 @@ final class TransactionState {
   void touch(long now) {
     if (startTime == 0) {
       startTime = now;
-      isolation = settings.values().get(Settings.DEFAULT_ISOLATION);
-      readOnly = settings.values().isOn(Settings.DEFAULT_READ_ONLY);
+      isolation = settings.values().defaultIsolation();
+      readOnly = settings.values().defaultReadOnly();
     }
   }
 

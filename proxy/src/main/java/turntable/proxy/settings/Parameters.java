@@ -1,7 +1,11 @@
 package turntable.proxy.settings;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static turntable.proxy.settings.Checks.*;
 
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -35,20 +39,19 @@ final class Parameters {
   private static final Map<String, Parameter> BY_KEY =
       ALL.stream().collect(Collectors.toUnmodifiableMap(Parameter::key, parameter -> parameter));
 
-  /** PostgreSQL has these too, and each could change an answer or an outcome. */
-  static final Set<String> LACKING =
-      Set.of(
-          "timezone_abbreviations",
-          "default_text_search_config",
-          "session_replication_role",
-          "gin_fuzzy_search_limit",
-          "xmlbinary",
-          "exit_on_error");
-
   private Parameters() {}
 
   static @Nullable Parameter find(String key) {
     return BY_KEY.get(key);
+  }
+
+  /** Whether PostgreSQL has a setting of this name. Only errors ask, so the list is not kept. */
+  static boolean existsInPostgres(String key) {
+    try (InputStream names = Parameters.class.getResourceAsStream("postgres-settings.txt")) {
+      return List.of(new String(names.readAllBytes(), UTF_8).split("\\s+", -1)).contains(key);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static List<Parameter> reported() {
@@ -101,7 +104,7 @@ final class Parameters {
             "\"$user\", public",
             SearchPaths::check,
             "The schemas tried for a bare name."),
-        plain(Settings.ROLE, "none", ANY, "The role whose rights count."),
+        plain(Settings.ROLE, Settings.NO_ROLE, ANY, "The role whose rights count."),
         plain(Settings.STATEMENT_TIMEOUT, "0", DURATION, "Cancels a statement that runs longer."),
         plain(
             Settings.LOCK_TIMEOUT,
@@ -122,8 +125,8 @@ final class Parameters {
             Settings.MIN_MESSAGES,
             "notice",
             oneOf(
-                "debug5", "debug4", "debug3", "debug2", "debug1", "log", "notice", "warning",
-                "error"),
+                "debug5", "debug4", "debug3", "debug2", "debug1", "debug", "log", "info", "notice",
+                "warning", "error"),
             "The least severe message sent to the client."),
         plain(
             Settings.DEFAULT_ISOLATION,
@@ -220,7 +223,14 @@ final class Parameters {
                 "enable_hashagg",
                 "enable_sort",
                 "enable_material",
-                "enable_memoize")
+                "enable_memoize",
+                "enable_tidscan",
+                "enable_incremental_sort",
+                "enable_gathermerge",
+                "enable_parallel_append",
+                "enable_parallel_hash",
+                "enable_partition_pruning",
+                "enable_async_append")
             .map(name -> plain(name, "on", BOOLEAN, NO_EFFECT));
     Stream<Parameter> others =
         Stream.of(
@@ -229,7 +239,10 @@ final class Parameters {
             plain(
                 "synchronous_commit",
                 "on",
-                oneOf("on", "off", "local", "remote_write", "remote_apply"),
+                (name, value) ->
+                    Set.of("local", "remote_write", "remote_apply").contains(value)
+                        ? value
+                        : bool(name, value),
                 "Every commit is durable, whatever this says."),
             plain("xmloption", "content", oneOf("content", "document"), NO_EFFECT),
             plain(
@@ -237,6 +250,11 @@ final class Parameters {
                 "auto",
                 oneOf("auto", "force_generic_plan", "force_custom_plan"),
                 NO_EFFECT),
+            plain("enable_partitionwise_join", "off", BOOLEAN, NO_EFFECT),
+            plain("enable_partitionwise_aggregate", "off", BOOLEAN, NO_EFFECT),
+            plain("temp_buffers", "8MB", ANY, NO_EFFECT),
+            plain("join_collapse_limit", "8", COUNT, NO_EFFECT),
+            plain("from_collapse_limit", "8", COUNT, NO_EFFECT),
             plain("work_mem", "4MB", MEMORY, NO_EFFECT),
             plain("maintenance_work_mem", "64MB", MEMORY, NO_EFFECT),
             plain("effective_cache_size", "4GB", ANY, NO_EFFECT),

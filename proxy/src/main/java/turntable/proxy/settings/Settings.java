@@ -18,6 +18,7 @@ import turntable.sql.parse.Identifiers;
 public final class Settings {
   public static final String SEARCH_PATH = "search_path";
   public static final String ROLE = "role";
+  public static final String NO_ROLE = "none";
   public static final String SESSION_AUTHORIZATION = "session_authorization";
   public static final String IS_SUPERUSER = "is_superuser";
   public static final String MAX_CONNECTIONS = "max_connections";
@@ -58,9 +59,6 @@ public final class Settings {
     if (parameter != null) {
       return parameter.check().apply(parameter.name(), value);
     }
-    if (Parameters.LACKING.contains(Parameter.keyOf(name))) {
-      throw SqlException.unsupported("the setting " + name);
-    }
     if (name.indexOf('.') <= 0 || Parameter.keyOf(name).startsWith("turntable.")) {
       throw unrecognized(name);
     }
@@ -86,6 +84,9 @@ public final class Settings {
   }
 
   public static SqlException unrecognized(String name) {
+    if (Parameters.existsInPostgres(Parameter.keyOf(name))) {
+      return SqlException.unsupported("the setting " + name);
+    }
     return new SqlException(
         SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"" + name + "\"");
   }

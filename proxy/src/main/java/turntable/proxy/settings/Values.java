@@ -21,6 +21,10 @@ public final class Values {
   private final long statementMillis;
   private final long idleMillis;
   private final int lockMillis;
+  private final String sessionUser;
+  private final String currentUser;
+  private final String defaultIsolation;
+  private final boolean defaultReadOnly;
   private final long idleInTransactionMillis;
 
   Values(Map<String, String> changed) {
@@ -31,9 +35,29 @@ public final class Values {
     forcedEngine = engine.equals("auto") ? null : Engine.valueOf(engine.toUpperCase(Locale.ROOT));
     resultCache = isOn(Settings.RESULT_CACHE);
     statementMillis = millis(Settings.STATEMENT_TIMEOUT);
+    sessionUser = get(Settings.SESSION_AUTHORIZATION);
+    currentUser = get(Settings.ROLE).equals(Settings.NO_ROLE) ? sessionUser : get(Settings.ROLE);
+    defaultIsolation = get(Settings.DEFAULT_ISOLATION);
+    defaultReadOnly = isOn(Settings.DEFAULT_READ_ONLY);
     lockMillis = (int) millis(Settings.LOCK_TIMEOUT);
     idleMillis = millis(Settings.IDLE_TIMEOUT);
     idleInTransactionMillis = millis(Settings.IDLE_IN_TRANSACTION_TIMEOUT);
+  }
+
+  public String sessionUser() {
+    return sessionUser;
+  }
+
+  public String currentUser() {
+    return currentUser;
+  }
+
+  public String defaultIsolation() {
+    return defaultIsolation;
+  }
+
+  public boolean defaultReadOnly() {
+    return defaultReadOnly;
   }
 
   public ZoneId zone() {
@@ -73,7 +97,7 @@ public final class Values {
     return requireNonNull(find(key), key);
   }
 
-  public boolean isOn(String key) {
+  private boolean isOn(String key) {
     return get(key).equals("on");
   }
 

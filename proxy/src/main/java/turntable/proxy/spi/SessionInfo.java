@@ -6,6 +6,7 @@ import turntable.proxy.mirror.Entries;
 import turntable.proxy.mirror.Item;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Namespace;
+import turntable.sql.type.SqlType;
 
 /**
  * A session during one statement. Also {@code Environment.service(SessionInfo.class)} in a proxy.
@@ -13,6 +14,16 @@ import turntable.sql.schema.Namespace;
 public interface SessionInfo {
   /** {@code source} is {@code default} or {@code session}. */
   record Setting(String name, String value, String description, String source) {}
+
+  /** A named prepared statement. */
+  record PreparedInfo(String name, String text, List<SqlType> parameters) {}
+
+  record CursorInfo(
+      String name, String text, boolean holdable, boolean binary, boolean scrollable) {}
+
+  List<PreparedInfo> preparedStatements();
+
+  List<CursorInfo> cursors();
 
   int processId();
 

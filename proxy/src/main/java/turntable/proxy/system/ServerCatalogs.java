@@ -9,6 +9,7 @@ import turntable.catalog.api.Entry;
 import turntable.proxy.mirror.Item;
 import turntable.proxy.spi.Activity;
 import turntable.proxy.spi.SessionInfo;
+import turntable.sql.type.Types;
 
 /** The catalogs of roles, the database, settings and sessions. */
 final class ServerCatalogs {
@@ -89,6 +90,25 @@ final class ServerCatalogs {
             .with("state", Activity::state)
             .with("query", Activity::query)
             .constant("backend_type", "client backend"));
+    add.accept(
+        "pg_prepared_statements",
+        new Contents<>(
+                Contents.PER_SCHEMA,
+                seek -> seek.directory().session().preparedStatements().stream())
+            .with("name", SessionInfo.PreparedInfo::name)
+            .with("statement", SessionInfo.PreparedInfo::text)
+            .with(
+                "parameter_types",
+                prepared ->
+                    prepared.parameters().stream().map(type -> (long) Types.oid(type)).toList()));
+    add.accept(
+        "pg_cursors",
+        new Contents<>(Contents.PER_SCHEMA, seek -> seek.directory().session().cursors().stream())
+            .with("name", SessionInfo.CursorInfo::name)
+            .with("statement", SessionInfo.CursorInfo::text)
+            .with("is_holdable", SessionInfo.CursorInfo::holdable)
+            .with("is_binary", SessionInfo.CursorInfo::binary)
+            .with("is_scrollable", SessionInfo.CursorInfo::scrollable));
   }
 
   private static Stream<Item> roles(Seek seek) {

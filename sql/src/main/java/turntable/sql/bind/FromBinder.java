@@ -106,7 +106,7 @@ final class FromBinder {
             binding.storedColumns(slot, binding.slots().visible(relation, stored.columns()));
         yield rows(
             Slots.scan(slot, columns),
-            storedRange(relation, table.alias(), columns, scope.block()),
+            storedRange(binding.slots().asWritten(relation), table.alias(), columns, scope.block()),
             false,
             scope);
       }
@@ -132,7 +132,7 @@ final class FromBinder {
         yield rows(
             plan,
             Range.ofRelation(
-                relation,
+                binding.slots().asWritten(relation),
                 table.alias(),
                 viewFields(binding.slots().visible(relation, view.columns()), plan.output())),
             false,

@@ -1,5 +1,7 @@
 package turntable.sql.bind;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -11,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.plan.BoundStatement.Use;
@@ -48,8 +51,11 @@ final class Slots {
 
   Relation find(QualifiedName name) {
     for (String schema : name.schema() != null ? List.of(name.schema()) : searchPath()) {
-      Relation relation = namespace.find(schema, name.name());
-      if (relation != null && (seenByView().isEmpty() || seenByView().containsKey(relation.id()))) {
+      Relation relation =
+          seenByView().isEmpty()
+              ? namespace.find(schema, name.name())
+              : findForView(schema, name.name());
+      if (relation != null) {
         dependOn(relation);
         return relation;
       }
@@ -64,18 +70,50 @@ final class Slots {
         : namespace.searchPath();
   }
 
-  private Map<Long, Integer> seenByView() {
+  private List<Definition.Dependency> seenByView() {
     return !openViews.isEmpty() && openViews.getLast().definition() instanceof Definition.View view
         ? view.dependencies()
-        : Map.of();
+        : List.of();
   }
 
-  /** Inside a view, only the columns that existed when it was made. They come first. */
+  private @Nullable Relation findForView(String schema, String name) {
+    for (Definition.Dependency seen : seenByView()) {
+      if (seen.schema().equals(schema) && seen.name().equals(name)) {
+        return namespace.find(seen.presentSchema(), seen.presentName());
+      }
+    }
+    return null;
+  }
+
+  private Definition.@Nullable Dependency seen(Relation relation) {
+    for (Definition.Dependency seen : seenByView()) {
+      if (seen.id() == relation.id()) {
+        return seen;
+      }
+    }
+    return null;
+  }
+
+  /** Inside a view, the relation under the name that it had when the view was made. */
+  Relation asWritten(Relation relation) {
+    Definition.Dependency seen = seen(relation);
+    return seen == null
+        ? relation
+        : new Relation(relation.id(), seen.schema(), seen.name(), relation.definition());
+  }
+
+  /**
+   * Inside a view, only the columns that existed when it was made, as they were called. They come
+   * first.
+   */
   List<Definition.TableColumn> visible(Relation relation, List<Definition.TableColumn> columns) {
-    Integer lastId = seenByView().get(relation.id());
-    return lastId == null
+    Definition.Dependency seen = seen(relation);
+    return seen == null
         ? columns
-        : columns.stream().filter(column -> column.id() <= lastId).toList();
+        : columns.stream()
+            .filter(column -> seen.columns().containsKey(column.id()))
+            .map(column -> column.withName(requireNonNull(seen.columns().get(column.id()))))
+            .toList();
   }
 
   void dependOn(Relation relation) {

@@ -71,7 +71,8 @@ public enum SessionFunction {
   }
 
   static boolean hasEffect(String name) {
-    return Stream.of(SET_CONFIG, SET_VALUE, CANCEL_BACKEND, TERMINATE_BACKEND)
+    // Reading a setting must keep its place among the calls that change it.
+    return Stream.of(CURRENT_SETTING, SET_CONFIG, SET_VALUE, CANCEL_BACKEND, TERMINATE_BACKEND)
         .anyMatch(function -> function.signatures.startsWith(name + "("));
   }
 

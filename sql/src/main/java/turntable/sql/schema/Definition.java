@@ -26,16 +26,28 @@ public sealed interface Definition {
   /**
    * A view, whose query is bound under the search path that it was made with.
    *
-   * @param dependencies by id, each relation that it reads, with the id of that relation's last
-   *     column at the time. The query sees no other relation and no later column, so its names and
-   *     stars keep their meaning. Empty for a built-in view.
+   * @param dependencies each relation that it reads. The query sees no other relation and no later
+   *     column, so its names and stars keep their meaning. Empty for a built-in view.
    */
   record View(
       String query,
       List<String> searchPath,
       List<TableColumn> columns,
-      Map<Long, Integer> dependencies)
+      List<Dependency> dependencies)
       implements Definition {}
+
+  /**
+   * A relation as a view's text knows it, whatever has been added or renamed since.
+   *
+   * @param columns their names by id
+   */
+  record Dependency(
+      long id,
+      String schema,
+      String name,
+      Map<Integer, String> columns,
+      String presentSchema,
+      String presentName) {}
 
   record Sequence(long start, long increment, long min, long max, long ownerTableId)
       implements Definition {}
