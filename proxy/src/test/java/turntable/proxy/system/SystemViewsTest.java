@@ -65,6 +65,10 @@ class SystemViewsTest {
       stub(
           SessionInfo.class,
           Map.of(
+              "cursors",
+              List.of(),
+              "preparedStatements",
+              List.of(),
               "entries",
               ENTRIES,
               "namespace",

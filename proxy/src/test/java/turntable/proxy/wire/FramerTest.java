@@ -1,0 +1,58 @@
+package turntable.proxy.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class FramerTest {
+  private static final int MEGABYTE = 1 << 20;
+
+  private final MemoryBudget budget = new MemoryBudget(10 * MEGABYTE);
+
+  @Test
+  void messagesMayBeCutAnywhere() {
+    ByteBuf bytes = Unpooled.wrappedBuffer(message(3), message(0), message(300));
+    Framer framer = framer();
+    List<Integer> lengths = new ArrayList<>();
+    while (bytes.isReadable()) {
+      Message message = framer.next(bytes.readSlice(1), true);
+      if (message != null) {
+        lengths.add(message.length());
+      }
+    }
+    assertThat(lengths).containsExactly(3, 0, 300);
+  }
+
+  @Test
+  void aMessageThatTheBudgetCannotHoldIsSkippedUntilRoomIsGivenBack() {
+    Framer stalled = framer();
+    assertThat(stalled.next(message(MEGABYTE).readSlice(100), true)).isNull();
+    Framer framer = framer();
+    ByteBuf bytes = Unpooled.wrappedBuffer(message(MEGABYTE), message(MEGABYTE));
+    assertThatThrownBy(framer.next(bytes, true)::body).hasMessageContaining("no memory");
+    stalled.close();
+    assertThat(framer.next(bytes, true).body()).hasSize(MEGABYTE);
+    assertThat(bytes.isReadable()).isFalse();
+  }
+
+  @Test
+  void aStrangerMaySendLittle() {
+    assertThatThrownBy(() -> framer().next(message(10_001), false))
+        .hasMessage("invalid message length");
+  }
+
+  private Framer framer() {
+    Framer framer = new Framer(budget);
+    framer.expectTypes();
+    return framer;
+  }
+
+  private static ByteBuf message(int length) {
+    return Unpooled.buffer().writeByte('d').writeInt(length + Integer.BYTES).writeZero(length);
+  }
+}
