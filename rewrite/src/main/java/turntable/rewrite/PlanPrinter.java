@@ -4,9 +4,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import turntable.sql.SqlException;
 import turntable.sql.pack.SlotColumns;
 import turntable.sql.pack.SparkType;
+import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
@@ -25,7 +27,8 @@ record PlanPrinter(Context context, Scope outer) {
     return switch (plan) {
       case Plan.Scan scan -> scan(scan);
       case Plan.Values values -> new Unions(this).values(values);
-      case Plan.FunctionScan scan -> functionScan(scan);
+      case Plan.FunctionScan scan ->
+          subqueries(scan.arguments()).isEmpty() ? functionScan(scan) : argumentsFirst(scan);
       case Plan.Filter(var input, var condition) -> {
         Select select = openFor(plan, select(input));
         yield select
@@ -123,6 +126,24 @@ record PlanPrinter(Context context, Scope outer) {
               SparkType.stored(source.types().get(field))));
     }
     return new Select(context, "t" + scan.slot() + " " + alias, columns);
+  }
+
+  /** Spark takes no correlated subquery among a generator's arguments. */
+  private Select argumentsFirst(Plan.FunctionScan scan) {
+    List<Column> arguments =
+        IntStream.range(0, scan.arguments().size())
+            .mapToObj(i -> new Column(-1 - i, "argument", scan.arguments().get(i).type()))
+            .toList();
+    Plan rows =
+        new Plan.FunctionScan(
+            scan.function(), Exprs.references(arguments), scan.ordinality(), scan.output());
+    return join(new Plan.Join(
+            Plan.JoinKind.INNER,
+            new Plan.Values(List.of(scan.arguments()), arguments),
+            rows,
+            Exprs.TRUE,
+            true))
+        .nest();
   }
 
   private Select functionScan(Plan.FunctionScan scan) {

@@ -166,3 +166,15 @@ WITH RECURSIVE n(i, x) AS (VALUES (1, 1.0), (1, 1.00) UNION SELECT i % 3 + 1, x 
 SELECT json_agg(paid_at ORDER BY id), jsonb_object_agg(id, paid_at) FROM payments
 SELECT json_agg(paid_at) OVER (ORDER BY id) FROM payments
 SELECT generate_series(paid_at, paid_at + interval '50 hours', interval '1 day') FROM payments WHERE id = 8
+
+-- Corners of the printed form
+SELECT FROM payments HAVING true
+SELECT EXISTS (SELECT FROM payments WHERE id < 0 GROUP BY ()), (SELECT count(*) FROM (SELECT UNION SELECT) t)
+SELECT id FROM payments ORDER BY '2'::text::int, id DESC
+SELECT DISTINCT ON ('7'::text::int) id FROM payments ORDER BY '7'::text::int, id DESC
+SELECT id, rank() OVER (ORDER BY '2'::text::int) FROM payments
+SELECT id, id, id AS same FROM payments GROUP BY id, id ORDER BY 3
+SELECT a.x, b.x FROM (SELECT 1 x) a LEFT JOIN (SELECT 2 x FROM limits WHERE id < 0) b ON true
+SELECT m.id, t.id FROM merchants m LEFT JOIN LATERAL (SELECT m.id FROM limits WHERE limits.id = m.parent_id) t ON true
+SELECT lag(NULL::int, 1, 5) OVER (), lead(amount, 1, NULL) OVER (ORDER BY id), CASE WHEN captured THEN NULL::numeric END FROM payments
+SELECT id, n FROM merchants m, generate_series(1, (SELECT max(l.id) FROM limits l WHERE l.id < m.id)) n

@@ -28,3 +28,6 @@ INSERT INTO limits VALUES
   (2, -32768, -2147483648, -9223372036854775808, -1),
   (3, -1, -1, -1, 0),
   (4, 0, 0, 9223372036854775807, 1);
+
+CREATE TABLE readings (id integer, value numeric(12,2), whole numeric(5,0), tiny numeric(3,5));
+INSERT INTO readings VALUES (1, 'NaN', 1250, 0.00123), (2, 1.5, -50, 0), (3, NULL, NULL, NULL), (4, 0, 'NaN', -0.009);
