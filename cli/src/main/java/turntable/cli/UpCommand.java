@@ -1,6 +1,7 @@
 package turntable.cli;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -32,13 +33,23 @@ final class UpCommand implements Callable<Integer> {
       description = "Return once the cluster answers, and leave it running.")
   private boolean detach;
 
+  @Option(
+      names = "--description",
+      paramLabel = "FILE",
+      description =
+          "Lay a new cluster out as this file says, in the form of cluster.json. It takes the place of the size options.")
+  private @Nullable Path description;
+
   @Mixin private LocalSize size = new LocalSize();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     ClusterDirectory directory = where.directory();
     if (!directory.exists()) {
-      directory.create(size.describe(port == null ? DEFAULT_PORT : port));
+      directory.create(
+          description == null
+              ? size.describe(port == null ? DEFAULT_PORT : port)
+              : ClusterDirectory.readDescription(description));
     }
     LocalCluster cluster = where.cluster();
     int actual = cluster.description().endpointPort();

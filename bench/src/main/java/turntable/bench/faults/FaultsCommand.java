@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,10 @@ import turntable.bench.faults.check.Summary;
 import turntable.bench.faults.check.Verdict;
 import turntable.bench.faults.history.Event;
 import turntable.bench.faults.history.History;
+import turntable.bench.faults.inject.Cluster;
+import turntable.bench.faults.inject.Disks;
+import turntable.bench.faults.inject.Mishap;
+import turntable.bench.faults.inject.Saboteur;
 import turntable.bench.faults.work.Workload;
 
 /** {@code turntable faults}. */
@@ -54,6 +59,27 @@ public final class FaultsCommand implements Callable<Integer> {
   @Option(names = "--check", paramLabel = "FILE", description = "Only check a record made earlier.")
   private @Nullable Path recorded;
 
+  @Option(
+      names = "--dir",
+      description =
+          "A new directory for the cluster, which is kept. By default a temporary one, kept only if a promise is broken.")
+  private @Nullable Path directory;
+
+  @Option(names = "--port", description = "The first of the hundred ports that the cluster takes.")
+  private int port = 6500;
+
+  @Option(
+      names = "--faults",
+      split = ",",
+      paramLabel = "KIND:TARGET",
+      description = "Cause only these, such as kill, :blob or freeze:catalog-leader.")
+  private List<String> faults = new ArrayList<>();
+
+  @Option(names = "--count", description = "Stop after this many faults.")
+  private @Nullable Integer count;
+
+  private @Nullable Path temporary;
+
   @Override
   public Integer call() throws IOException, SQLException {
     if (seconds < 1 || clients < 1 || flipMillis < 0) {
@@ -64,6 +90,9 @@ public final class FaultsCommand implements Callable<Integer> {
     Verdict verdict = Checker.check(history);
     System.out.println(new Summary(history).text());
     System.out.print(verdict.text());
+    if (temporary != null && verdict.broken().isEmpty()) {
+      Disks.delete(temporary);
+    }
     return verdict.broken().isEmpty() ? 0 : 1;
   }
 
@@ -72,10 +101,11 @@ public final class FaultsCommand implements Callable<Integer> {
         historyFile == null ? Files.createTempFile("turntable-history", ".jsonl") : historyFile;
     System.out.println("Seed " + seed + ", recording to " + file);
     try (History history = new History(file)) {
-      if (!observe) {
-        throw new IllegalArgumentException("give --observe or --check");
+      if (observe) {
+        observe(history);
+      } else {
+        sabotage(history);
       }
-      observe(history);
     }
     return file;
   }
@@ -94,6 +124,30 @@ public final class FaultsCommand implements Callable<Integer> {
       System.out.println("The clients are running, and faults may begin.");
       Workload.pause(Duration.ofSeconds(seconds));
       workload.finish();
+    }
+  }
+
+  private void sabotage(History history) throws IOException, SQLException {
+    List<Mishap> mishaps = Mishap.matching(faults);
+    Path root = directory;
+    if (root == null) {
+      root = Files.createTempDirectory("turntable-faults");
+      temporary = root;
+    }
+    try (Cluster cluster =
+        new Cluster(root, port, mishaps.stream().anyMatch(mishap -> mishap.kind().partitions()))) {
+      Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
+      System.out.println("Starting a cluster in " + root);
+      cluster.create();
+      try (Workload workload = workload(cluster.endpoint(), history)) {
+        workload.start();
+        new Saboteur(cluster, history, seed, System.out)
+            .run(mishaps, count == null ? Integer.MAX_VALUE : count, Duration.ofSeconds(seconds));
+        workload.finish();
+      }
+      System.out.println(
+          "Commits that the catalog rejected, \"fence\" for a stale engine or epoch: "
+              + cluster.rejections());
     }
   }
 }

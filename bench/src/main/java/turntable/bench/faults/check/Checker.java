@@ -68,11 +68,9 @@ public final class Checker {
     }
   }
 
-  static boolean hitItsProxy(Fault fault, Call call) {
-    return fault.proxies().contains(call.proxy()) && overlap(fault, call);
-  }
-
-  static boolean overlap(Fault fault, Call call) {
-    return call.since() <= fault.end() && fault.start() <= call.end();
+  private static boolean hitItsProxy(Fault fault, Call call) {
+    return fault.proxies().contains(call.proxy())
+        && call.start() <= fault.end()
+        && fault.start() <= call.end();
   }
 }

@@ -64,13 +64,12 @@ public final class Summary {
                     call ->
                         alike.stream()
                             .anyMatch(fault ->
-                                Checker.overlap(fault, call)
-                                    && !fault.proxies().contains(call.proxy())))));
+                                endedIn(fault, call) && !fault.proxies().contains(call.proxy())))));
     return text.append(
             stallLine(
                 "outside these",
                 "",
-                call -> faults.stream().noneMatch(fault -> Checker.overlap(fault, call))))
+                call -> faults.stream().noneMatch(fault -> endedIn(fault, call))))
         .toString();
   }
 
@@ -92,5 +91,9 @@ public final class Summary {
                         .formatted(
                             (call.end() - call.since()) / 1e6, call.kind(), call.since() / 1e6))
                 .orElse("-"));
+  }
+
+  private static boolean endedIn(Fault fault, Call call) {
+    return fault.start() <= call.end() && call.end() <= fault.end();
   }
 }

@@ -1,0 +1,226 @@
+package turntable.bench.faults.inject;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import turntable.bench.client.Endpoint;
+
+/** A new local cluster, handled as an operator would: through the turntable command and signals. */
+public final class Cluster implements AutoCloseable {
+  private static final int COMMAND_MINUTES = 4;
+  private static final Pattern EXPORT = Pattern.compile("export (\\w+)='(.*)'");
+
+  record Result(boolean succeeded, String output) {
+    String checked() {
+      if (!succeeded) {
+        throw new IllegalStateException(output.strip());
+      }
+      return output;
+    }
+  }
+
+  private final ObjectMapper json = new ObjectMapper();
+  private final Relays relays = new Relays();
+  private final Set<String> frozen = ConcurrentHashMap.newKeySet();
+  private final Path directory;
+  private final int port;
+  private final List<Site> sites;
+  private volatile JsonNode status = json.missingNode();
+  private boolean closed;
+
+  /** Its disks will be wiped and damaged, so the directory must hold nothing yet. */
+  public Cluster(Path directory, int port, boolean relayed) throws IOException {
+    try (Stream<Path> present = Files.list(Files.createDirectories(directory))) {
+      if (present.findAny().isPresent()) {
+        throw new IllegalArgumentException(
+            directory
+                + " is not empty; this command destroys data, so it uses only a cluster of its own");
+      }
+    }
+    this.directory = directory;
+    this.port = port;
+    this.sites = Site.layOut(port, relayed);
+  }
+
+  public void create() throws IOException {
+    Path description = directory.resolve("layout.json");
+    json.writeValue(
+        description.toFile(),
+        Map.of(
+            "format",
+            1,
+            "database",
+            "turntable",
+            "administrator",
+            "admin",
+            "endpoint_port",
+            port,
+            "console_port",
+            port + 1,
+            "nodes",
+            sites.stream().map(Site::description).toList()));
+    openRelays();
+    turntable("up", "--detach", "--description", description.toString()).checked();
+  }
+
+  public Endpoint endpoint() throws IOException {
+    return Endpoint.fromEnvironment(
+            EXPORT
+                .matcher(Files.readString(directory.resolve("env")))
+                .results()
+                .collect(Collectors.toMap(export -> export.group(1), export -> export.group(2))))
+        .at(Site.sqlAddresses(sites));
+  }
+
+  /** How many commits the catalog has rejected, by reason. */
+  public String rejections() throws IOException {
+    refresh();
+    return status.path("catalog").path("rejections").toString();
+  }
+
+  List<Site> sites() {
+    return sites;
+  }
+
+  Relays relays() {
+    return relays;
+  }
+
+  void refresh() throws IOException {
+    status = json.readTree(turntable("status", "--json").checked());
+  }
+
+  /** The node's part of the status, as of the last refresh. */
+  JsonNode statusOf(Site site) {
+    return status
+        .path("nodes")
+        .valueStream()
+        .filter(node -> node.path("name").asText().equals(site.name()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  Path dataOf(Site site) {
+    return Path.of(statusOf(site).path("data_dir").asText());
+  }
+
+  private List<String> pids(List<Site> nodes) {
+    return nodes.stream()
+        .map(site -> statusOf(site).path("pid"))
+        .filter(JsonNode::isNumber)
+        .map(JsonNode::asText)
+        .toList();
+  }
+
+  /** Sends KILL or TERM, and returns when the nodes are gone. */
+  void end(List<Site> nodes, String signal) throws IOException {
+    nodes.forEach(site -> relays.shut(site.advertised()));
+    signal(signal, pids(nodes));
+    for (Site site : nodes) {
+      turntable("node", "stop", site.name()).checked();
+    }
+  }
+
+  void freeze(List<Site> nodes) throws IOException {
+    frozen.addAll(pids(nodes));
+    signal("STOP", pids(nodes));
+  }
+
+  void thaw() throws IOException {
+    List<String> pids = List.copyOf(frozen);
+    frozen.clear();
+    signal("CONT", pids);
+  }
+
+  synchronized void start(List<Site> nodes) throws IOException {
+    if (closed) {
+      throw new IllegalStateException("the run was stopped");
+    }
+    openRelays();
+    (nodes.size() == 1
+            ? turntable("node", "start", nodes.getFirst().name())
+            : turntable("up", "--detach"))
+        .checked();
+  }
+
+  private void openRelays() throws IOException {
+    for (Site site : sites) {
+      if (site.relayed()) {
+        relays.open(site.advertised(), site.listening());
+      }
+    }
+  }
+
+  private void signal(String signal, List<String> pids) throws IOException {
+    if (!pids.isEmpty()) {
+      run(Stream.concat(Stream.of("sh", "-c", "kill -s \"$0\" \"$@\"", signal), pids.stream())
+              .toList())
+          .checked();
+    }
+  }
+
+  Result turntable(String... arguments) throws IOException {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:TieredStopAtLevel=1",
+                "--enable-native-access=ALL-UNNAMED",
+                "-cp",
+                System.getProperty("java.class.path"),
+                "turntable.cli.Main"));
+    command.addAll(List.of(arguments));
+    command.addAll(List.of("--dir", directory.toString()));
+    return run(command);
+  }
+
+  private Result run(List<String> command) throws IOException {
+    Path output = Files.createTempFile(directory, "command", ".out");
+    Process process =
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(output.toFile())
+            .start();
+    try {
+      return new Result(
+          process.waitFor(COMMAND_MINUTES, TimeUnit.MINUTES) && process.exitValue() == 0,
+          Files.readString(output));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException("interrupted", e);
+    } finally {
+      process.destroyForcibly();
+      Files.delete(output);
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    try (relays) {
+      relays.heal();
+      try {
+        thaw();
+      } finally {
+        turntable("down");
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

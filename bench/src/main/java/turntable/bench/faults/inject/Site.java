@@ -1,0 +1,88 @@
+package turntable.bench.faults.inject;
+
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Where one node is. The others call {@code relayPort}, which is the node's own port if there are
+ * no relays.
+ */
+record Site(
+    String name, String role, String host, int port, int relayPort, int sqlPort, int memoryMb) {
+  private record Group(String role, int count, int memoryMb) {}
+
+  private static final List<Group> GROUPS =
+      List.of(
+          new Group("catalog", 3, 1024),
+          new Group("blob", 3, 256),
+          new Group("engine-a", 2, 768),
+          new Group("engine-b", 2, 768),
+          new Group("proxy", 2, 512),
+          new Group("controller", 1, 512));
+  private static final int RELAY_PORTS = 30;
+  private static final int SQL_PORTS = 60;
+
+  /**
+   * A cluster of the default size, within a hundred ports. The first two are the endpoint's and the
+   * console's.
+   */
+  static List<Site> layOut(int firstPort, boolean relayed) {
+    List<Site> sites = new ArrayList<>();
+    for (Group group : GROUPS) {
+      for (int number = 1; number <= group.count(); number++) {
+        int index = sites.size() + 2;
+        int port = firstPort + index;
+        sites.add(
+            new Site(
+                group.role() + "-" + number,
+                group.role(),
+                "127.0.0." + (relayed ? index : 1),
+                port,
+                relayed ? port + RELAY_PORTS : port,
+                group.role().equals("proxy") ? port + SQL_PORTS : 0,
+                group.memoryMb()));
+      }
+    }
+    return sites;
+  }
+
+  boolean relayed() {
+    return relayPort != port;
+  }
+
+  InetSocketAddress listening() {
+    return new InetSocketAddress(host, port);
+  }
+
+  InetSocketAddress advertised() {
+    return new InetSocketAddress(host, relayPort);
+  }
+
+  static List<String> sqlAddresses(List<Site> sites) {
+    return sites.stream()
+        .filter(site -> site.sqlPort() != 0)
+        .map(site -> site.host() + ":" + site.sqlPort())
+        .toList();
+  }
+
+  /** Its entry in cluster.json. */
+  Map<String, Object> description() {
+    return Map.of(
+        "name",
+        name,
+        "role",
+        role,
+        "host",
+        host,
+        "port",
+        port,
+        "advertised",
+        host + ":" + relayPort,
+        "sql_port",
+        sqlPort,
+        "memory_mb",
+        memoryMb);
+  }
+}

@@ -1,0 +1,51 @@
+package turntable.system.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import turntable.cli.cluster.FreePorts;
+import turntable.system.ProcessCluster;
+import turntable.system.Shell;
+
+/**
+ * The short form of {@code turntable faults}: three kinds of fault, each on the catalog's leader
+ * and a node of each other kind together.
+ */
+class FaultsTest {
+  @Test
+  void keepsEveryPromise(@TempDir Path directory) {
+    String report =
+        Shell.run(
+                Map.of(),
+                ProcessCluster.command(
+                    "faults",
+                    "--seed",
+                    "1",
+                    "--clients",
+                    "4",
+                    "--flip-millis",
+                    "300",
+                    "--count",
+                    "3",
+                    "--seconds",
+                    "400",
+                    "--faults",
+                    "corrupt-disk:one-of-each,freeze:one-of-each,mute:one-of-each",
+                    "--port",
+                    String.valueOf(FreePorts.block()),
+                    "--dir",
+                    directory.resolve("cluster").toString(),
+                    "--history",
+                    directory.resolve("history").toString()))
+            .checked();
+
+    assertThat(report)
+        .contains("3 faults")
+        .containsPattern("\"fence\":[1-9]")
+        .containsPattern("transfer +[1-9]")
+        .containsPattern("read tables +[1-9]");
+  }
+}
