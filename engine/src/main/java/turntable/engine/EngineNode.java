@@ -149,7 +149,7 @@ public final class EngineNode implements AutoCloseable {
   @Override
   public void close() {
     sweeper.close();
-    jobs.cancelAll();
+    jobs.abandonAll();
     resources.close();
   }
 }

@@ -100,7 +100,7 @@ final class Jobs {
   void cancel(long id) {
     Job job = running.get(id);
     if (job != null) {
-      cancel(job);
+      stop(job, Job::cancel);
     }
   }
 
@@ -108,20 +108,18 @@ final class Jobs {
    * A job that is at work leaves when it notices. One that waits to be fetched has no thread to do
    * so.
    */
-  private void cancel(Job job) {
-    boolean waitsForFetch = job.hasMoreRows();
-    job.cancel();
+  private void stop(Job job, Consumer<Job> how) { boolean waitsForFetch = job.hasMoreRows(); how.accept(job);
     if (waitsForFetch) {
       running.remove(job.id());
     }
   }
 
-  void cancelAllOf(Set<Long> owners) {
-    running.values().stream().filter(job -> owners.contains(job.owner())).forEach(this::cancel);
+  void abandonAllOf(Set<Long> owners) {
+    running.values().stream().filter(job -> owners.contains(job.owner())).forEach(job -> stop(job, Job::abandon));
   }
 
-  void cancelAll() {
-    running.values().forEach(this::cancel);
+  void abandonAll() {
+    running.values().forEach(job -> stop(job, Job::abandon));
   }
 
   void forEachOlderThan(Duration age, Consumer<Job> visitor) {

@@ -30,6 +30,9 @@ final class Sweeper implements AutoCloseable {
   /** Nobody waits for a running query, so it outlasts a long pause. */
   private static final Duration SILENCE_FOR_JOBS = Duration.ofSeconds(60);
 
+ /** A proxy that refuses connections has most likely died. */
+ private static final Duration UNREACHABLE_FOR_JOBS = Duration.ofSeconds(5);
+
   private final Transport transport;
   private final Writer writer;
   private final Jobs jobs;
@@ -63,7 +66,7 @@ final class Sweeper implements AutoCloseable {
   }
 
   private void ask(Address proxy, Set<Long> owners) {
-    boolean cancelJobs = true;
+    boolean abandonJobs = true;
     try {
       long[] asked = owners.stream().mapToLong(Long::longValue).toArray();
       for (long open :
@@ -75,14 +78,13 @@ final class Sweeper implements AutoCloseable {
       silent.remove(proxy);
     } catch (RpcException failure) {
       LOG.debug("Proxy {} does not answer: {}", proxy, failure.getMessage());
-      cancelJobs =
-          failure.reason() != RpcException.Reason.TIMED_OUT
-              || silent.computeIfAbsent(proxy, _ -> Deadline.after(SILENCE_FOR_JOBS)).passed();
+      Deadline patience = Deadline.after(failure.reason() == RpcException.Reason.TIMED_OUT ? SILENCE_FOR_JOBS : UNREACHABLE_FOR_JOBS);
+ abandonJobs = silent.merge(proxy, patience, (one, other) -> one.remainingNanos() < other.remainingNanos() ? one : other).passed();
     } finally {
       beingAsked.remove(proxy);
     }
-    if (cancelJobs) {
-      jobs.cancelAllOf(owners);
+    if (abandonJobs) {
+      jobs.abandonAllOf(owners);
     }
     owners.forEach(owner -> Thread.startVirtualThread(() -> writer.abandon(owner)));
   }

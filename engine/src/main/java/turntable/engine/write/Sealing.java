@@ -1,5 +1,8 @@
 package turntable.engine.write;
 
+import turntable.engineapi.Reply;
+import turntable.engine.run.AgainException;
+
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -105,13 +108,7 @@ final class Sealing {
     }
   }
 
-  private static SqlException lostLock() {
-    return new SqlException(
-            SqlState.SERIALIZATION_FAILURE, "could not serialize access due to concurrent update")
-        .with(
-            'D',
-            "The table changed writers, and another transaction then wrote a row that this one had locked.");
-  }
+  private static AgainException lostLock() { return new AgainException(Reply.Why.LOCK_LOST); }
 
   /** The parts that still have an effect: those since the table was last emptied. */
   private List<StagedPart> effective() {

@@ -58,6 +58,7 @@ public final class Writer {
 
   private final Services services;
   private final Deadlocks deadlocks;
+ private final CatalogWatch catalogWatch;
   private final RowMemory memory = new RowMemory(Runtime.getRuntime().maxMemory() / 3);
   private final Map<TableWriter.Key, TableWriter> tables = new ConcurrentHashMap<>();
   private final Map<Long, OpenTransaction> transactions = new ConcurrentHashMap<>();
@@ -65,6 +66,7 @@ public final class Writer {
   public Writer(Services services) {
     this.services = services;
     this.deadlocks = new Deadlocks(services);
+ this.catalogWatch = new CatalogWatch(services.catalog());
   }
 
   public CompletableFuture<Reply> write(Job job, Request.Write request, Execution execution) {
@@ -212,7 +214,7 @@ public final class Writer {
     OpenTransaction transaction =
         transactions.computeIfAbsent(job.owner(), id -> new OpenTransaction(id, job.caller()));
     Locks.Holder holder = transaction.holderIn(writer);
-    return new Locking(transaction, writer, holder, new Waiting(job, step, holder, deadlocks));
+    return new Locking(transaction, writer, holder, new Waiting(job, step, holder, deadlocks, catalogWatch));
   }
 
   public void release(EngineProtocol.Release release) {

@@ -138,11 +138,8 @@ final class Committing {
     try {
       return switch (exchange.await(never, patience)) {
         case Reply.Sealed(Part part) -> part;
+        case Reply.Again(Reply.Why why) when why == Reply.Why.LOCK_LOST -> throw new LockLostException();
         case Reply.Again _ -> null;
-        case Reply.Failed failed when failed.state() == SqlState.SERIALIZATION_FAILURE ->
-            throw new LockLostException(
-                Patience.refusal(failed.message())
-                    .with('D', "The transaction lost its locks when the table changed writers."));
         case Reply other -> throw Exchange.errorOf(other, never);
       };
     } catch (RpcException _) {

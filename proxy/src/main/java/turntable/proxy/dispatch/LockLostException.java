@@ -7,14 +7,10 @@ import turntable.sql.SqlException;
  * It had no effect.
  */
 final class LockLostException extends RuntimeException {
-  private final SqlException error;
-
-  LockLostException(SqlException error) {
-    super(error.getMessage(), null, false, false);
-    this.error = error;
-  }
+  LockLostException() { super(null, null, false, false); }
 
   SqlException error() {
-    return error;
+    return Patience.refusal("could not serialize access due to concurrent update")
+        .with('D', "The table changed writers, and another transaction then wrote a row that this one had locked.");
   }
 }

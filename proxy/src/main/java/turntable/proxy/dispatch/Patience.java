@@ -14,7 +14,7 @@ import turntable.sql.SqlState;
  */
 final class Patience {
   /** Leaves a second of the promised ten to tell the client. */
-  private static final Duration ALLOWANCE = Duration.ofSeconds(9);
+  static final Duration ALLOWANCE = Duration.ofSeconds(9);
 
   /** No engine waits longer on a fault before it says so, so the rest of an attempt was work. */
   static final Duration LONGEST_FAULT_IN_ATTEMPT = Duration.ofSeconds(4);

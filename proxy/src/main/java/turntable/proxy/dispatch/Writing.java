@@ -78,7 +78,9 @@ final class Writing {
     Engine engine = engineFor(target.head());
     Member node = engine == null ? null : links.nodes().writer(engine, table.id());
     if (engine == null || node == null) {
-      retry("no node of engine " + target.head().route().engine() + " is available");
+      String trouble = "no node of engine " + target.head().route().engine() + " is available";
+ if (engine != null && links.nodes().outageIsLong(engine)) { throw Patience.refusal(trouble); }
+ retry(trouble);
       return null;
     }
     Shipment shipment =

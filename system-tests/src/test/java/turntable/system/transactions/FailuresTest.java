@@ -33,6 +33,7 @@ import turntable.system.EmbeddedCluster;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @SuppressWarnings("NullAway.Init")
 class FailuresTest {
+  private static final List<String> CATALOG = List.of("catalog-1", "catalog-2", "catalog-3");
   private static final List<String> ENGINE_A = List.of("engine-a-1", "engine-a-2");
 
   private final Map<String, Tap> taps = new ConcurrentHashMap<>();
@@ -165,8 +166,20 @@ class FailuresTest {
     assertThat(forced.join()).isEqualTo("2");
   }
 
-  @Test
-  void aDeadProxyLosesItsLocks() {
+  @Test void aWaitForALockEndsWhenTheCatalogIsLost() {
+    one.must("BEGIN", "UPDATE t SET v = 1 WHERE id = 1");
+    Tap.Trap sent = tap("proxy-2").holdRequest(requestOf(Request.Write.class));
+    CompletableFuture<String> waiting = two.start("UPDATE t SET v = 2 WHERE id = 1");
+    sent.awaitSprung();
+    sent.open();
+    CATALOG.forEach(cluster::stop);
+    String answer = waiting.join();
+    CATALOG.stream().map(node -> CompletableFuture.runAsync(() -> cluster.start(node), Thread::startVirtualThread)).toList().forEach(CompletableFuture::join);
+    assertThat(answer).isEqualTo("error 40001");
+    assertThat(one.must("COMMIT", "SELECT v FROM t WHERE id = 1")).isEqualTo("1");
+  }
+
+  @Test void aDeadProxyLosesItsLocks() {
     one.must("BEGIN", "UPDATE t SET v = 1 WHERE id = 1");
     CompletableFuture<String> waiting =
         two.start("UPDATE t SET v = v + 2 WHERE id = 1 RETURNING v");
