@@ -43,8 +43,11 @@ public sealed interface Reply {
     NOT_CACHED,
     /** The route, the definition or the rows have changed. */
     OVERTAKEN,
- /** To a seal: the table changed writers, and another transaction then wrote a row that this one had locked. */
- LOCK_LOST,
+    /**
+     * To a seal: the table changed writers, and another transaction then wrote a row that this one
+     * had locked.
+     */
+    LOCK_LOST,
     /** The catalog or the blob store did not answer. */
     UNAVAILABLE
   }

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import turntable.sql.type.Interval;
 import turntable.sql.type.NonFinite;
+import turntable.sql.type.RowValue;
+import turntable.sql.type.SqlType;
 
 class ValuesTest {
   @Test
@@ -34,6 +36,14 @@ class ValuesTest {
             new Interval(1, -2, 3),
             Arrays.asList(1L, null, List.of("nested")));
     assertThat(Values.decode(Values.encode(values)).toArray()).isEqualTo(values.toArray());
+  }
+
+  @Test
+  void aRecordKeepsItsFieldNames() {
+    RowValue record = new RowValue(List.of("a"), List.of(SqlType.INT4), new Object[] {1L});
+    assertThat(Values.decode(Values.encode(List.of(record))).getFirst())
+        .isInstanceOfSatisfying(
+            RowValue.class, back -> assertThat(back.names()).containsExactly("a"));
   }
 
   @Test

@@ -137,7 +137,7 @@ public final class EngineNode implements AutoCloseable {
   }
 
   private Reply read(Execution execution) {
-    execution.loadTables(-1);
+    execution.loadTables();
     PlannedQuery query =
         switch (execution.statement().program()) {
           case Program.Read<PlannedQuery> read -> read.query();

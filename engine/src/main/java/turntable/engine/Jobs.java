@@ -108,14 +108,18 @@ final class Jobs {
    * A job that is at work leaves when it notices. One that waits to be fetched has no thread to do
    * so.
    */
-  private void stop(Job job, Consumer<Job> how) { boolean waitsForFetch = job.hasMoreRows(); how.accept(job);
+  private void stop(Job job, Consumer<Job> how) {
+    boolean waitsForFetch = job.hasMoreRows();
+    how.accept(job);
     if (waitsForFetch) {
       running.remove(job.id());
     }
   }
 
   void abandonAllOf(Set<Long> owners) {
-    running.values().stream().filter(job -> owners.contains(job.owner())).forEach(job -> stop(job, Job::abandon));
+    running.values().stream()
+        .filter(job -> owners.contains(job.owner()))
+        .forEach(job -> stop(job, Job::abandon));
   }
 
   void abandonAll() {

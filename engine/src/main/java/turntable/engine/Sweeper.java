@@ -30,8 +30,8 @@ final class Sweeper implements AutoCloseable {
   /** Nobody waits for a running query, so it outlasts a long pause. */
   private static final Duration SILENCE_FOR_JOBS = Duration.ofSeconds(60);
 
- /** A proxy that refuses connections has most likely died. */
- private static final Duration UNREACHABLE_FOR_JOBS = Duration.ofSeconds(5);
+  /** A proxy that refuses connections has most likely died. */
+  private static final Duration UNREACHABLE_FOR_JOBS = Duration.ofSeconds(5);
 
   private final Transport transport;
   private final Writer writer;
@@ -78,8 +78,18 @@ final class Sweeper implements AutoCloseable {
       silent.remove(proxy);
     } catch (RpcException failure) {
       LOG.debug("Proxy {} does not answer: {}", proxy, failure.getMessage());
-      Deadline patience = Deadline.after(failure.reason() == RpcException.Reason.TIMED_OUT ? SILENCE_FOR_JOBS : UNREACHABLE_FOR_JOBS);
- abandonJobs = silent.merge(proxy, patience, (one, other) -> one.remainingNanos() < other.remainingNanos() ? one : other).passed();
+      Deadline patience =
+          Deadline.after(
+              failure.reason() == RpcException.Reason.TIMED_OUT
+                  ? SILENCE_FOR_JOBS
+                  : UNREACHABLE_FOR_JOBS);
+      abandonJobs =
+          silent
+              .merge(
+                  proxy,
+                  patience,
+                  (one, other) -> one.remainingNanos() < other.remainingNanos() ? one : other)
+              .passed();
     } finally {
       beingAsked.remove(proxy);
     }

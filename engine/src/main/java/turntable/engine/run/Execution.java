@@ -83,7 +83,11 @@ public final class Execution {
   }
 
   /** Loads every table now, so that no worker thread of the kernel does. */
-  public void loadTables(int exceptSlot) {
+  public void loadTables() {
+    loadTablesExcept(-1);
+  }
+
+  public void loadTablesExcept(int exceptSlot) {
     for (int slot = 0; slot < views.length; slot++) {
       Source.Role role = statement.sources().get(slot).role();
       if (slot != exceptSlot && (role == Source.Role.TABLE || role == Source.Role.TARGET)) {

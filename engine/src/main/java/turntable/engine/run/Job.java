@@ -36,7 +36,7 @@ public final class Job {
   private final AtomicReference<Commit> commit = new AtomicReference<>(Commit.UNDECIDED);
   private final AtomicReference<@Nullable DataRows> rest = new AtomicReference<>();
   private volatile boolean cancelled;
- private volatile boolean abandoned;
+  private volatile boolean abandoned;
   private volatile long sliceStart = arrived;
 
   public Job(Request request) {
@@ -73,10 +73,16 @@ public final class Job {
     return System.nanoTime() - arrived > age.toNanos();
   }
 
-  /** Stops it for a reason that is not the client's, so that a proxy which is still there sends it again. */
- public void abandon() { abandoned = true; cancel(); }
+  /**
+   * Stops it for a reason that is not the client's, so that a proxy which is still there sends it
+   * again.
+   */
+  public void abandon() {
+    abandoned = true;
+    cancel();
+  }
 
- public void cancel() {
+  public void cancel() {
     cancelled = true;
     DataRows unread = rest.getAndSet(null);
     if (unread != null) {
@@ -85,7 +91,11 @@ public final class Job {
   }
 
   /** Virtual threads are not pre-empted, so this is also where long work gives way. */
-  public void checkCancelled() { if (cancelled) { if (abandoned) { throw new AgainException(Reply.Why.UNAVAILABLE); }
+  public void checkCancelled() {
+    if (cancelled) {
+      if (abandoned) {
+        throw new AgainException(Reply.Why.UNAVAILABLE);
+      }
       throw new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request");
     }
     if (System.nanoTime() - sliceStart > TIME_SLICE_NANOS && Thread.currentThread().isVirtual()) {

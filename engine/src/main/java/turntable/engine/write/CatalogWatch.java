@@ -1,9 +1,9 @@
 package turntable.engine.write;
 
-import turntable.catalog.api.Catalog;
-import turntable.net.Deadline;
 import java.time.Duration;
+import turntable.catalog.api.Catalog;
 import turntable.engine.run.Services;
+import turntable.net.Deadline;
 
 /**
  * Tells those who wait for locks whether the catalog answers. While it does not, each holder in a
@@ -17,12 +17,17 @@ final class CatalogWatch {
   private Deadline downUntil = nextQuestion;
   private boolean asking;
 
-  CatalogWatch(Catalog catalog) { this.catalog = catalog; }
+  CatalogWatch(Catalog catalog) {
+    this.catalog = catalog;
+  }
 
   synchronized boolean catalogIsDown() {
     if (!asking && nextQuestion.passed()) {
       asking = true;
-      var _ = catalog.readPoint(new long[0], Services.catalogDeadline()).whenComplete((_, failure) -> answered(failure == null));
+      var _ =
+          catalog
+              .readPoint(new long[0], Services.catalogDeadline())
+              .whenComplete((_, failure) -> answered(failure == null));
     }
     return !downUntil.passed();
   }

@@ -38,6 +38,10 @@ final class Changes {
     this.layout = layout;
   }
 
+  Layout layout() {
+    return layout;
+  }
+
   byte[] encode(Change change) {
     return tables.encode(change, layout.definition());
   }

@@ -1,18 +1,15 @@
 package turntable.engine.write;
 
-import turntable.engineapi.Reply;
-import turntable.engine.run.AgainException;
-
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Part;
 import turntable.catalog.api.TableHead;
+import turntable.engine.run.AgainException;
 import turntable.engine.run.Services;
+import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.StagedPart;
-import turntable.sql.SqlException;
-import turntable.sql.SqlState;
 import turntable.table.Change;
 import turntable.table.Snapshot;
 
@@ -108,7 +105,9 @@ final class Sealing {
     }
   }
 
-  private static AgainException lostLock() { return new AgainException(Reply.Why.LOCK_LOST); }
+  private static AgainException lostLock() {
+    return new AgainException(Reply.Why.LOCK_LOST);
+  }
 
   /** The parts that still have an effect: those since the table was last emptied. */
   private List<StagedPart> effective() {

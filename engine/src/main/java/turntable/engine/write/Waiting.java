@@ -1,15 +1,14 @@
 package turntable.engine.write;
 
-import turntable.engineapi.Reply;
-import turntable.engine.run.AgainException;
-
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import turntable.engine.run.AgainException;
 import turntable.engine.run.Job;
 import turntable.engineapi.Futures;
+import turntable.engineapi.Reply;
 import turntable.net.Deadline;
 import turntable.net.Transport;
 
@@ -27,9 +26,10 @@ final class Waiting {
   private final int step;
   private final Locks.Holder holder;
   private final Deadlocks deadlocks;
- private final CatalogWatch catalog;
+  private final CatalogWatch catalog;
 
-  Waiting(Job job, int step, Locks.Holder holder, Deadlocks deadlocks, CatalogWatch catalog) { this.catalog = catalog;
+  Waiting(Job job, int step, Locks.Holder holder, Deadlocks deadlocks, CatalogWatch catalog) {
+    this.catalog = catalog;
     this.job = job;
     this.step = step;
     this.holder = holder;
@@ -69,7 +69,9 @@ final class Waiting {
       for (int checks = 0; !waitABit.getAsBoolean(); checks++) {
         job.checkCancelled();
         job.checkLockTimeout(since);
- if (catalog.catalogIsDown()) { throw new AgainException(Reply.Why.UNAVAILABLE); }
+        if (catalog.catalogIsDown()) {
+          throw new AgainException(Reply.Why.UNAVAILABLE);
+        }
         // Nobody can be waiting for a transaction that holds nothing.
         if (checks % Deadlocks.CHECKS_PER_REPORT == 0 && (step > 1 || holder.holdsAny())) {
           reported = true;

@@ -58,7 +58,7 @@ public final class Writer {
 
   private final Services services;
   private final Deadlocks deadlocks;
- private final CatalogWatch catalogWatch;
+  private final CatalogWatch catalogWatch;
   private final RowMemory memory = new RowMemory(Runtime.getRuntime().maxMemory() / 3);
   private final Map<TableWriter.Key, TableWriter> tables = new ConcurrentHashMap<>();
   private final Map<Long, OpenTransaction> transactions = new ConcurrentHashMap<>();
@@ -66,53 +66,20 @@ public final class Writer {
   public Writer(Services services) {
     this.services = services;
     this.deadlocks = new Deadlocks(services);
- this.catalogWatch = new CatalogWatch(services.catalog());
+    this.catalogWatch = new CatalogWatch(services.catalog());
   }
 
   public CompletableFuture<Reply> write(Job job, Request.Write request, Execution execution) {
-    Program.Write<PlannedQuery> program =
-        (Program.Write<PlannedQuery>) execution.statement().program();
-    Relation table = execution.relation(program.target());
+    Relation table = execution.relation(programOf(execution).target());
     Definition.Table definition = (Definition.Table) table.definition();
     if (request.mode() == Request.Mode.ALONE || request.mode() == Request.Mode.REPLACE) {
-      boolean replaces = request.mode() == Request.Mode.REPLACE;
-      execution.loadTables(replaces ? program.target() : -1);
-      Snapshot empty = services.tables().empty(table.id(), definition);
-      Execution.View view =
-          replaces ? new Execution.View(empty, empty, false) : execution.view(program.target());
-      Layout layout = new Layout(definition);
-      Changes changes = new Changes(services.tables(), table.id(), layout);
-      return new WriteRequest(
-              new WriteRun(
-                  services,
-                  job,
-                  request,
-                  execution,
-                  program,
-                  layout,
-                  changes,
-                  view,
-                  services.ids().next()),
-              null,
-              memory)
-          .reply();
+      Changes changes = new Changes(services.tables(), table.id(), new Layout(definition));
+      return new WriteRequest(start(job, request, execution, changes), null, memory).reply();
     }
     Locking locking = locking(job, request.step(), request.target(), definition);
     boolean keepLocks = false;
     try {
-      execution.loadTables(-1);
-      TableWriter writer = locking.writer();
-      WriteRun run =
-          new WriteRun(
-              services,
-              job,
-              request,
-              execution,
-              program,
-              writer.layout(),
-              writer.changes(),
-              execution.view(program.target()),
-              services.ids().next());
+      WriteRun run = start(job, request, execution, locking.writer().changes());
       CompletableFuture<Reply> reply = new WriteRequest(run, locking, memory).reply();
       keepLocks = reply.getNow(null) instanceof Reply.Written written && written.staged() != null;
       return reply;
@@ -123,6 +90,34 @@ public final class Writer {
         locking.releaseStep();
       }
     }
+  }
+
+  private WriteRun start(Job job, Request.Write request, Execution execution, Changes changes) {
+    Program.Write<PlannedQuery> program = programOf(execution);
+    Execution.View target;
+    if (request.mode() == Request.Mode.REPLACE) {
+      // The stored rows may not be readable under the target's new definition.
+      execution.loadTablesExcept(program.target());
+      Snapshot empty = changes.only(List.of());
+      target = new Execution.View(empty, empty, false);
+    } else {
+      execution.loadTables();
+      target = execution.view(program.target());
+    }
+    return new WriteRun(
+        services,
+        job,
+        request,
+        execution,
+        program,
+        changes.layout(),
+        changes,
+        target,
+        services.ids().next());
+  }
+
+  private static Program.Write<PlannedQuery> programOf(Execution execution) {
+    return (Program.Write<PlannedQuery>) execution.statement().program();
   }
 
   public Reply lockTable(Job job, Request.LockTable request) {
@@ -165,8 +160,7 @@ public final class Writer {
 
   /** Reads a committed write's answer back from the table's history, where that holds all of it. */
   public Reply recall(Request.Recall request, Execution execution) {
-    Program.Write<PlannedQuery> program =
-        (Program.Write<PlannedQuery>) execution.statement().program();
+    Program.Write<PlannedQuery> program = programOf(execution);
     Relation table = execution.relation(program.target());
     Layout layout = new Layout((Definition.Table) table.definition());
     Map<Long, Row> rows = new LinkedHashMap<>();
@@ -192,7 +186,7 @@ public final class Writer {
           SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
           "the statement was committed, but the rows that it returned were lost");
     }
-    execution.loadTables(-1);
+    execution.loadTables();
     DataSource changed =
         MemorySource.ofRows(types, rows.values().stream().map(Row::values).toList());
     return new Reply.Written(
@@ -214,7 +208,8 @@ public final class Writer {
     OpenTransaction transaction =
         transactions.computeIfAbsent(job.owner(), id -> new OpenTransaction(id, job.caller()));
     Locks.Holder holder = transaction.holderIn(writer);
-    return new Locking(transaction, writer, holder, new Waiting(job, step, holder, deadlocks, catalogWatch));
+    return new Locking(
+        transaction, writer, holder, new Waiting(job, step, holder, deadlocks, catalogWatch));
   }
 
   public void release(EngineProtocol.Release release) {

@@ -18,7 +18,6 @@ import turntable.engineapi.Request;
 import turntable.net.Deadline;
 import turntable.net.RpcException;
 import turntable.sql.SqlException;
-import turntable.sql.SqlState;
 
 /**
  * Has each table's present writer seal a transaction's parts, and submits them as one entry. After
@@ -138,7 +137,8 @@ final class Committing {
     try {
       return switch (exchange.await(never, patience)) {
         case Reply.Sealed(Part part) -> part;
-        case Reply.Again(Reply.Why why) when why == Reply.Why.LOCK_LOST -> throw new LockLostException();
+        case Reply.Again(Reply.Why why) when why == Reply.Why.LOCK_LOST ->
+            throw new LockLostException();
         case Reply.Again _ -> null;
         case Reply other -> throw Exchange.errorOf(other, never);
       };

@@ -132,8 +132,10 @@ final class Exchange {
         Math.clamp(
             elapsedNanos() / 4, MIN_SILENCE_NANOS, Patience.LONGEST_FAULT_IN_ATTEMPT.toNanos());
     // A node that is cut off from the catalog still answers probes, but would only time out.
- boolean expelled = elapsedNanos() < Patience.LONGEST_FAULT_IN_ATTEMPT.toNanos() && !links.nodes().isInFleet(node);
- if (expelled || silentNanos() > allowed) {
+    boolean expelled =
+        elapsedNanos() < Patience.LONGEST_FAULT_IN_ATTEMPT.toNanos()
+            && !links.nodes().isInFleet(node);
+    if (expelled || silentNanos() > allowed) {
       cancel();
       reply.completeExceptionally(
           new RpcException(RpcException.Reason.TIMED_OUT, node.name() + " does not answer"));

@@ -7,10 +7,14 @@ import turntable.sql.SqlException;
  * It had no effect.
  */
 final class LockLostException extends RuntimeException {
-  LockLostException() { super(null, null, false, false); }
+  LockLostException() {
+    super(null, null, false, false);
+  }
 
   SqlException error() {
     return Patience.refusal("could not serialize access due to concurrent update")
-        .with('D', "The table changed writers, and another transaction then wrote a row that this one had locked.");
+        .with(
+            'D',
+            "The table changed writers, and another transaction then wrote a row that this one had locked.");
   }
 }

@@ -1,8 +1,7 @@
 package turntable.proxy.dispatch;
 
-import java.util.EnumMap;
-
 import java.time.Duration;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,8 +28,8 @@ final class Nodes {
 
   private static final Duration RECHECK_WAIT = Duration.ofMillis(250);
 
- /** An outage that no statement has run into for this long counts as over. */
- private static final Duration OUTAGE_GAP = Duration.ofSeconds(1);
+  /** An outage that no statement has run into for this long counts as over. */
+  private static final Duration OUTAGE_GAP = Duration.ofSeconds(1);
 
   /** What this proxy knows of one node. */
   static final class Health {
@@ -56,8 +55,8 @@ final class Nodes {
 
   private record Outage(Deadline tooLong, Deadline over) {}
 
- private final Map<Engine, Outage> outages = new EnumMap<>(Engine.class);
- private final Transport transport;
+  private final Map<Engine, Outage> outages = new EnumMap<>(Engine.class);
+  private final Transport transport;
   private final Catalog catalog;
   private final Map<Address, Health> health = new ConcurrentHashMap<>();
   private final Set<Member> suspects = ConcurrentHashMap.newKeySet();
@@ -76,20 +75,26 @@ final class Nodes {
     return health.computeIfAbsent(node.address(), _ -> new Health());
   }
 
-  boolean isInFleet(Member node) { return catalog.fleet().members().contains(node); }
+  boolean isInFleet(Member node) {
+    return catalog.fleet().members().contains(node);
+  }
 
- /**
-  * Call it each time that an engine turns out to have no usable node. Once an outage has outlasted a
-  * statement's patience, statements fail at once, or their waits would add up behind each other's locks.
-  */
- synchronized boolean outageIsLong(Engine engine) {
-   Outage known = outages.get(engine);
-   Deadline tooLong = known == null || known.over().passed() ? Deadline.after(Patience.ALLOWANCE) : known.tooLong();
-   outages.put(engine, new Outage(tooLong, Deadline.after(OUTAGE_GAP)));
-   return tooLong.passed();
- }
+  /**
+   * Call it each time that an engine turns out to have no usable node. Once an outage has outlasted
+   * a statement's patience, statements fail at once, or their waits would add up behind each
+   * other's locks.
+   */
+  synchronized boolean outageIsLong(Engine engine) {
+    Outage known = outages.get(engine);
+    Deadline tooLong =
+        known == null || known.over().passed()
+            ? Deadline.after(Patience.ALLOWANCE)
+            : known.tooLong();
+    outages.put(engine, new Outage(tooLong, Deadline.after(OUTAGE_GAP)));
+    return tooLong.passed();
+  }
 
- List<Member> all(Engine engine) {
+  List<Member> all(Engine engine) {
     return catalog
         .fleet()
         .withRole(engine == Engine.A ? Member.Role.ENGINE_A : Member.Role.ENGINE_B);

@@ -79,8 +79,10 @@ final class Writing {
     Member node = engine == null ? null : links.nodes().writer(engine, table.id());
     if (engine == null || node == null) {
       String trouble = "no node of engine " + target.head().route().engine() + " is available";
- if (engine != null && links.nodes().outageIsLong(engine)) { throw Patience.refusal(trouble); }
- retry(trouble);
+      if (engine != null && links.nodes().outageIsLong(engine)) {
+        throw Patience.refusal(trouble);
+      }
+      retry(trouble);
       return null;
     }
     Shipment shipment =

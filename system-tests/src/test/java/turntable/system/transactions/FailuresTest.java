@@ -166,7 +166,8 @@ class FailuresTest {
     assertThat(forced.join()).isEqualTo("2");
   }
 
-  @Test void aWaitForALockEndsWhenTheCatalogIsLost() {
+  @Test
+  void aWaitForALockEndsWhenTheCatalogIsLost() {
     one.must("BEGIN", "UPDATE t SET v = 1 WHERE id = 1");
     Tap.Trap sent = tap("proxy-2").holdRequest(requestOf(Request.Write.class));
     CompletableFuture<String> waiting = two.start("UPDATE t SET v = 2 WHERE id = 1");
@@ -174,12 +175,17 @@ class FailuresTest {
     sent.open();
     CATALOG.forEach(cluster::stop);
     String answer = waiting.join();
-    CATALOG.stream().map(node -> CompletableFuture.runAsync(() -> cluster.start(node), Thread::startVirtualThread)).toList().forEach(CompletableFuture::join);
+    CATALOG.stream()
+        .map(node ->
+            CompletableFuture.runAsync(() -> cluster.start(node), Thread::startVirtualThread))
+        .toList()
+        .forEach(CompletableFuture::join);
     assertThat(answer).isEqualTo("error 40001");
     assertThat(one.must("COMMIT", "SELECT v FROM t WHERE id = 1")).isEqualTo("1");
   }
 
-  @Test void aDeadProxyLosesItsLocks() {
+  @Test
+  void aDeadProxyLosesItsLocks() {
     one.must("BEGIN", "UPDATE t SET v = 1 WHERE id = 1");
     CompletableFuture<String> waiting =
         two.start("UPDATE t SET v = v + 2 WHERE id = 1 RETURNING v");
