@@ -151,8 +151,7 @@ final class ComparisonBinder {
             comparison == Comparison.LESS || comparison == Comparison.LESS_OR_EQUAL
                 ? Comparison.LESS
                 : Comparison.GREATER;
-        binding.descend(left.size());
-        binding.ascend(left.size());
+        binding.requireRoomFor(left.size());
         Expr rest = same.apply(left.size() - 1);
         for (int i = left.size() - 2; i >= 0; i--) {
           // The first pair that is not equal decides, even when it holds a NULL.

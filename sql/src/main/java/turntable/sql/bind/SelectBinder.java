@@ -64,8 +64,7 @@ final class SelectBinder {
     if (groupFilter != null) {
       plan = new Plan.Filter(plan, groupFilter);
     }
-    scope.binding().descend(windows.size());
-    scope.binding().ascend(windows.size());
+    scope.binding().requireRoomFor(windows.size());
     for (Plan.Window window : windows) {
       plan = new Plan.Window(plan, window.partition(), window.order(), window.calls());
     }

@@ -164,8 +164,7 @@ final class SetFunctions {
     if (sources.size() == 1) {
       return ordinality ? numbered(sources.getFirst(), binding) : sources.getFirst();
     }
-    binding.descend(sources.size());
-    binding.ascend(sources.size());
+    binding.requireRoomFor(sources.size());
     Plan joined = numbered(sources.getFirst(), binding);
     Expr number = new Expr.Reference(joined.output().getLast());
     for (Plan source : sources.subList(1, sources.size())) {
