@@ -77,13 +77,16 @@ public interface Bound {
     };
   }
 
+  /** Unites halves, as adding one bound at a time would sort a long list again for each. */
   static Bound anyOf(List<Bound> bounds) {
+    if (bounds.size() <= 1) {
+      return bounds.isEmpty() ? (_, field) -> field.oneOf(List.of()) : bounds.getFirst();
+    }
+    Bound first = anyOf(bounds.subList(0, bounds.size() / 2));
+    Bound second = anyOf(bounds.subList(bounds.size() / 2, bounds.size()));
     return (run, field) -> {
-      Restriction any = field.oneOf(List.of());
-      for (int i = 0; i < bounds.size() && any != null; i++) {
-        any = field.union(any, bounds.get(i).resolve(run, field));
-      }
-      return any;
+      Restriction left = first.resolve(run, field);
+      return left == null ? null : field.union(left, second.resolve(run, field));
     };
   }
 }

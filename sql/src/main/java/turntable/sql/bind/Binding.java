@@ -225,9 +225,9 @@ final class Binding {
 
   /** Checks the depth of a chain that is built in a loop. */
   void requireRoomFor(int levels) {
- descend(levels);
- ascend(levels);
- }
+    descend(levels);
+    ascend(levels);
+  }
 
   void ascend(int levels) {
     depth -= levels;

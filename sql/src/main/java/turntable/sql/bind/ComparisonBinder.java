@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -20,6 +21,7 @@ import turntable.sql.function.ScalarFunction;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Expr.Comparison;
 import turntable.sql.plan.Exprs;
+import turntable.sql.plan.Plan;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.Expression.Between;
 import turntable.sql.syntax.Expression.In;
@@ -40,6 +42,9 @@ final class ComparisonBinder {
       EnumSet.of(TypeKind.INT2, TypeKind.INT4, TypeKind.INT8);
   private static final Set<TypeKind> TEXTS =
       EnumSet.of(TypeKind.TEXT, TypeKind.VARCHAR, TypeKind.NAME);
+
+  /** From this many rows on, a join is cheaper than comparing with each. */
+  private static final int LONG_ROW_LIST = 16;
 
   private ComparisonBinder() {}
 
@@ -232,9 +237,11 @@ final class ComparisonBinder {
 
   static Expr in(In in, Scope scope) {
     Expr list =
-        in.candidates().size() == 1 || in.value() instanceof RowOf
+        in.candidates().size() == 1
             ? null
-            : list(scope.bind(in.value()), scope.bind(in.candidates()), scope);
+            : in.value() instanceof RowOf row
+                ? rowList(row, in.candidates(), scope)
+                : list(scope.bind(in.value()), scope.bind(in.candidates()), scope);
     if (list != null) {
       return negatedIf(in.negated(), list);
     }
@@ -244,6 +251,64 @@ final class ComparisonBinder {
             in.candidates().stream()
                 .map(candidate -> compare(Comparison.EQUAL, in.value(), candidate, scope))
                 .toList()));
+  }
+
+  /**
+   * Many rows of constants, as a table to join with; null unless each field is compared at one type
+   * throughout.
+   */
+  private static @Nullable Expr rowList(RowOf row, List<Expression> candidates, Scope scope) {
+    if (candidates.size() < LONG_ROW_LIST) {
+      return null;
+    }
+    Binding binding = scope.binding();
+    List<Expr> values = fields(row, scope).stream().map(Supplier::get).toList();
+    List<List<Expr>> rows = new ArrayList<>();
+    Set<List<SqlType>> types = new HashSet<>();
+    for (Expression candidate : candidates) {
+      List<Expr> fields = candidate instanceof RowOf other ? scope.bind(other.fields()) : List.of();
+      if (fields.isEmpty()
+          || fields.size() != values.size()
+          || !fields.stream()
+              .allMatch(
+                  field -> Exprs.freeColumns(field).isEmpty() && !binding.isVolatile(field))) {
+        return null;
+      }
+      types.add(
+          IntStream.range(0, values.size())
+              .mapToObj(i ->
+                  widest(meetingType(Comparison.EQUAL, values.get(i).type(), fields.get(i).type())))
+              .toList());
+      rows.add(fields);
+    }
+    if (types.size() > 1 || values.stream().anyMatch(Coercions::isUntyped)) {
+      return null;
+    }
+    List<SqlType> columns = types.iterator().next();
+    for (List<Expr> fields : rows) {
+      for (int i = 0; i < fields.size(); i++) {
+        Expr compared =
+            operand(
+                binding,
+                fields.get(i),
+                meetingType(Comparison.EQUAL, values.get(i).type(), fields.get(i).type()));
+        fields.set(i, Coercions.exact(binding, compared, columns.get(i)));
+      }
+    }
+    Plan table =
+        new Plan.Values(
+            rows, columns.stream().map(type -> binding.column("candidate", type)).toList());
+    return new Expr.CompareSubquery(
+        Comparison.EQUAL,
+        false,
+        IntStream.range(0, values.size())
+            .mapToObj(i -> operand(binding, values.get(i), columns.get(i)))
+            .toList(),
+        table);
+  }
+
+  private static SqlType widest(SqlType type) {
+    return INTEGERS.contains(type.kind()) && !type.array() ? SqlType.INT8 : type;
   }
 
   /** Null where PostgreSQL compares the candidates one by one, each at a type of its own. */
