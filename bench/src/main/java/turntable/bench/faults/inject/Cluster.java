@@ -20,6 +20,7 @@ import turntable.bench.client.Endpoint;
 /** A new local cluster, handled as an operator would: through the turntable command and signals. */
 public final class Cluster implements AutoCloseable {
   private static final int COMMAND_MINUTES = 4;
+  private static final int STOP_SECONDS = 30;
   private static final Pattern EXPORT = Pattern.compile("export (\\w+)='(.*)'");
 
   record Result(boolean succeeded, String output) {
@@ -128,8 +129,11 @@ public final class Cluster implements AutoCloseable {
   void end(List<Site> nodes, String signal) throws IOException {
     nodes.forEach(site -> relays.shut(site.advertised()));
     signal(signal, pids(nodes));
-    for (Site site : nodes) {
-      turntable("node", "stop", site.name()).checked();
+    long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(STOP_SECONDS);
+    for (refresh(); !pids(nodes).isEmpty(); refresh()) {
+      if (System.nanoTime() - deadline > 0) {
+        throw new IllegalStateException("SIG" + signal + " did not stop " + nodes);
+      }
     }
   }
 
