@@ -21,7 +21,7 @@ public interface Dispatcher extends Runner {
    */
   void flip(long[] tableIds, Engine to, boolean force);
 
-  /** Has each table's writer on {@code engine} load it. Failures are ignored. */
+  /** Has each table's writer on {@code engine} load it, and waits briefly. Failures are ignored. */
   void warm(List<Relation> tables, Engine engine);
 
   /** For EXPLAIN: runs nothing. */

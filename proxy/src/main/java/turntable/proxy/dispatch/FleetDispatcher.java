@@ -20,6 +20,7 @@ import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableHead;
 import turntable.catalog.api.TableLog;
 import turntable.engineapi.EngineProtocol;
+import turntable.engineapi.Futures;
 import turntable.engineapi.Request;
 import turntable.net.Address;
 import turntable.net.Deadline;
@@ -34,6 +35,9 @@ import turntable.sql.schema.Relation;
  */
 public final class FleetDispatcher implements Dispatcher {
   private static final Duration COUNT_WAIT = Duration.ofSeconds(2);
+
+  /** Warming only saves time, so a silent node must not hold a flip up. The loading goes on. */
+  private static final Duration WARM_WAIT = Duration.ofMillis(500);
 
   private final Links links;
 
@@ -126,17 +130,18 @@ public final class FleetDispatcher implements Dispatcher {
         byWriter.computeIfAbsent(writer, _ -> new ArrayList<>()).add(table);
       }
     }
-    byWriter.entrySet().stream()
-        .map(each ->
-            links
-                .transport()
-                .call(
-                    each.getKey().address(),
-                    EngineProtocol.WARM,
-                    new EngineProtocol.Warm(position, each.getValue()),
-                    patience.deadline()))
-        .toList()
-        .forEach(reply -> reply.exceptionally(_ -> Method.NOTHING).join());
+    CompletableFuture<?>[] replies =
+        byWriter.entrySet().stream()
+            .map(each ->
+                links
+                    .transport()
+                    .call(
+                        each.getKey().address(),
+                        EngineProtocol.WARM,
+                        new EngineProtocol.Warm(position, each.getValue()),
+                        patience.deadline()))
+            .toArray(CompletableFuture[]::new);
+    Futures.awaitFor(CompletableFuture.allOf(replies), WARM_WAIT.toNanos());
   }
 
   @Override

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import turntable.catalog.CatalogClient;
 import turntable.catalog.api.Outcome;
+import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.net.Deadline;
@@ -86,6 +87,16 @@ class FailuresTest {
   private void restartEngineA() {
     ENGINE_A.forEach(cluster::stop);
     ENGINE_A.forEach(cluster::start);
+  }
+
+  @Test
+  void aFlipDoesNotWaitForANewOwnerThatIsSilent() {
+    Tap.Trap silent = tap("proxy-1").holdRequest(EngineProtocol.Warm.class::isInstance);
+    CompletableFuture<String> flip = one.start("ALTER TABLE t SET ENGINE b");
+    silent.awaitSprung();
+    assertThat(flip).succeedsWithin(Duration.ofSeconds(30));
+    assertThat(history()).contains("route");
+    silent.open();
   }
 
   @Test
