@@ -27,13 +27,18 @@ public final class ControlProtocol {
    * What a proxy has seen since its last report. {@code builds} is what its checks run under now.
    */
   public record Observations(
-      long builds, List<KnownShape> shapes, List<Use> uses, Traffic traffic, long verdictsSeen) {}
+      long builds,
+      List<KnownShape> shapes,
+      List<Use> uses,
+      Traffic traffic,
+      long rehearsed,
+      long verdictsSeen) {}
 
   /** A shape was sent for these tables together. */
   public record Use(long shape, long[] tableIds) {}
 
   /** The shapes that have passed under the proxy's builds since {@code verdictsSeen}. */
-  public record Verdicts(long verdictsSeen, long[] passed) {}
+  public record Verdicts(long verdictsSeen, long[] passed, boolean rehearse) {}
 
   /** The time that checks took is counted apart. */
   public record Traffic(

@@ -40,11 +40,12 @@ public final class ControllerNode implements AutoCloseable {
     entries = new EntryCache(catalog);
     archive = new ShapeArchive(store, registry, entries::refresh);
     TrafficWindow traffic = new TrafficWindow();
+    Stage stage = new Stage(traffic);
     transport.serveBlocking(
         ControlProtocol.OBSERVE,
         seen -> {
           traffic.add(seen.traffic());
-          return registry.observe(seen);
+          return registry.observe(seen, stage.report(seen.rehearsed()));
         });
     transport.serveBlocking(ControlProtocol.TRAFFIC, _ -> traffic.recent());
     transport.serveBlocking(ControlProtocol.READINESS, this::readiness);
@@ -56,6 +57,7 @@ public final class ControllerNode implements AutoCloseable {
             new RecordWriter(catalog, new IdSource(catalog)),
             new Warmer(transport, catalog),
             traffic,
+            stage,
             this::survey);
     every(Duration.ofMillis(100), "migration", migrator::runIfAsked);
     every(Duration.ofSeconds(30), "saving shapes", archive::saveIfChanged);

@@ -42,6 +42,7 @@ final class Migrator {
   private final RecordWriter writer;
   private final Warmer warmer;
   private final TrafficWindow traffic;
+  private final Stage stage;
   private final Function<Set<Long>, Survey> surveyor;
 
   Migrator(
@@ -50,12 +51,14 @@ final class Migrator {
       RecordWriter writer,
       Warmer warmer,
       TrafficWindow traffic,
+      Stage stage,
       Function<Set<Long>, Survey> surveyor) {
     this.catalog = catalog;
     this.entries = entries;
     this.writer = writer;
     this.warmer = warmer;
     this.traffic = traffic;
+    this.stage = stage;
     this.surveyor = surveyor;
   }
 
@@ -86,9 +89,15 @@ final class Migrator {
             .toList();
     Survey survey = to == Engine.B ? surveyor.apply(Set.copyOf(elsewhere)) : Survey.EMPTY;
     Set<Long> held = survey.held();
+    long rehearsed = to == Engine.B ? stage.rehearse(elsewhere.size()) : 0;
     String evidence =
         to == Engine.B
-            ? survey.shapes() + " known shapes checked; " + held.size() + " tables held back"
+            ? survey.shapes()
+                + " known shapes checked; "
+                + rehearsed
+                + " statements tried on B; "
+                + held.size()
+                + " tables held back"
             : "engine A runs every statement";
     EngineTraffic before = traffic.recent().a();
     long startedAt = System.currentTimeMillis();

@@ -39,7 +39,7 @@ final class ShapeRegistry {
   private long builds;
   private long changes;
 
-  synchronized Verdicts observe(Observations seen) {
+  synchronized Verdicts observe(Observations seen, boolean rehearse) {
     builds = seen.builds();
     seen.shapes().forEach(this::put);
     seen.uses().forEach(use -> addUse(use.shape(), use.tableIds()));
@@ -49,7 +49,8 @@ final class ShapeRegistry {
         recentPasses.tailMap(seen.verdictsSeen(), false).values().stream()
             .filter(shape -> shape.checkedUnder() == builds)
             .mapToLong(KnownShape::key)
-            .toArray());
+            .toArray(),
+        rehearse);
   }
 
   synchronized void put(KnownShape reported) {

@@ -24,11 +24,14 @@ final class ControllerLink {
   private final Catalog catalog;
   private final Shapes shapes;
   private final Meter meter;
+  private final Rehearsal rehearsal;
   private final Set<Watch> untoldShapes = new HashSet<>();
   private final List<Use> untoldUses = new ArrayList<>();
   private long verdictsSeen;
 
-  ControllerLink(Transport transport, Catalog catalog, Shapes shapes, Meter meter) {
+  ControllerLink(
+      Transport transport, Catalog catalog, Shapes shapes, Meter meter, Rehearsal rehearsal) {
+    this.rehearsal = rehearsal;
     this.transport = transport;
     this.catalog = catalog;
     this.shapes = shapes;
@@ -50,6 +53,7 @@ final class ControllerLink {
             untoldShapes.stream().map(watch -> watch.known).toList(),
             untoldUses,
             traffic,
+            meter.takeRehearsals(),
             verdictsSeen);
     Verdicts verdicts =
         Transport.await(
@@ -58,6 +62,7 @@ final class ControllerLink {
                 ControlProtocol.OBSERVE,
                 seen,
                 Deadline.after(MAX_WAIT)));
+    rehearsal.ask(verdicts.rehearse());
     untoldShapes.clear();
     untoldUses.clear();
     verdictsSeen = verdicts.verdictsSeen();

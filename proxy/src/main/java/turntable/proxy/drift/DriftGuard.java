@@ -47,6 +47,7 @@ public final class DriftGuard implements AutoCloseable {
   private final WitnessCheck witnesses;
   private final Shadow shadow;
   private final Sampler sampler;
+  private final Rehearsal rehearsal;
   private final ScheduledExecutorService timers =
       Executors.newScheduledThreadPool(3, Thread.ofPlatform().daemon().name("drift-", 1).factory());
 
@@ -64,7 +65,8 @@ public final class DriftGuard implements AutoCloseable {
     witnesses = new WitnessCheck(transport, catalog, shapes, findings);
     shadow = new Shadow(dispatcher, findings);
     sampler = new Sampler(shadow, meter);
-    ControllerLink link = new ControllerLink(transport, catalog, shapes, meter);
+    rehearsal = new Rehearsal(dispatcher, meter);
+    ControllerLink link = new ControllerLink(transport, catalog, shapes, meter, rehearsal);
     transport.serveBlocking(ControlProtocol.CHECK, shape -> check(shape, rebind));
     every(250, () -> link.exchange(witnesses.builds()));
     every(10, this::checkAhead);
@@ -180,6 +182,9 @@ public final class DriftGuard implements AutoCloseable {
       meter.ran(result.engine(), (now - start) / 1_000);
       if (committedSchema) {
         sampler.offer(watch, statement, invocation, point, now, (now - start) / 1_000);
+      }
+      if (committedSchema && result.engine() == Engine.A) {
+        rehearsal.offer(statement, invocation, point, (now - start) / 1_000);
       }
       return result;
     } catch (SqlException e) {

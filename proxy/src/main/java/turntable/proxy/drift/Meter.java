@@ -28,6 +28,7 @@ final class Meter {
           .toArray(LongAdder[][]::new);
   private final AtomicLongArray faults = new AtomicLongArray(Engine.values().length);
   private final LongAdder engineMicros = new LongAdder();
+  private final LongAdder rehearsals = new LongAdder();
   private final AtomicLong checks = new AtomicLong();
   private final AtomicLong checkMicros = new AtomicLong();
   private long reportedEngineMicros;
@@ -50,6 +51,14 @@ final class Meter {
       faults.incrementAndGet(engine.ordinal());
       ran(engine, 0);
     }
+  }
+
+  void rehearsed() {
+    rehearsals.increment();
+  }
+
+  long takeRehearsals() {
+    return rehearsals.sumThenReset();
   }
 
   void sampled(long micros) {

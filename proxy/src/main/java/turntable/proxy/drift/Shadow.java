@@ -68,17 +68,21 @@ final class Shadow {
     return difference.isEmpty();
   }
 
+  /** The client's run, forced to one engine and beyond the reach of the client's cancel. */
+  static Invocation on(Engine engine, Invocation client, List<Boolean> binary) {
+    return new Invocation(
+        client.parameters(),
+        binary,
+        client.zone(),
+        client.transactionTime(),
+        client.statementTime(),
+        engine,
+        new Cancellation(),
+        null);
+  }
+
   private Answer answer(Engine engine, Statement statement, Invocation client, ReadPoint point) {
-    Invocation invocation =
-        new Invocation(
-            client.parameters(),
-            List.of(),
-            client.zone(),
-            client.transactionTime(),
-            client.statementTime(),
-            engine,
-            new Cancellation(),
-            null);
+    Invocation invocation = on(engine, client, List.of());
     List<List<String>> rows = new ArrayList<>();
     try (Result result = dispatcher.dryRun(statement, invocation, point)) {
       for (Result.Chunk chunk = result.next(); chunk != null; chunk = result.next()) {

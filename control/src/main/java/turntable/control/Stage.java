@@ -1,0 +1,60 @@
+package turntable.control;
+
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import turntable.controlapi.ControlProtocol;
+import turntable.net.Deadline;
+
+/**
+ * Has the proxies rehearse on an idle engine B before tables move to it. A way back to A is wanted
+ * in a hurry, and has none.
+ */
+final class Stage {
+  /** About what the compiler needs before it optimises a statement's path. */
+  private static final long ENOUGH_STATEMENTS = 30_000;
+
+  private static final Duration MAX_TIME = Duration.ofSeconds(15);
+
+  /** Traffic that is this light warms nothing, and an engine with more is warm already. */
+  private static final long FEW_STATEMENTS = 100L * ControlProtocol.TRAFFIC_WINDOW_SECONDS;
+
+  /** A small move is over before a rehearsal would be. */
+  private static final int FEW_TABLES = 1_000;
+
+  private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private final TrafficWindow traffic;
+  private final AtomicLong rehearsed = new AtomicLong();
+  private volatile boolean rehearsing;
+
+  Stage(TrafficWindow traffic) {
+    this.traffic = traffic;
+  }
+
+  /** Takes a proxy's count, and tells it whether to rehearse. */
+  boolean report(long statements) {
+    rehearsed.addAndGet(statements);
+    return rehearsing;
+  }
+
+  /** Returns how many statements were tried. */
+  long rehearse(int tables) {
+    ControlProtocol.Traffic now = traffic.recent();
+
+    if (tables < FEW_TABLES
+        || now.a().statements() < FEW_STATEMENTS
+        || now.b().statements() >= FEW_STATEMENTS) {
+      return 0;
+    }
+    rehearsed.set(0);
+    rehearsing = true;
+    for (Deadline end = Deadline.after(MAX_TIME);
+        rehearsed.get() < ENOUGH_STATEMENTS && !end.passed(); ) {
+      LockSupport.parkNanos(POLL_NANOS);
+    }
+    rehearsing = false;
+    return rehearsed.get();
+  }
+}

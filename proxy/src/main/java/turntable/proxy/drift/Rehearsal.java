@@ -1,0 +1,76 @@
+package turntable.proxy.drift;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Engine;
+import turntable.catalog.api.ReadPoint;
+import turntable.net.Deadline;
+import turntable.net.RpcException;
+import turntable.proxy.dispatch.Dispatcher;
+import turntable.proxy.dispatch.Invocation;
+import turntable.proxy.dispatch.Result;
+import turntable.proxy.dispatch.StalePlanException;
+import turntable.proxy.dispatch.Statement;
+import turntable.sql.SqlException;
+
+/**
+ * Before a migration's first wave, repeats some statements on engine B and drops the answers. B
+ * then meets its first clients with its code compiled and the busiest tables and plans cached.
+ */
+final class Rehearsal {
+  /** So few at once that a fleet near its limit is not pushed over it. */
+  private static final int MAX_AT_ONCE =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
+
+  /** The request lapses unless the controller keeps making it. */
+  private static final Duration LAPSE = Duration.ofSeconds(1);
+
+  private static final long MAX_MICROS = 50_000;
+
+  private final Dispatcher dispatcher;
+  private final Meter meter;
+  private final Semaphore places = new Semaphore(MAX_AT_ONCE);
+  private volatile @Nullable Deadline askedUntil;
+
+  Rehearsal(Dispatcher dispatcher, Meter meter) {
+    this.dispatcher = dispatcher;
+    this.meter = meter;
+  }
+
+  void ask(boolean wanted) {
+    askedUntil = wanted ? Deadline.after(LAPSE) : null;
+  }
+
+  /** Offers a statement that has just taken {@code micros} on engine A. */
+  void offer(Statement statement, Invocation invocation, ReadPoint point, long micros) {
+    Deadline until = askedUntil;
+    if (until != null
+        && micros < MAX_MICROS
+        && !until.passed()
+        && Shadow.repeatable(statement, invocation, point)
+        && places.tryAcquire()) {
+      Thread.startVirtualThread(() ->
+          repeat(
+              statement,
+              Shadow.on(
+                  Engine.B,
+                  invocation,
+                  Targets.of(statement).isPresent() ? List.of() : invocation.binary()),
+              point));
+    }
+  }
+
+  private void repeat(Statement statement, Invocation invocation, ReadPoint point) {
+    try (Result _ = dispatcher.dryRun(statement, invocation, point)) {
+      meter.rehearsed();
+    } catch (SqlException e) {
+      meter.failed(Engine.B, e);
+    } catch (RpcException | StalePlanException _) {
+      // No client waits for it.
+    } finally {
+      places.release();
+    }
+  }
+}
