@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -36,6 +37,12 @@ final class JoinBlock {
 
   /** Some leaves, joined, and the ids of all their columns. */
   private record Part(Planned planned, BitSet columns) {}
+
+  private record Pairing(JoinChoice choice, boolean connected, double rows) {}
+
+  /** How two parts would join, which stays true while others are joined. */
+  private final IdentityHashMap<Part, IdentityHashMap<Part, Pairing>> pairings =
+      new IdentityHashMap<>();
 
   JoinBlock(NodePlanner planner, Plan.Join join, Demand demand) {
     this.planner = planner;
@@ -214,11 +221,8 @@ final class JoinBlock {
     List<Candidate> candidates = new ArrayList<>();
     for (int i = 0; i < parts.size(); i++) {
       for (int j = i + 1; j < parts.size(); j++) {
-        List<Expr> between = termsBetween(parts.get(i), parts.get(j));
-        JoinChoice choice =
-            new JoinChoice(
-                planner, JoinMode.INNER, parts.get(i).planned, parts.get(j).planned, between);
-        candidates.add(new Candidate(i, j, choice, !between.isEmpty(), choice.rows()));
+        Pairing pairing = pairing(parts.get(i), parts.get(j));
+        candidates.add(new Candidate(i, j, pairing.choice, pairing.connected, pairing.rows));
       }
     }
     Candidate best =
@@ -232,6 +236,19 @@ final class JoinBlock {
     BitSet joined = union(parts.get(best.left), parts.remove(best.right));
     terms.removeIf(term -> isWithin(term, joined));
     parts.set(best.left, new Part(best.choice.plan(stillRead(needed, joined)), joined));
+  }
+
+  private Pairing pairing(Part left, Part right) {
+    return pairings
+        .computeIfAbsent(left, _ -> new IdentityHashMap<>())
+        .computeIfAbsent(
+            right,
+            _ -> {
+              List<Expr> between = termsBetween(left, right);
+              JoinChoice choice =
+                  new JoinChoice(planner, JoinMode.INNER, left.planned, right.planned, between);
+              return new Pairing(choice, !between.isEmpty(), choice.rows());
+            });
   }
 
   private static BitSet union(Part left, Part right) {
