@@ -16,7 +16,7 @@ class AdmissionTest {
 
   @Test
   void aBurstWaitsItsTurn() {
-    Admission admission = new Admission(new Admission.Limits(1, LONG, LONG, LONG));
+    Admission admission = new Admission(new Admission.Limits(1, 0, LONG, LONG, LONG));
     admission.enter(Deadline.after(LONG));
     CompletableFuture<Void> second =
         CompletableFuture.runAsync(() -> admission.enter(Deadline.after(LONG)));
@@ -28,7 +28,7 @@ class AdmissionTest {
   @Test
   void aStandingQueueIsRefusedButAFreePlaceIsStillGiven() {
     Admission admission =
-        new Admission(new Admission.Limits(1, Duration.ZERO, Duration.ofMillis(5), LONG));
+        new Admission(new Admission.Limits(1, 0, Duration.ZERO, Duration.ofMillis(5), LONG));
     admission.enter(Deadline.after(LONG));
     assertThatThrownBy(() -> admission.enter(Deadline.after(LONG)))
         .isInstanceOfSatisfying(
