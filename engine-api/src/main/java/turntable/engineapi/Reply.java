@@ -48,6 +48,8 @@ public sealed interface Reply {
      * had locked.
      */
     LOCK_LOST,
+    /** To a write: it can run only if the transaction first locks the whole table. */
+    TOO_MANY_LOCKS,
     /** The catalog or the blob store did not answer. */
     UNAVAILABLE
   }

@@ -39,10 +39,6 @@ final class LockedRows {
       return row;
     }
 
-    boolean written() {
-      return written;
-    }
-
     private void put(@Nullable Row changed) {
       row = changed;
       written = true;

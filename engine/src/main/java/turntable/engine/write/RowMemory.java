@@ -23,19 +23,17 @@ final class RowMemory {
     private long used;
     private long taken;
 
-    void add(long rows, long bytes) {
+    /** Returns false if there is no room for these too. */
+    boolean add(long rows, long bytes) {
       used += bytes + rows * ROW_OVERHEAD_BYTES;
       long more = used - FREE_BYTES - taken;
-      if (more > 0) {
-        taken += more;
-        if (available.addAndGet(-more) < 0) {
-          throw new SqlException(
-                  SqlState.OUT_OF_MEMORY,
-                  "out of memory: too many rows for a statement that locks each of them")
-              .with(
-                  'H',
-                  "Split the statement, or do without RETURNING, ON CONFLICT and changes to key columns.");
-        }
+      taken += Math.max(0, more);
+      return more <= 0 || available.addAndGet(-more) >= 0;
+    }
+
+    void require(long rows, long bytes) {
+      if (!add(rows, bytes)) {
+        throw exhausted();
       }
     }
 
@@ -44,6 +42,14 @@ final class RowMemory {
       if (taken > 0) {
         available.addAndGet(taken);
       }
+      used = 0;
+      taken = 0;
     }
+  }
+
+  static SqlException exhausted() {
+    return new SqlException(
+            SqlState.OUT_OF_MEMORY, "out of memory: the statement locks or returns too many rows")
+        .with('H', "Split it into smaller ones.");
   }
 }

@@ -56,8 +56,7 @@ final class RowWrite {
       } else if (done.add(proposal.id())) {
         modify(proposal);
       } else if (merges) {
-        throw affectedTwice(
-            "MERGE", "Ensure that not more than one source row matches any one target row.");
+        throw mergedTwice();
       } else if (run.locksOnly()) {
         changed.add(proposal.changed());
       }
@@ -204,12 +203,11 @@ final class RowWrite {
   }
 
   private void updateOnConflict(PlannedQuery query, RowKey key, Proposal proposed) {
-    LockedRows.Slot slot = rows.take(key);
-    Row stored = slot.row();
+    Row stored = rows.take(key).row();
     if (stored == null) {
       throw AgainException.overtaken();
     }
-    if (slot.written()) {
+    if (stored.stamp() == run.stamp()) {
       throw affectedTwice(
           "ON CONFLICT DO UPDATE",
           "Ensure that no rows proposed for insertion within the same command have duplicate constrained values.");
@@ -219,6 +217,11 @@ final class RowWrite {
       Constraints.check(run, List.of(update));
       modify(update);
     }
+  }
+
+  static SqlException mergedTwice() {
+    return affectedTwice(
+        "MERGE", "Ensure that not more than one source row matches any one target row.");
   }
 
   private static SqlException affectedTwice(String command, String hint) {

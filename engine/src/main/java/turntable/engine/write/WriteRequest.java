@@ -13,23 +13,25 @@ import turntable.catalog.api.Outcome;
 import turntable.catalog.api.Part;
 import turntable.catalog.api.TableHead;
 import turntable.engine.run.AgainException;
-import turntable.engine.run.PlannedQuery;
 import turntable.engineapi.Draft;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Reply;
+import turntable.engineapi.Request;
 import turntable.engineapi.StagedPart;
 import turntable.engineapi.Values;
 import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.BatchStream;
 import turntable.kernel.vector.Batches;
 import turntable.sql.SqlException;
-import turntable.sql.plan.Source;
 import turntable.table.Change;
 
 /** Takes one write from its request to its reply, by the way that suits its size. */
 final class WriteRequest {
   /** A write of more rows takes no row locks, if it can do without. */
-  private static final int MAX_LOCKED_ROWS = 4_096;
+  private static final int MAX_SHORT_ROWS = 4_096;
+
+  /** A write that cannot, and has more rows than this, asks for a lock on the table. */
+  private static final int MAX_ROW_LOCKS = 500_000;
 
   /**
    * Work that took longer is worth saving at the proxy, and the route that it came with may be out
@@ -65,7 +67,7 @@ final class WriteRequest {
       case null -> compute(BulkDraft.suits(run.program()));
       case Draft.Proposals proposals -> {
         List<@Nullable Object[]> rows = Values.decodeRows(proposals.rows());
-        memory.add(rows.size(), proposals.rows().length);
+        memory.require(rows.size(), proposals.rows().length);
         yield apply(rows);
       }
       case Draft.Bulk bulk ->
@@ -76,18 +78,31 @@ final class WriteRequest {
   }
 
   private CompletableFuture<Reply> compute(boolean mayStream) {
+    // Under REPEATABLE READ, a table lock would show rows newer than the snapshot.
+    boolean mayChunk =
+        ChunkedWrite.suits(run.program()) && run.request().mode() != Request.Mode.REPEATABLE_READ;
     List<Batch> batches = new ArrayList<>();
     try (BatchStream stream = run.open()) {
       long rows = 0;
       for (Batch batch = stream.next(); batch != null; batch = stream.next()) {
         batches.add(batch);
         rows += batch.size();
-        if (mayStream && rows > MAX_LOCKED_ROWS) {
+        boolean fits = memory.add(batch.size(), Batches.bytes(batch));
+        if (mayStream && (!fits || rows > MAX_SHORT_ROWS)) {
           return now(stream(batches, stream));
         }
-        memory.add(batch.size(), Batches.bytes(batch));
+        if (mayChunk && locking == null && (!fits || rows > ChunkedWrite.CHUNK_ROWS)) {
+          return now(inChunks(batches, stream));
+        }
+        if (mayChunk && (!fits || rows > MAX_ROW_LOCKS)) {
+          throw new AgainException(Reply.Why.TOO_MANY_LOCKS);
+        }
+        if (!fits) {
+          throw RowMemory.exhausted();
+        }
       }
     } catch (BulkDraft.KeysChange _) {
+      memory.close();
       return compute(false);
     }
     List<@Nullable Object[]> rows = Batches.rows(Batches.stream(batches));
@@ -107,6 +122,7 @@ final class WriteRequest {
   }
 
   private Reply stream(List<Batch> first, BatchStream rest) {
+    memory.close();
     try (BulkDraft draft = new BulkDraft(run)) {
       first.forEach(draft::add);
       for (Batch batch = rest.next(); batch != null; batch = rest.next()) {
@@ -127,13 +143,23 @@ final class WriteRequest {
     }
   }
 
+  private Reply inChunks(List<Batch> first, BatchStream rest) {
+    memory.close();
+    ChunkedWrite write = new ChunkedWrite(run, memory);
+    first.forEach(write::add);
+    for (Batch batch = rest.next(); batch != null; batch = rest.next()) {
+      write.add(batch);
+    }
+    return write.finish();
+  }
+
   private CompletableFuture<Reply> apply(List<@Nullable Object[]> proposals) {
     LockedRows rows = new LockedRows(run, locking);
     List<@Nullable Object[]> changed;
     Reply.Rows returned;
     try {
       changed = new RowWrite(run, rows).apply(run.toProposals(proposals));
-      returned = returning(changed);
+      returned = run.answer(run.returned(changed));
     } catch (SqlException error) {
       // Even an error may tell of a change that is not committed.
       if (locking != null) {
@@ -164,17 +190,6 @@ final class WriteRequest {
             ? answer
             : new Reply.Written(
                 changed.size(), returned, stage(locking.writer(), change, effect, small)));
-  }
-
-  /** Every row is computed now, so that an error in any of them fails the write. */
-  private Reply.Rows returning(List<@Nullable Object[]> changed) {
-    PlannedQuery query = run.program().returning();
-    if (query == null || (changed.isEmpty() && !run.program().enclosed())) {
-      return Reply.Rows.NONE;
-    }
-    try (BatchStream rows = run.over(query, Source.Role.CHANGED, changed)) {
-      return run.execution().answer(Batches.stream(Batches.drain(rows)), query.types());
-    }
   }
 
   private StagedPart stage(

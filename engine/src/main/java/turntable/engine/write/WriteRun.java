@@ -1,5 +1,7 @@
 package turntable.engine.write;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -11,10 +13,12 @@ import turntable.engine.run.Job;
 import turntable.engine.run.PlannedQuery;
 import turntable.engine.run.Services;
 import turntable.engineapi.EngineProtocol;
+import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.StagedPart;
 import turntable.kernel.DataSource;
 import turntable.kernel.MemorySource;
+import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.BatchStream;
 import turntable.kernel.vector.Batches;
 import turntable.sql.SqlException;
@@ -25,6 +29,7 @@ import turntable.sql.schema.Relation;
 import turntable.sql.type.SqlType;
 import turntable.table.Change;
 import turntable.table.Row;
+import turntable.table.Snapshot;
 
 /** One run of a write: its queries, and what it sees of its target. */
 record WriteRun(
@@ -102,6 +107,40 @@ record WriteRun(
     List<Proposal> proposals = new ArrayList<>(rows.size());
     rows.forEach(row -> proposals.add(Proposal.of(row, layout)));
     return proposals;
+  }
+
+  /**
+   * What the client gets for these changed rows. All of it is computed now, so that an error in any
+   * row fails the write.
+   */
+  List<Batch> returned(List<@Nullable Object[]> changed) {
+    PlannedQuery query = program.returning();
+    if (query == null || (changed.isEmpty() && !program.enclosed())) {
+      return List.of();
+    }
+    try (BatchStream rows = over(query, Source.Role.CHANGED, changed)) {
+      return Batches.drain(rows);
+    }
+  }
+
+  Reply.Rows answer(List<Batch> returned) {
+    return returned.isEmpty()
+        ? Reply.Rows.NONE
+        : execution.answer(Batches.stream(returned), requireNonNull(program.returning()).types());
+  }
+
+  /** The same write, finding its target's rows and keys in {@code table}. */
+  WriteRun against(Snapshot table) {
+    return new WriteRun(
+        services,
+        job,
+        request,
+        execution,
+        program,
+        layout,
+        changes,
+        new Execution.View(table, table, false),
+        stamp);
   }
 
   BatchStream over(PlannedQuery query, Source.Role role, List<@Nullable Object[]> rows) {

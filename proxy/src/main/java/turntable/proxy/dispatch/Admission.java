@@ -17,15 +17,21 @@ final class Admission {
    *
    * @param places statements at the engines; one that runs long, or waits for a lock, gives its
    *     place up
-   * @param longQueue fewer statements than this only wait, as a few hundred eager clients are no overload
- * @param slowTurn a wait for a place that shows more than a burst, if the queue has not been
+   * @param longQueue fewer statements than this only wait, as a few hundred eager clients are no
+   *     overload
+   * @param slowTurn a wait for a place that shows more than a burst, if the queue has not been
    *     empty for {@code standing}
    * @param calm refusing ends once none was needed for this long
    */
   record Limits(int places, int longQueue, Duration slowTurn, Duration standing, Duration calm) {
     /** Several times what keeps the engines busy, and longer than a pause or a failover. */
     static final Limits DEFAULT =
-        new Limits(Math.max(64, 16 * Runtime.getRuntime().availableProcessors()), 500, Duration.ofMillis(100), Duration.ofSeconds(2), Duration.ofMillis(200));
+        new Limits(
+            Math.max(64, 16 * Runtime.getRuntime().availableProcessors()),
+            500,
+            Duration.ofMillis(100),
+            Duration.ofSeconds(2),
+            Duration.ofMillis(200));
   }
 
   private final Limits limits;
@@ -59,7 +65,8 @@ final class Admission {
   private void noteWait(long since) {
     long now = System.nanoTime();
     if (now - since > limits.slowTurn().toNanos()
-        && now - lastWithoutQueue > limits.standing().toNanos() && places.getQueueLength() >= limits.longQueue()) {
+        && now - lastWithoutQueue > limits.standing().toNanos()
+        && places.getQueueLength() >= limits.longQueue()) {
       refusingUntil = Deadline.after(limits.calm());
     }
   }

@@ -104,8 +104,22 @@ public final class FleetDispatcher implements Dispatcher {
           writing.retry("the table kept changing writers");
         }
       }
+    } catch (TooManyLocksException _) {
+      return writeUnderTableLock(statement, invocation, point);
     } finally {
       owner.abort();
+    }
+  }
+
+  private Result writeUnderTableLock(Statement statement, Invocation invocation, ReadPoint point) {
+    StagedTransaction transaction =
+        new StagedTransaction(links, Transaction.Isolation.READ_COMMITTED);
+    try {
+      Result result = transaction.writeUnderTableLock(statement, invocation, point);
+      transaction.commit();
+      return result;
+    } finally {
+      transaction.rollback();
     }
   }
 

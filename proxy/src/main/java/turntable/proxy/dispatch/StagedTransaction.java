@@ -104,8 +104,26 @@ final class StagedTransaction implements Transaction {
             done.staged());
       }
       return done.result();
+    } catch (TooManyLocksException _) {
+      return writeUnderTableLock(statement, invocation, point);
     } catch (RuntimeException failure) {
       owner.releaseAfter(before);
+      throw failure;
+    }
+  }
+
+  /** The write gets a new read point, which shows all that was committed before the lock. */
+  Result writeUnderTableLock(Statement statement, Invocation invocation, ReadPoint bound) {
+    Savepoint before = savepoint();
+    try {
+      lockTable(requireNonNull(statement.target()), invocation.cancellation());
+      ReadPoint point = readPoint(statement.tableIds());
+      if (!Scope.sameDefinitions(statement, bound, point)) {
+        throw new StalePlanException();
+      }
+      return write(statement, invocation, point, Request.Mode.ALONE);
+    } catch (RuntimeException failure) {
+      rollbackTo(before);
       throw failure;
     }
   }

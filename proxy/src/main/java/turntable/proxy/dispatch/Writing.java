@@ -125,6 +125,8 @@ final class Writing {
         refresh();
       }
       case Reply.Again(Reply.Why why) when why == Reply.Why.NOT_CACHED && !resend -> resend = true;
+      case Reply.Again(Reply.Why why) when why == Reply.Why.TOO_MANY_LOCKS && supplies == null ->
+          throw new TooManyLocksException();
       case Reply.Again _ -> {
         retry("the table's writer could not commit in time");
       }
