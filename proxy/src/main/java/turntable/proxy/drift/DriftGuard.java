@@ -126,6 +126,10 @@ public final class DriftGuard implements AutoCloseable {
   }
 
   private KnownShape check(KnownShape shape, Function<KnownShape, Statement> rebind) {
+    Optional<Quarantine.Ban> ban = quarantines.confirmed().banOn(shape.key(), List.of());
+    if (ban.isPresent()) {
+      return shape.judged(Verdict.DRIFTED, 0, reason(ban.get()));
+    }
     Watch watch = shapes.find(shape.key());
     try {
       if (watch == null) {
@@ -149,7 +153,11 @@ public final class DriftGuard implements AutoCloseable {
       witnesses.ensure(watch);
       ban = ban(watch);
     }
-    return ban.map(found -> "it is quarantined by drift report " + found.report());
+    return ban.map(DriftGuard::reason);
+  }
+
+  private static String reason(Quarantine.Ban ban) {
+    return "it is quarantined by drift report " + ban.report();
   }
 
   /**

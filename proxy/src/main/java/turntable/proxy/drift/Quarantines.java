@@ -42,6 +42,11 @@ public final class Quarantines {
     return item == null ? Quarantine.EMPTY : Quarantine.TYPE.read(item.entry());
   }
 
+  /** Brings the mirror up to date, for work that has no read point of its own. */
+  Quarantine confirmed() {
+    return in(mirror.confirmed(Deadline.after(MAX_WAIT)));
+  }
+
   Quarantine current() {
     Entries entries = mirror.current();
     Decoded decoded = last;

@@ -10,6 +10,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Base64;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
@@ -146,6 +147,19 @@ class MigrationTest {
     assertThat(console("/drift/" + sql.run("SELECT id FROM turntable.drift"), password).body())
         .contains("NULLS LAST", "Witness tables");
     assertThat(console("/", "wrong").statusCode()).isEqualTo(401);
+  }
+
+  @Test
+  void aProxyThatHasServedNoOneStillKnowsTheQuarantine() throws SQLException {
+    engineB.plant("NULLS LAST", "NULLS FIRST", false);
+    sql.run("ALTER TABLE payments SET ENGINE b");
+    // Each shape is checked by one proxy or the other, and only one has heard of the table.
+    for (String column :
+        List.of(
+            "fee", "qty", "merchant", "status", "amount", "big", "risk", "day", "at", "local")) {
+      sql.run("SELECT id FROM payments ORDER BY " + column + ", id");
+    }
+    sql.await("SELECT count(*) FROM turntable.blockers", "10", "SELECT 1");
   }
 
   @Test
