@@ -19,7 +19,7 @@ import turntable.net.Transport;
 
 /** The placement as the catalog keeps it: a format version, a checksum and the map. */
 final class PlacementEntry {
-  private static final Entry.Name NAME = new Entry.Name(Entry.Space.RECORD, 0, "blob-placement");
+  static final Entry.Name NAME = new Entry.Name(Entry.Space.RECORD, 0, "blob-placement");
   private static final Codec<Placement> CODEC = Codec.of(Placement.class);
   private static final byte FORMAT = 1;
   private static final int HEADER_BYTES = 1 + Integer.BYTES;
@@ -76,7 +76,7 @@ final class PlacementEntry {
         instanceof Outcome.Committed;
   }
 
-  private static byte[] encode(Placement placement) {
+  static byte[] encode(Placement placement) {
     byte[] body = CODEC.toBytes(placement);
     return ByteBuffer.allocate(HEADER_BYTES + body.length)
         .put(FORMAT)

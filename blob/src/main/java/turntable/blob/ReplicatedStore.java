@@ -131,6 +131,13 @@ public final class ReplicatedStore implements BlobStore {
                 tryGet(map, new BlobProtocol.Get(name, offsets, lengths), deadline));
   }
 
+  public byte[] getWhole(String name) {
+    return retry(
+        "read " + name,
+        (map, deadline, _) ->
+            tryGet(map, new BlobProtocol.Get(name, new int[0], new int[0]), deadline));
+  }
+
   private Attempt<byte[]> tryGet(Placement map, BlobProtocol.Get get, Deadline deadline) {
     List<String> replicas = inOrderOfPromise(map.groupFor(get.name()), get.name());
     long hedgeNanos =

@@ -1,5 +1,6 @@
 package turntable.catalog;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -22,11 +23,15 @@ import turntable.catalog.host.ThreadScheduler;
 import turntable.catalog.protocol.Reply;
 import turntable.catalog.protocol.Request;
 import turntable.catalog.state.Command;
+import turntable.catalog.state.StateChunk;
 import turntable.net.Address;
 import turntable.net.Deadline;
+import turntable.net.RpcException;
 import turntable.net.Transport;
 
-/** The catalog over the network. A node needs one, for all its threads. No call blocks. */
+/**
+ * The catalog over the network. A node needs one, for all its threads. No call blocks but export.
+ */
 public final class CatalogClient extends CommandCatalog implements AutoCloseable {
   private final Scheduler scheduler;
   private final LeaderLink link;
@@ -140,6 +145,32 @@ public final class CatalogClient extends CommandCatalog implements AutoCloseable
   /** Never fails: members that do not answer are shown as down. */
   public CompletableFuture<CatalogStatus> status(Deadline deadline) {
     return administration().status(deadline);
+  }
+
+  /**
+   * Copies the whole state, with every commit acknowledged so far. It blocks, and starts again if
+   * the leader changes.
+   */
+  public CatalogImage export(Deadline deadline) {
+    long minPosition = Transport.await(readPoint(new long[0], deadline)).position();
+    List<StateChunk> chunks = new ArrayList<>();
+    while (!deadline.passed()) {
+      Request next =
+          chunks.isEmpty()
+              ? new Request.Export(minPosition)
+              : new Request.ExportedChunk(
+                  ((StateChunk.Header) chunks.getFirst()).position(), chunks.size());
+      Reply.Exported reply = (Reply.Exported) Transport.await(link.ask(next, deadline));
+      if (reply.chunk() == null) {
+        chunks.clear();
+      } else {
+        chunks.add(reply.chunk());
+        if (chunks.size() == reply.chunks()) {
+          return new CatalogImage(chunks);
+        }
+      }
+    }
+    throw new RpcException(RpcException.Reason.TIMED_OUT, "could not copy the catalog in time");
   }
 
   public Administration administration() {

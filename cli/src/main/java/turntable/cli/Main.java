@@ -27,6 +27,8 @@ import turntable.net.RpcException;
       CatalogCommand.class,
       BlobCommand.class,
       CheckCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
       DownCommand.class,
       DeployCommand.class,
       BenchCommand.class,

@@ -16,7 +16,7 @@ import turntable.cli.cluster.LocalSize;
     showDefaultValues = true,
     description = "Start a cluster on this machine, or restart the one in DIR.")
 final class UpCommand implements Callable<Integer> {
-  private static final int DEFAULT_PORT = 6400;
+  static final int DEFAULT_PORT = 6400;
 
   @Mixin private DirectoryOption where = new DirectoryOption();
 

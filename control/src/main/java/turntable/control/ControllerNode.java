@@ -127,6 +127,11 @@ public final class ControllerNode implements AutoCloseable {
     return new Readiness(tables.size(), onB, survey.shapes(), survey.obstacles());
   }
 
+  /** The objects that the controller keeps in the blob store. */
+  public static List<String> savedObjects(BlobStore store) {
+    return ShapeArchive.saved(store);
+  }
+
   @Override
   public void close() {
     chores.forEach(Thread::interrupt);

@@ -41,7 +41,7 @@ final class ShapeArchive {
     if (restored) {
       return;
     }
-    List<String> names = saved();
+    List<String> names = saved(store);
     if (!names.isEmpty()) {
       String name = names.getLast();
       byte[] bytes =
@@ -73,7 +73,7 @@ final class ShapeArchive {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    List<String> older = saved();
+    List<String> older = saved(store);
     store.put(
         PREFIX
             + HexFormat.of().toHexDigits(position.getAsLong())
@@ -86,7 +86,7 @@ final class ShapeArchive {
     savedChanges = changes;
   }
 
-  private List<String> saved() {
+  static List<String> saved(BlobStore store) {
     return store.list(PREFIX, LIST_LIMIT).stream().filter(name -> name.startsWith(PREFIX)).toList();
   }
 }

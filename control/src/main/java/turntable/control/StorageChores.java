@@ -11,6 +11,7 @@ import turntable.blob.BlobStore;
 import turntable.catalog.api.Catalog;
 import turntable.controlapi.Retention;
 import turntable.net.Transport;
+import turntable.table.BackupHold;
 import turntable.table.TableCleanUp;
 import turntable.table.TailFlusher;
 
@@ -32,6 +33,7 @@ final class StorageChores implements AutoCloseable {
   private final TailFlusher flusher;
   private final BlobRepair repair;
   private final TableCleanUp cleanUp;
+  private final BackupHold.Watch backups;
 
   /** Starts anywhere, so that frequent restarts do not leave the later groups unread. */
   private int nextGroup = ThreadLocalRandom.current().nextInt(BlobRepair.GROUPS);
@@ -44,6 +46,7 @@ final class StorageChores implements AutoCloseable {
     flusher = new TailFlusher(catalog, store, TailFlusher.DEFAULT_TOTAL_BYTES);
     repair = new BlobRepair(transport, catalog);
     cleanUp = new TableCleanUp(catalog, store);
+    backups = new BackupHold.Watch(catalog);
   }
 
   void flush() {
@@ -72,7 +75,8 @@ final class StorageChores implements AutoCloseable {
   void cleanUp(Instant now) {
     Duration retention = Retention.of(catalog).duration();
 
-    if (lastSweep.plus(retention.dividedBy(SWEEPS_PER_RETENTION)).isAfter(now)) {
+    if (lastSweep.plus(retention.dividedBy(SWEEPS_PER_RETENTION)).isAfter(now)
+        || backups.isHeld(now)) {
       return;
     }
     lastSweep = now;

@@ -9,7 +9,9 @@ import org.junit.jupiter.api.Test;
 import turntable.blob.MemoryStore;
 import turntable.catalog.LocalCatalog;
 import turntable.controlapi.Retention;
+import turntable.net.Deadline;
 import turntable.net.Network;
+import turntable.table.BackupHold;
 
 class StorageChoresTest {
   @Test
@@ -34,5 +36,28 @@ class StorageChoresTest {
 
       assertThat(store.list("", 10)).containsExactly("unrelated");
     }
+  }
+
+  @Test
+  void aBackupHoldsCleanUpBackUntilItFallsSilent() {
+    LocalCatalog catalog = new LocalCatalog();
+    try (Network network = Network.client(new byte[32]);
+        StorageChores chores = new StorageChores(network, catalog, new MemoryStore())) {
+      Instant start = Instant.parse("2030-01-01T00:00:00Z");
+      chores.cleanUp(start);
+      Instant due = start.plus(Duration.ofHours(2));
+      new BackupHold(catalog).close();
+
+      chores.cleanUp(due);
+      chores.cleanUp(due.plusSeconds(30));
+      assertThat(horizonOf(catalog)).isZero();
+
+      chores.cleanUp(due.plusSeconds(90));
+      assertThat(horizonOf(catalog)).isPositive();
+    }
+  }
+
+  private static long horizonOf(LocalCatalog catalog) {
+    return catalog.advanceHorizon(0, Deadline.after(Duration.ofSeconds(5))).join();
   }
 }

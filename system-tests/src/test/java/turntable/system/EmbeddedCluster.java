@@ -29,14 +29,19 @@ public final class EmbeddedCluster implements Server {
   private final BiFunction<String, Transport, Transport> wrapper;
   private final Map<String, Node> nodes = new ConcurrentHashMap<>();
 
-  /** The default size, with {@code wrapper} between each named node and the network. */
+  /**
+   * The cluster in {@code root}, or a new one of the default size, with {@code wrapper} between
+   * each named node and the network.
+   */
   public EmbeddedCluster(Path root, BiFunction<String, Transport, Transport> wrapper) {
     this.directory = new ClusterDirectory(root);
     this.wrapper = wrapper;
     unchecked(() -> {
-      directory.create(
-          CommandLine.populateCommand(new LocalSize(), "--memory", "3000")
-              .describe(FreePorts.block()));
+      if (!directory.exists()) {
+        directory.create(
+            CommandLine.populateCommand(new LocalSize(), "--memory", "3000")
+                .describe(FreePorts.block()));
+      }
       return root;
     });
     description().nodes().stream()

@@ -3,7 +3,9 @@ package turntable.table;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import turntable.catalog.api.TableLog;
 
 /** The files that a table needs to show every version that was its head at the horizon or later. */
@@ -29,6 +31,13 @@ final class Reachable {
     if (checkpoint.history() != null) {
       histories.add(checkpoint.history());
     }
+  }
+
+  Set<FileName> files(FileStore store) {
+    Set<FileName> files = new HashSet<>();
+    histories.forEach(each -> files.add(each.file()));
+    runs.forEach(run -> store.walk(run.root(), segment -> files.add(segment.file())));
+    return files;
   }
 
   /** Checkpoints share runs, so some come more than once. */

@@ -6,7 +6,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -146,13 +145,7 @@ public final class TableCleanUp {
     }
 
     private Set<FileName> needed(TableLog log) {
-      Reachable reachable = new Reachable(history.store(), log, horizon);
-      Set<FileName> needed = new HashSet<>();
-      reachable.histories().forEach(each -> needed.add(each.file()));
-      reachable
-          .runs()
-          .forEach(run -> history.store().walk(run.root(), segment -> needed.add(segment.file())));
-      return needed;
+      return new Reachable(history.store(), log, horizon).files(history.store());
     }
   }
 }

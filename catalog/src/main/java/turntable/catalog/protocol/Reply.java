@@ -10,6 +10,7 @@ import turntable.catalog.api.TableLog;
 import turntable.catalog.api.Tails;
 import turntable.catalog.state.CatalogState;
 import turntable.catalog.state.Command;
+import turntable.catalog.state.StateChunk;
 import turntable.net.Address;
 
 /** What a member answers. */
@@ -24,6 +25,9 @@ public sealed interface Reply {
   record Found(@Nullable Entry entry) implements Reply {}
 
   record Log(@Nullable TableLog log) implements Reply {}
+
+  /** {@code chunk} is null if the member does not hold the copy that was asked for. */
+  record Exported(int chunks, @Nullable StateChunk chunk) implements Reply {}
 
   record Tables(Tails tails) implements Reply {}
 

@@ -22,6 +22,11 @@ public sealed interface Request {
 
   record ReadLog(long tableId, long afterVersion, long minPosition) implements Request {}
 
+  /** Answered by Exported, with the first chunk of a copy of the state. */
+  record Export(long minPosition) implements Request {}
+
+  record ExportedChunk(long position, int index) implements Request {}
+
   record LargestTails(int limit) implements Request {}
 
   record OldestOpen() implements Request {}

@@ -24,11 +24,13 @@ public final class CatalogService {
   private final Replica replica;
   private final Scheduler scheduler;
   private final FleetTracker fleet;
+  private final StateExports exports;
 
   private CatalogService(Replica replica, Transport transport, Scheduler scheduler) {
     this.replica = replica;
     this.scheduler = scheduler;
     fleet = new FleetTracker(transport, scheduler);
+    exports = new StateExports(scheduler);
   }
 
   public static void serve(Replica replica, Transport transport, Scheduler scheduler) {
@@ -72,6 +74,9 @@ public final class CatalogService {
       case Request.ReadLog(long id, long after, long min) ->
           completedFuture(
               from(min, state -> new Reply.Log(state.tableLog(id, after).orElse(null))));
+      case Request.Export(long min) -> slowly(() -> from(min, state -> exports.begin(state, min)));
+      case Request.ExportedChunk(long position, int index) ->
+          slowly(() -> exports.chunk(position, index));
       case Request.LargestTails(int limit) ->
           slowly(() -> asLeader(_ -> new Reply.Tables(replica.state().largestTails(limit))));
       case Request.OldestOpen _ ->

@@ -84,13 +84,24 @@ public record ClusterDirectory(Path root) {
    * is complete.
    */
   public void create(ClusterDescription description) throws IOException {
+    create(description, randomText(), () -> foundCatalog(description, description.nodes()));
+  }
+
+  /** Fills the nodes' data directories. */
+  public interface Founding {
+    void run() throws IOException;
+  }
+
+  public void create(ClusterDescription description, String firstPassword, Founding founding)
+      throws IOException {
     if (Stream.of("data", "env", SECRET).anyMatch(this::has)) {
       throw new IllegalArgumentException(
           root
               + " has a cluster's files but no cluster.json; restore that file, or choose another directory");
     }
+    write(PASSWORD, firstPassword);
     makeSecrets(description);
-    foundCatalog(description, description.nodes());
+    founding.run();
     describe(description);
   }
 
@@ -200,8 +211,12 @@ public record ClusterDirectory(Path root) {
     return variables;
   }
 
+  public Path dataRoot() throws IOException {
+    return privateDirectory(root.resolve("data"));
+  }
+
   public Path dataDirectory(NodeDescription node) throws IOException {
-    return privateDirectory(root.resolve("data")).resolve(node.name());
+    return dataRoot().resolve(node.name());
   }
 
   public Path logFile(NodeDescription node) throws IOException {

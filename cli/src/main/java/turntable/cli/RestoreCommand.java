@@ -1,0 +1,60 @@
+package turntable.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import turntable.cli.backup.Backup;
+import turntable.cli.cluster.ClusterDirectory;
+import turntable.cli.cluster.LocalSize;
+
+@Command(
+    name = "restore",
+    showDefaultValues = true,
+    description =
+        "Make a new cluster from a backup. In a directory from deploy, restore this machine's part of it.")
+final class RestoreCommand implements Callable<Integer> {
+  @Mixin private DirectoryOption where = new DirectoryOption();
+
+  @Parameters(
+      paramLabel = "BACKUP",
+      showDefaultValue = picocli.CommandLine.Help.Visibility.NEVER,
+      description = "The backup's directory.")
+  private Path source = Path.of("");
+
+  @Option(
+      names = "--port",
+      description = "The new endpoint's port. The nodes take the ports after it.")
+  private int port = UpCommand.DEFAULT_PORT;
+
+  @Mixin private LocalSize size = new LocalSize();
+
+  @Override
+  public Integer call() throws IOException {
+    ClusterDirectory directory = where.directory();
+    Backup backup = new Backup(source);
+    if (directory.exists()) {
+      backup.restore(directory, directory.description(), where.cluster().nodes());
+    } else {
+      String password = System.getenv("PGPASSWORD");
+      if (password == null) {
+        throw new IllegalArgumentException(
+            "roles keep their passwords, so set PGPASSWORD to the one that "
+                + backup.info().administrator()
+                + " had, as the old cluster's env file does");
+      }
+      backup.restoreAsNew(directory, size.describe(port), password);
+    }
+    System.out.printf(
+        Locale.ROOT,
+        "Restored %,d tables as of %s. Start them with: turntable up --dir %s%n",
+        backup.info().tables(),
+        backup.info().takenAt(),
+        directory.root());
+    return 0;
+  }
+}

@@ -1,0 +1,174 @@
+package turntable.cli.backup;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import turntable.blob.Seeding;
+import turntable.catalog.CatalogImage;
+import turntable.catalog.api.Member;
+import turntable.cli.cluster.ClusterDescription;
+import turntable.cli.cluster.ClusterDirectory;
+import turntable.cli.cluster.NodeDescription;
+
+/** A finished backup, every byte of which has been checked. */
+public final class Backup {
+  private static final Pattern LINE =
+      Pattern.compile("([0-9a-f]{64})  (?!.*\\.\\.)([a-z0-9][a-z0-9._/-]*)");
+
+  private final BackupFiles files;
+  private final BackupInfo info;
+  private final List<String> objects;
+
+  /** Reads the whole backup, and throws IllegalArgumentException to say what is wrong with it. */
+  public Backup(Path root) throws IOException {
+    files = new BackupFiles(root);
+    if (!Files.isDirectory(root)) {
+      throw new IllegalArgumentException("there is no backup in " + root);
+    }
+    checkFormat(root);
+    if (!Files.exists(root.resolve(BackupFiles.SUMS))) {
+      throw new IllegalArgumentException(
+          root
+              + " has no "
+              + BackupFiles.SUMS
+              + ", so it is an unfinished backup, or not a backup");
+    }
+    Map<String, String> checksums = new TreeMap<>();
+    for (String line :
+        Files.readAllLines(root.resolve(BackupFiles.SUMS), StandardCharsets.ISO_8859_1)) {
+      Matcher parts = LINE.matcher(line);
+      if (!parts.matches()) {
+        throw damaged(root, BackupFiles.SUMS + " has a line that cannot be read");
+      }
+      checksums.put(parts.group(2), parts.group(1));
+    }
+    if (!checksums.keySet().containsAll(List.of(BackupFiles.INFO, BackupFiles.CATALOG))) {
+      throw damaged(root, BackupFiles.SUMS + " is incomplete");
+    }
+    verify(files, checksums);
+    info =
+        ClusterDirectory.JSON.readValue(root.resolve(BackupFiles.INFO).toFile(), BackupInfo.class);
+    objects =
+        checksums.keySet().stream().filter(name -> name.startsWith(BackupFiles.OBJECTS)).toList();
+    if (objects.size() != info.objects()) {
+      throw damaged(root, BackupFiles.SUMS + " is incomplete");
+    }
+  }
+
+  /** Comes first, because a newer format may differ in everything else. */
+  private static void checkFormat(Path root) throws IOException {
+    Path file = root.resolve(BackupFiles.INFO);
+    try {
+      int format =
+          Files.exists(file)
+              ? ClusterDirectory.JSON.readTree(file.toFile()).path("format").asInt()
+              : 0;
+      if (format > BackupInfo.FORMAT) {
+        throw new IllegalArgumentException(
+            "the backup in %s has format %d, and this release reads format %d; use a newer release"
+                .formatted(root, format, BackupInfo.FORMAT));
+      }
+    } catch (JsonProcessingException _) {
+      // The checksums will say whether it is damaged or unfinished.
+    }
+  }
+
+  private static void verify(BackupFiles files, Map<String, String> checksums) {
+    BackupFiles.sideBySide(
+        checksums.entrySet(),
+        each -> {
+          if (!Files.isRegularFile(files.root().resolve(each.getKey()))) {
+            throw damaged(files.root(), each.getKey() + " is missing");
+          }
+          if (!files.checksumOf(each.getKey()).equals(each.getValue())) {
+            throw damaged(files.root(), each.getKey() + " fails its checksum");
+          }
+        });
+  }
+
+  private static IllegalArgumentException damaged(Path root, String how) {
+    return new IllegalArgumentException("the backup in " + root + " is damaged: " + how);
+  }
+
+  public BackupInfo info() {
+    return info;
+  }
+
+  /**
+   * Gives the catalog members and blob nodes among {@code nodes} the disks of a new cluster that
+   * goes on from this backup. Each disk gets its name only when it is whole.
+   */
+  public void restore(
+      ClusterDirectory directory, ClusterDescription cluster, List<NodeDescription> nodes)
+      throws IOException {
+    if (!BackupFiles.isVacant(directory.dataRoot())) {
+      throw new IllegalArgumentException(
+          directory.dataRoot() + " is not empty; a backup is restored only into a new cluster");
+    }
+    Map<String, Path> blobDisks = new HashMap<>();
+    Map<String, Path> catalogDisks = new HashMap<>();
+    for (NodeDescription node : nodes) {
+      Path draft = directory.dataRoot().resolve(node.name() + ".unfinished");
+      if (node.memberRole() == Member.Role.BLOB) {
+        blobDisks.put(node.name(), draft);
+      } else if (node.memberRole() == Member.Role.CATALOG) {
+        catalogDisks.put(node.name(), draft);
+      }
+    }
+    Seeding blobs =
+        new Seeding(
+            cluster.withRole(Member.Role.BLOB).stream().map(node -> node.member(0)).toList(),
+            blobDisks);
+    BackupFiles.sideBySide(
+        objects,
+        name ->
+            blobs.put(
+                name.substring(BackupFiles.OBJECTS.length()),
+                Files.readAllBytes(files.root().resolve(name))));
+
+    CatalogImage catalog;
+    try (InputStream in =
+        new BufferedInputStream(Files.newInputStream(files.root().resolve(BackupFiles.CATALOG)))) {
+      catalog = CatalogImage.read(in);
+    }
+    catalog.forgetPast();
+    blobs.placeIn(catalog);
+    for (Path disk : catalogDisks.values()) {
+      catalog.found(disk, cluster.catalogAddresses());
+    }
+
+    for (Map<String, Path> disks : List.of(blobDisks, catalogDisks)) {
+      for (Map.Entry<String, Path> disk : disks.entrySet()) {
+        BackupFiles.publish(disk.getValue(), directory.dataDirectory(cluster.node(disk.getKey())));
+      }
+    }
+  }
+
+  /**
+   * Makes a whole new cluster on this machine. Roles keep their passwords, so {@code password} is
+   * the one that the administrator had.
+   */
+  public void restoreAsNew(ClusterDirectory directory, ClusterDescription layout, String password)
+      throws IOException {
+    ClusterDescription cluster =
+        new ClusterDescription(
+            layout.format(),
+            info.database(),
+            info.administrator(),
+            layout.endpointHost(),
+            layout.endpointPort(),
+            layout.consolePort(),
+            layout.nodes());
+    directory.create(cluster, password, () -> restore(directory, cluster, cluster.nodes()));
+  }
+}
