@@ -44,6 +44,9 @@ public final class FaultsCommand implements Callable<Integer> {
   @Option(names = "--flip-millis", description = "The mean pause between two flips of a table.")
   private int flipMillis = 100;
 
+@Option(names = "--alter", description = "Also add and drop a column, about twice a second.")
+private boolean alter;
+
   @Option(
       names = "--history",
       paramLabel = "FILE",
@@ -113,7 +116,7 @@ public final class FaultsCommand implements Callable<Integer> {
   private Workload workload(Endpoint endpoint, History history) {
     return new Workload(
         new Workload.Settings(
-            endpoint, endpoint.hosts(), seed, clients, Duration.ofMillis(flipMillis)),
+            endpoint, endpoint.hosts(), seed, clients, Duration.ofMillis(flipMillis), alter),
         history);
   }
 

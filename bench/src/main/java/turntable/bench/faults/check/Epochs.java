@@ -17,10 +17,11 @@ final class Epochs {
   static void check(List<Commit> commits, List<Flip> flips, Verdict verdict) {
     Map<String, Route> heads = new HashMap<>();
     Set<Route> routes = new HashSet<>();
+Map<String, Long> oldest = new HashMap<>();
     for (Commit commit : commits) {
       Route route = commit.route();
       Route before = heads.put(route.table(), route);
-      routes.add(route);
+      routes.add(route); oldest.putIfAbsent(route.table(), route.version());
       if (before == null) {
         continue;
       }
@@ -33,9 +34,9 @@ final class Epochs {
       }
     }
     for (Flip flip : flips) {
-      // Version 0 is a new table, and no commit.
+      // Version 0 is no commit, and versions past their retention are not listed.
       flip.routes().stream()
-          .filter(route -> route.version() > 0 && !routes.contains(route))
+          .filter(route -> route.version() >= oldest.getOrDefault(route.table(), 1L) && !routes.contains(route))
           .forEach(route ->
               verdict.add(
                   Promise.FENCED,

@@ -42,7 +42,7 @@ public sealed interface Event {
   /** The state of {@code rows} rows under one key. */
   record Seen(long key, int count, long latest, long total, int rows) {}
 
-  /** A change of engine, and the routes that the same session then saw. */
+  /** A change of engine or definition, and any routes that the session saw on the way. */
   record Flip(Call call, List<Route> routes) implements Operation {}
 
   record Route(String table, long version, String engine, long epoch) {}

@@ -10,7 +10,7 @@ import turntable.bench.faults.history.Event.Flip;
 import turntable.bench.faults.history.Event.Route;
 import turntable.bench.faults.history.Ledger;
 
-/** Moves tables between the engines. */
+/** Changes to tables that leave their trails alone. */
 final class Flips {
   private static final int FORCE_ONE_IN = 20;
 
@@ -52,7 +52,12 @@ final class Flips {
     return new Flip(call, routes);
   }
 
-  static Flip migrate(Session session, String schema, RandomGenerator random) {
+  static Flip alter(Session session, Ledger ledger, RandomGenerator random) {
+String change = random.nextBoolean() ? " ADD COLUMN IF NOT EXISTS spare integer DEFAULT 1" : " DROP COLUMN IF EXISTS spare";
+return new Flip(session.attempt("alter", () -> session.execute("ALTER TABLE " + ledger.table() + change)), List.of());
+}
+
+static Flip migrate(Session session, String schema, RandomGenerator random) {
     return new Flip(
         session.attempt(
             "migrate",

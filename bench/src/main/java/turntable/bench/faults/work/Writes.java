@@ -221,7 +221,7 @@ final class Writes {
     touches.add(new Touch(Ledger.BATCHES, id, id, 1));
     expectWholeKey(
         session.copy(
-            "COPY batches FROM STDIN",
+            "COPY batches (k, part, n, latest, total, trail) FROM STDIN",
             IntStream.rangeClosed(1, Ledger.BATCHES.rowsPerKey())
                 .mapToObj(part -> id + "\t" + part + "\t1\t" + id + "\t" + id + "\t " + id + "\n")
                 .collect(Collectors.joining())));
