@@ -44,8 +44,8 @@ public final class FaultsCommand implements Callable<Integer> {
   @Option(names = "--flip-millis", description = "The mean pause between two flips of a table.")
   private int flipMillis = 100;
 
-@Option(names = "--alter", description = "Also add and drop a column, about twice a second.")
-private boolean alter;
+  @Option(names = "--alter", description = "Also add and drop a column, about twice a second.")
+  private boolean alter;
 
   @Option(
       names = "--history",

@@ -21,8 +21,8 @@ public interface Dispatcher extends Runner {
    */
   void flip(long[] tableIds, Engine to, boolean force);
 
-  /** Has each table's writer on {@code engine} load it, and waits briefly. Failures are ignored. */
-  void warm(List<Relation> tables, Engine engine);
+  /** Flips a table once its next writer has loaded it, or has had a moment to. */
+  void warmAndFlip(Relation table, Engine to);
 
   /** For EXPLAIN: runs nothing. */
   Routing explain(Statement statement, Invocation invocation, ReadPoint point);

@@ -4,10 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -134,28 +132,22 @@ public final class FleetDispatcher implements Dispatcher {
   }
 
   @Override
-  public void warm(List<Relation> tables, Engine engine) {
+  public void warmAndFlip(Relation table, Engine to) {
     Patience patience = new Patience();
     long position = links.readPoint(new long[0], patience).position();
-    Map<Member, List<Relation>> byWriter = new HashMap<>();
-    for (Relation table : tables) {
-      Member writer = links.nodes().writer(engine, table.id());
-      if (writer != null) {
-        byWriter.computeIfAbsent(writer, _ -> new ArrayList<>()).add(table);
-      }
+    Member writer = links.nodes().writer(to, table.id());
+    if (writer != null) {
+      Futures.awaitFor(
+          links
+              .transport()
+              .call(
+                  writer.address(),
+                  EngineProtocol.WARM,
+                  new EngineProtocol.Warm(position, List.of(table)),
+                  patience.deadline()),
+          WARM_WAIT.toNanos());
     }
-    CompletableFuture<?>[] replies =
-        byWriter.entrySet().stream()
-            .map(each ->
-                links
-                    .transport()
-                    .call(
-                        each.getKey().address(),
-                        EngineProtocol.WARM,
-                        new EngineProtocol.Warm(position, each.getValue()),
-                        patience.deadline()))
-            .toArray(CompletableFuture[]::new);
-    Futures.awaitFor(CompletableFuture.allOf(replies), WARM_WAIT.toNanos());
+    links.flip(new long[] {table.id()}, to, false, patience);
   }
 
   @Override

@@ -156,10 +156,11 @@ final class SessionWorkspace implements Workspace {
       transaction.atCommit().add(new TransactionState.Deferred(table.id(), to));
       return;
     }
-    if (!force) {
-      dispatcher.warm(List.of(session.services().mirror().current().asRelation(table)), to);
+    if (force) {
+      dispatcher.flip(new long[] {table.id()}, to, true);
+    } else {
+      dispatcher.warmAndFlip(session.services().mirror().current().asRelation(table), to);
     }
-    dispatcher.flip(new long[] {table.id()}, to, force);
   }
 
   @Override

@@ -17,11 +17,12 @@ final class Epochs {
   static void check(List<Commit> commits, List<Flip> flips, Verdict verdict) {
     Map<String, Route> heads = new HashMap<>();
     Set<Route> routes = new HashSet<>();
-Map<String, Long> oldest = new HashMap<>();
+    Map<String, Long> oldest = new HashMap<>();
     for (Commit commit : commits) {
       Route route = commit.route();
       Route before = heads.put(route.table(), route);
-      routes.add(route); oldest.putIfAbsent(route.table(), route.version());
+      routes.add(route);
+      oldest.putIfAbsent(route.table(), route.version());
       if (before == null) {
         continue;
       }
@@ -36,7 +37,8 @@ Map<String, Long> oldest = new HashMap<>();
     for (Flip flip : flips) {
       // Version 0 is no commit, and versions past their retention are not listed.
       flip.routes().stream()
-          .filter(route -> route.version() >= oldest.getOrDefault(route.table(), 1L) && !routes.contains(route))
+          .filter(route ->
+              route.version() >= oldest.getOrDefault(route.table(), 1L) && !routes.contains(route))
           .forEach(route ->
               verdict.add(
                   Promise.FENCED,

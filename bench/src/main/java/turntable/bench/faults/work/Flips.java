@@ -53,11 +53,16 @@ final class Flips {
   }
 
   static Flip alter(Session session, Ledger ledger, RandomGenerator random) {
-String change = random.nextBoolean() ? " ADD COLUMN IF NOT EXISTS spare integer DEFAULT 1" : " DROP COLUMN IF EXISTS spare";
-return new Flip(session.attempt("alter", () -> session.execute("ALTER TABLE " + ledger.table() + change)), List.of());
-}
+    String change =
+        random.nextBoolean()
+            ? " ADD COLUMN IF NOT EXISTS spare integer DEFAULT 1"
+            : " DROP COLUMN IF EXISTS spare";
+    return new Flip(
+        session.attempt("alter", () -> session.execute("ALTER TABLE " + ledger.table() + change)),
+        List.of());
+  }
 
-static Flip migrate(Session session, String schema, RandomGenerator random) {
+  static Flip migrate(Session session, String schema, RandomGenerator random) {
     return new Flip(
         session.attempt(
             "migrate",

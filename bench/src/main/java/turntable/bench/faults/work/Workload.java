@@ -28,12 +28,17 @@ public final class Workload implements AutoCloseable {
   private static final Duration BATCH_PAUSE = Duration.ofMillis(600);
   private static final Duration MIGRATE_PAUSE = Duration.ofSeconds(2);
   private static final Duration ALTER_PAUSE = Duration.ofMillis(500);
-private static final Duration SILENCE = Duration.ofSeconds(1);
+  private static final Duration SILENCE = Duration.ofSeconds(1);
   private static final List<String> ENGINES = List.of("auto", "a", "b");
 
   /** Each of the proxies is a host:port. */
   public record Settings(
-      Endpoint endpoint, List<String> proxies, long seed, int clients, Duration flipPause, boolean alters) {}
+      Endpoint endpoint,
+      List<String> proxies,
+      long seed,
+      int clients,
+      Duration flipPause,
+      boolean alters) {}
 
   /** Chooses a client's next operation. A refused one is run again. */
   private interface Script {
@@ -101,8 +106,12 @@ private static final Duration SILENCE = Duration.ofSeconds(1);
       launch(
           settings.flipPause(), random -> session -> Flips.flip(session, schema, ledger, random));
     }
-    if (settings.alters()) { launch(ALTER_PAUSE, random -> session -> Flips.alter(session, any(List.of(Ledger.values()), random), random)); }
-launch(MIGRATE_PAUSE, random -> session -> Flips.migrate(session, schema, random));
+    if (settings.alters()) {
+      launch(
+          ALTER_PAUSE,
+          random -> session -> Flips.alter(session, any(List.of(Ledger.values()), random), random));
+    }
+    launch(MIGRATE_PAUSE, random -> session -> Flips.migrate(session, schema, random));
   }
 
   private static <T> T any(List<T> choices, RandomGenerator random) {
