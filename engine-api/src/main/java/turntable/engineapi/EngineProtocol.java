@@ -29,6 +29,8 @@ public final class EngineProtocol {
       Method.of("engine.warm", Warm.class, Nothing.class);
   public static final Method<Nothing, Long> STATEMENTS =
       Method.of("engine.statements", Nothing.class, Long.class);
+  public static final Method<Nothing, LockWaits> LOCK_WAITS =
+      Method.of("engine.lockWaits", Nothing.class, LockWaits.class);
   public static final Method<HistoryOf, History> HISTORY =
       Method.of("engine.history", HistoryOf.class, History.class);
 
@@ -61,6 +63,11 @@ public final class EngineProtocol {
   public record Finish(long transaction, long commit, long position, Map<Long, Long> versions) {}
 
   public record Warm(long position, List<Relation> tables) {}
+
+  /** The transaction {@code waiter} waits for a lock that {@code holder} has. */
+  public record LockWait(long tableId, long waiter, long holder, long waitedMillis) {}
+
+  public record LockWaits(List<LockWait> waits) {}
 
   public record HistoryOf(long tableId, long position) {}
 

@@ -85,6 +85,8 @@ public final class EngineNode implements AutoCloseable {
         EngineProtocol.PROBE, id -> CompletableFuture.completedFuture(jobs.progress(id.request())));
     transport.serve(
         EngineProtocol.STATEMENTS, _ -> CompletableFuture.completedFuture(statements.sum()));
+    transport.serve(
+        EngineProtocol.LOCK_WAITS, _ -> CompletableFuture.completedFuture(writer.lockWaits()));
     transport.serveBlocking(EngineProtocol.CANCEL, silently(id -> jobs.cancel(id.request())));
     transport.serveBlocking(EngineProtocol.RELEASE, silently(writer::release));
     transport.serve(

@@ -7,6 +7,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import turntable.engine.run.AgainException;
 import turntable.engine.run.Job;
+import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Futures;
 import turntable.engineapi.Reply;
 import turntable.net.Deadline;
@@ -25,15 +26,15 @@ final class Waiting {
   private final Job job;
   private final int step;
   private final Locks.Holder holder;
-  private final Deadlocks deadlocks;
-  private final CatalogWatch catalog;
+  private final long tableId;
+  private final Waits waits;
 
-  Waiting(Job job, int step, Locks.Holder holder, Deadlocks deadlocks, CatalogWatch catalog) {
-    this.catalog = catalog;
+  Waiting(Job job, int step, Locks.Holder holder, long tableId, Waits waits) {
+    this.tableId = tableId;
     this.job = job;
     this.step = step;
     this.holder = holder;
-    this.deadlocks = deadlocks;
+    this.waits = waits;
   }
 
   int step() {
@@ -69,18 +70,28 @@ final class Waiting {
       for (int checks = 0; !waitABit.getAsBoolean(); checks++) {
         job.checkCancelled();
         job.checkLockTimeout(since);
-        if (catalog.catalogIsDown()) {
+        if (waits.catalog().catalogIsDown()) {
           throw new AgainException(Reply.Why.UNAVAILABLE);
         }
+        waits
+            .byRequest()
+            .put(
+                job.id(),
+                new EngineProtocol.LockWait(
+                    tableId,
+                    job.owner(),
+                    blocker.getAsLong(),
+                    Duration.ofNanos(System.nanoTime() - since).toMillis()));
         // Nobody can be waiting for a transaction that holds nothing.
         if (checks % Deadlocks.CHECKS_PER_REPORT == 0 && (step > 1 || holder.holdsAny())) {
           reported = true;
-          deadlocks.report(job, blocker.getAsLong());
+          waits.deadlocks().report(job, blocker.getAsLong());
         }
       }
     } finally {
+      waits.byRequest().remove(job.id());
       if (reported) {
-        deadlocks.withdraw(job);
+        waits.deadlocks().withdraw(job);
       }
     }
   }

@@ -57,16 +57,14 @@ public final class Writer {
       };
 
   private final Services services;
-  private final Deadlocks deadlocks;
-  private final CatalogWatch catalogWatch;
+  private final Waits waits;
   private final RowMemory memory = new RowMemory(Runtime.getRuntime().maxMemory() / 3);
   private final Map<TableWriter.Key, TableWriter> tables = new ConcurrentHashMap<>();
   private final Map<Long, OpenTransaction> transactions = new ConcurrentHashMap<>();
 
   public Writer(Services services) {
     this.services = services;
-    this.deadlocks = new Deadlocks(services);
-    this.catalogWatch = new CatalogWatch(services.catalog());
+    this.waits = new Waits(services);
   }
 
   public CompletableFuture<Reply> write(Job job, Request.Write request, Execution execution) {
@@ -209,7 +207,7 @@ public final class Writer {
         transactions.computeIfAbsent(job.owner(), id -> new OpenTransaction(id, job.caller()));
     Locks.Holder holder = transaction.holderIn(writer);
     return new Locking(
-        transaction, writer, holder, new Waiting(job, step, holder, deadlocks, catalogWatch));
+        transaction, writer, holder, new Waiting(job, step, holder, writer.tableId(), waits));
   }
 
   public void release(EngineProtocol.Release release) {
@@ -301,8 +299,13 @@ public final class Writer {
     }
   }
 
+  /** The waits that have lasted more than a moment. */
+  public EngineProtocol.LockWaits lockWaits() {
+    return new EngineProtocol.LockWaits(List.copyOf(waits.byRequest().values()));
+  }
+
   public void dropIdle() {
     tables.values().removeIf(TableWriter::idle);
-    deadlocks.dropExpired();
+    waits.deadlocks().dropExpired();
   }
 }

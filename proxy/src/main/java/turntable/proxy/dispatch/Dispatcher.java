@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableLog;
+import turntable.engineapi.EngineProtocol;
 import turntable.sql.plan.Rewritten;
 import turntable.sql.schema.Relation;
 
@@ -35,6 +36,9 @@ public interface Dispatcher extends Runner {
 
   /** How many statements the running nodes of each engine have run. */
   Map<Engine, Long> statementCounts();
+
+  /** Who is waiting for a lock on the nodes that answer. */
+  List<EngineProtocol.LockWait> lockWaits();
 
   /** The table's retained versions, oldest first, without their changes. */
   List<TableLog.Version> history(long tableId);

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.IdSource;
@@ -32,7 +33,7 @@ import turntable.sql.schema.Relation;
  * {@code self}.
  */
 public final class FleetDispatcher implements Dispatcher {
-  private static final Duration COUNT_WAIT = Duration.ofSeconds(2);
+  private static final Duration QUESTION_WAIT = Duration.ofSeconds(2);
 
   /** Warming only saves time, so a silent node must not hold a flip up. The loading goes on. */
   private static final Duration WARM_WAIT = Duration.ofMillis(500);
@@ -179,20 +180,35 @@ public final class FleetDispatcher implements Dispatcher {
 
   @Override
   public Map<Engine, Long> statementCounts() {
-    Deadline deadline = Deadline.after(COUNT_WAIT);
     Map<Engine, Long> counts = new EnumMap<>(Engine.class);
     for (Engine engine : Engine.values()) {
-      List<CompletableFuture<Long>> replies =
-          links.nodes().all(engine).stream()
-              .map(node ->
-                  links
-                      .transport()
-                      .call(node.address(), EngineProtocol.STATEMENTS, Method.NOTHING, deadline)
-                      .exceptionally(_ -> 0L))
-              .toList();
-      counts.put(engine, replies.stream().mapToLong(CompletableFuture::join).sum());
+      counts.put(
+          engine, askAll(engine, EngineProtocol.STATEMENTS).mapToLong(Long::longValue).sum());
     }
     return counts;
+  }
+
+  @Override
+  public List<EngineProtocol.LockWait> lockWaits() {
+    return Stream.of(Engine.values())
+        .flatMap(engine -> askAll(engine, EngineProtocol.LOCK_WAITS))
+        .flatMap(node -> node.waits().stream())
+        .toList();
+  }
+
+  /** The answers of those nodes that give one in time. */
+  private <R> Stream<R> askAll(Engine engine, Method<Method.Nothing, R> question) {
+    Deadline deadline = Deadline.after(QUESTION_WAIT);
+    List<CompletableFuture<Stream<R>>> replies =
+        links.nodes().all(engine).stream()
+            .map(node ->
+                links
+                    .transport()
+                    .call(node.address(), question, Method.NOTHING, deadline)
+                    .thenApply(reply -> Stream.of(reply))
+                    .exceptionally(_ -> Stream.empty()))
+            .toList();
+    return replies.stream().flatMap(CompletableFuture::join);
   }
 
   @Override

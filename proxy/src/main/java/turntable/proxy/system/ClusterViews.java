@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Engine;
@@ -11,6 +12,7 @@ import turntable.catalog.api.Member;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableHead;
 import turntable.catalog.api.TableLog;
+import turntable.engineapi.EngineProtocol;
 import turntable.net.Deadline;
 import turntable.net.Transport;
 import turntable.proxy.dispatch.Dispatcher;
@@ -19,6 +21,8 @@ import turntable.sql.type.Texts;
 /** The turntable schema: routes, history and the fleet. */
 record ClusterViews(Catalog catalog, Dispatcher dispatcher) {
   private record Routed(RelationInfo table, TableHead head) {}
+
+  private record Blocked(RelationInfo table, EngineProtocol.LockWait blocked) {}
 
   private record Committed(RelationInfo table, TableLog.Version version) {}
 
@@ -53,6 +57,13 @@ record ClusterViews(Catalog catalog, Dispatcher dispatcher) {
         new Contents<>(Engine.values().length, _ -> statementCounts())
             .with("engine", count -> label(count.getKey()))
             .with("statements", Map.Entry::getValue));
+    add.accept(
+        "lock_waits",
+        new Contents<>(Contents.FEW, this::lockWaits)
+            .named("table_schema", "table_name", Blocked::table)
+            .with("transaction_id", b -> b.blocked().waiter())
+            .with("blocked_by", b -> b.blocked().holder())
+            .with("waited_ms", b -> b.blocked().waitedMillis()));
     add.accept(
         "nodes",
         new Contents<>(Contents.FEW, _ -> catalog.fleet().members().stream())
@@ -93,6 +104,19 @@ record ClusterViews(Catalog catalog, Dispatcher dispatcher) {
         .flatMap(routed ->
             dispatcher.history(routed.table().id()).stream()
                 .map(version -> new Committed(routed.table(), version)));
+  }
+
+  private Stream<Blocked> lockWaits(Seek seek) {
+    Map<Long, List<EngineProtocol.LockWait>> byTable =
+        dispatcher.lockWaits().stream()
+            .collect(Collectors.groupingBy(EngineProtocol.LockWait::tableId));
+    return byTable.isEmpty()
+        ? Stream.empty()
+        : seek.relations()
+            .filter(table -> byTable.containsKey(table.id()) && seek.directory().isDisclosed(table))
+            .flatMap(table ->
+                byTable.getOrDefault(table.id(), List.of()).stream()
+                    .map(blocked -> new Blocked(table, blocked)));
   }
 
   private Stream<Map.Entry<Engine, Long>> statementCounts() {

@@ -196,6 +196,23 @@ class FailuresTest {
   }
 
   @Test
+  void aWriterThatWakesUpLateDoesNotRepeatAWrite() {
+    for (String node : ENGINE_A) {
+      tap(node)
+          .whileFrozen(() -> one.must("UPDATE t SET v = v + 1 WHERE id = 1", "SELECT v FROM t"));
+    }
+    assertThat(two.must("UPDATE t SET v = v + 10 WHERE id = 1 RETURNING v")).isEqualTo("12");
+  }
+
+  @Test
+  void aProxyThatWakesUpLateHasLostItsLocks() {
+    one.must("BEGIN", "SELECT v FROM t FOR UPDATE", "UPDATE t SET v = 1");
+    tap("proxy-1").whileFrozen(() -> two.must("UPDATE t SET v = v + 100"));
+    assertThat(one.run("COMMIT")).isEqualTo("error 40001");
+    assertThat(one.must("SELECT sum(v) FROM t")).isEqualTo("200");
+  }
+
+  @Test
   void aDeadProxyLosesItsLocks() {
     one.must("BEGIN", "UPDATE t SET v = 1 WHERE id = 1");
     CompletableFuture<String> waiting =

@@ -26,12 +26,12 @@ import turntable.system.Server;
  * sessions saw.
  */
 class InterleavingsTest {
-  /**
-   * Long enough for a statement to reach its lock, on a quiet machine. On a slow one it only blocks
-   * less.
-   */
-  private static final long BLOCKED_AFTER_MILLIS = 150;
+  private static final String WAITING_IN_POSTGRES =
+      "SELECT count(*) FROM pg_locks WHERE NOT granted";
+  private static final String WAITING_HERE =
+      "SELECT count(*) FROM turntable.lock_waits WHERE table_schema = current_schema";
 
+  private static final long POLL_MILLIS = 10;
   private static final Postgres ORACLE = new Postgres();
 
   @AfterAll
@@ -75,7 +75,8 @@ class InterleavingsTest {
       throws SQLException, InterruptedException {
     try (Client one = new Client(server.connect(), schema);
         Client two = new Client(server.connect(), schema);
-        Client three = new Client(server.connect(), schema)) {
+        Client three = new Client(server.connect(), schema);
+        Client watcher = new Client(server.connect(), schema)) {
       one.must(
           "CREATE TABLE t (id int PRIMARY KEY, v int NOT NULL CHECK (v >= 0), u text UNIQUE)",
           "INSERT INTO t VALUES (1, 10, 'a'), (2, 20, 'b'), (3, 30, 'c')",
@@ -91,7 +92,12 @@ class InterleavingsTest {
             sql.isEmpty() ? requireNonNull(blocked.remove(client)) : client.start(sql);
         if (step.charAt(1) == '&') {
           blocked.put(client, answer);
-          Thread.sleep(BLOCKED_AFTER_MILLIS);
+          String waiting = server instanceof Postgres ? WAITING_IN_POSTGRES : WAITING_HERE;
+          while (!answer.isDone()
+              && Long.parseLong(watcher.must(waiting))
+                  < blocked.values().stream().filter(each -> !each.isDone()).count()) {
+            Thread.sleep(POLL_MILLIS);
+          }
           seen.add(step + " => " + answer.getNow("blocks"));
         } else {
           seen.add(step + " => " + answer.join());

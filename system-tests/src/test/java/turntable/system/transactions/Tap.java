@@ -29,6 +29,8 @@ final class Tap implements Transport {
   private final List<Trap> requestTraps = new CopyOnWriteArrayList<>();
   private final List<Trap> replyTraps = new CopyOnWriteArrayList<>();
 
+  private volatile CompletableFuture<Void> thawed = CompletableFuture.completedFuture(null);
+
   Tap(Transport network) {
     this.network = network;
   }
@@ -72,13 +74,23 @@ final class Tap implements Transport {
 
   @Override
   public <Q, R> void serve(Method<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
-    network.serve(
-        method,
+    Function<Q, CompletableFuture<R>> answer =
         request ->
             replyTraps.isEmpty()
                 ? handler.apply(request)
                 : handler
                     .apply(request)
-                    .thenCompose(reply -> pass(replyTraps, reply).thenApply(_ -> reply)));
+                    .thenCompose(reply -> pass(replyTraps, reply).thenApply(_ -> reply));
+    network.serve(method, request -> thawed.thenCompose(_ -> answer.apply(request)));
+  }
+
+  /** Does the work while the node hears nothing. It then gets all that was sent to it, late. */
+  void whileFrozen(Runnable work) {
+    thawed = new CompletableFuture<>();
+    try {
+      work.run();
+    } finally {
+      thawed.complete(null);
+    }
   }
 }
