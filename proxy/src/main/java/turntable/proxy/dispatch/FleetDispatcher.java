@@ -59,6 +59,7 @@ public final class FleetDispatcher implements Dispatcher {
             new OpenWork(transport),
             new Admission(Admission.Limits.DEFAULT),
             new Shipments(),
+            new ReadPointDelay(),
             onBlocker);
   }
 

@@ -27,9 +27,15 @@ record Links(
     OpenWork open,
     Admission admission,
     Shipments shipments,
+    ReadPointDelay delay,
     Consumer<Blocker> onBlocker) {
   /** A commit that takes longer is resolved, while there is time left to do so. */
   private static final Duration COMMIT_WAIT = Duration.ofSeconds(4);
+
+  /** For a statement that has its read point. */
+  Patience patienceLeft() {
+    return new Patience(delay.recentNanos());
+  }
 
   long newId() {
     try {
@@ -41,7 +47,10 @@ record Links(
 
   ReadPoint readPoint(long[] tableIds, Patience patience) {
     try {
-      return Transport.await(catalog.readPoint(tableIds, patience.deadline()));
+      long asked = System.nanoTime();
+      ReadPoint point = Transport.await(catalog.readPoint(tableIds, patience.deadline()));
+      delay.note(System.nanoTime() - asked);
+      return point;
     } catch (RpcException failure) {
       throw unreachable(failure);
     }

@@ -26,9 +26,19 @@ final class Patience {
   private static final int MAX_DOUBLINGS = 8;
   private static final Duration LAST_CHANCE = Duration.ofMillis(700);
 
-  private Deadline deadline = Deadline.after(ALLOWANCE);
+  private Deadline deadline;
   private int retries;
   private @Nullable Admission admitted;
+
+  Patience() {
+    this(0);
+  }
+
+  Patience(long spentNanos) {
+    deadline =
+        new Deadline(
+            System.nanoTime() + Math.max(ALLOWANCE.toNanos() - spentNanos, LAST_CHANCE.toNanos()));
+  }
 
   /** Waits for a place at the engines, which is held until {@link #leavePlace}. */
   void takePlace(Admission admission) {

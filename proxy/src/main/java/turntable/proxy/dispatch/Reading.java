@@ -28,7 +28,7 @@ final class Reading {
   private final Invocation invocation;
   private final Scope scope;
   private boolean counted = true;
-  private final Patience patience = new Patience();
+  private final Patience patience;
   private final List<Attempt> attempts = new ArrayList<>(2);
   private final @Nullable TableHead largest;
   private boolean resend;
@@ -44,6 +44,7 @@ final class Reading {
     this.statement = statement;
     this.invocation = invocation;
     this.scope = scope;
+    this.patience = links.patienceLeft();
     TableHead most = null;
     for (long id : statement.tableIds()) {
       TableHead head = scope.head(id);

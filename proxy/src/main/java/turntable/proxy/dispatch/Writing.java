@@ -44,7 +44,7 @@ final class Writing {
     this.mode = mode;
     this.table = requireNonNull(statement.target());
     this.supplies = invocation.supplied() == null ? null : new Supplies(invocation.supplied());
-    this.patience = new Patience();
+    this.patience = links.patienceLeft();
   }
 
   Patience patience() {
