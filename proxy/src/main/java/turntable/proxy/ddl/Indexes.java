@@ -117,6 +117,7 @@ final class Indexes {
         Entry.Kind.INDEX,
         new StoredObject.Index(
             table.id(), IndexKind.PLAIN, ids, text(create.method(), keys) + where));
-    editor.relyOn(table);
+    // A concurrent DROP TABLE that has not seen this index must find the table changed.
+ editor.replace(table, table.object());
   }
 }

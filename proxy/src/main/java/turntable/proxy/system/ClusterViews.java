@@ -84,8 +84,8 @@ record ClusterViews(Catalog catalog, Dispatcher dispatcher) {
   }
 
   private Stream<Routed> routes(Seek seek) {
-    List<RelationInfo> tables = seek.relations().filter(RelationInfo::isStoredTable).toList();
-    ReadPoint point =
+    List<RelationInfo> tables = seek.relations().filter(RelationInfo::isStoredTable).filter(seek.directory()::isDisclosed).toList();
+ ReadPoint point =
         Transport.await(
             seek.isNarrow()
                 ? catalog.readPoint(
@@ -100,7 +100,7 @@ record ClusterViews(Catalog catalog, Dispatcher dispatcher) {
   private Stream<Committed> commits(Seek seek) {
     return routes(seek)
         .filter(
-            routed -> routed.head().version() > 0 && seek.directory().isDisclosed(routed.table()))
+            routed -> routed.head().version() > 0 )
         .flatMap(routed ->
             dispatcher.history(routed.table().id()).stream()
                 .map(version -> new Committed(routed.table(), version)));

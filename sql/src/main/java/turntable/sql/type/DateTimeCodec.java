@@ -15,7 +15,7 @@ record DateTimeCodec(SqlType type) implements LongCodec {
 
   @Override
   public Object fromText(String text, Environment environment) {
-    return DateTimes.fit(DateTimeParser.parse(text, type.kind(), environment), type);
+    long plain = IsoTimes.parse(text, type.kind(), environment); return DateTimes.fit(plain != IsoTimes.NOT_PLAIN ? plain : DateTimeParser.parse(text, type.kind(), environment), type);
   }
 
   @Override

@@ -129,7 +129,23 @@ final class TwoProxiesTest {
     assertThat(run(one, "UPDATE contended SET a = a + 1 RETURNING a")).isEqualTo("3");
   }
 
-  private long statementsRunOn(String engine) throws SQLException {
+  @Test
+void noWriteIsLostToConcurrentSchemaChanges() throws Exception {
+ run(other, "CREATE TABLE altered (id int, v int)");
+ CompletableFuture<List<String>> changes = CompletableFuture.supplyAsync(() -> Collections.nCopies(4, List.of("ADD PRIMARY KEY (id)", "SET ENGINE b", "ADD extra serial", "ALTER v TYPE bigint", "ADD UNIQUE (v)",
+   "DROP CONSTRAINT altered_pkey", "DROP extra", "SET ENGINE a", "DROP CONSTRAINT altered_v_key", "ALTER v TYPE int"))
+   .stream().flatMap(List::stream).map(change -> stateAfter(other, "ALTER TABLE altered " + change)).toList(), Thread::startVirtualThread);
+ int written = 0;
+ while (!changes.isDone()) {
+  String state = stateAfter(one, "INSERT INTO altered (id, v) VALUES (" + written + ", " + written + ")");
+  assertThat(state).isIn("", "40001");
+  written += state.isEmpty() ? 1 : 0;
+ }
+ assertThat(changes.get()).containsOnly("");
+ assertThat(run(one, "SELECT count(*) || ' ' || count(DISTINCT v) FROM altered")).isEqualTo(written + " " + written);
+}
+
+private long statementsRunOn(String engine) throws SQLException {
     String count = "SELECT statements FROM turntable.engines WHERE engine = '" + engine + "'";
     long before = Long.parseLong(run(other, count));
     for (int i = 0; i < 3; i++) {
