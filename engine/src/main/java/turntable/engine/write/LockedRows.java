@@ -138,6 +138,11 @@ final class LockedRows {
   void insert(Row row) {
     for (RowKey key : layout.keys(row)) {
       if (key.primary() && !layout.hasPrimaryKey()) {
+        // No one else can want a new row id, but a lock on the whole table must hold the insert
+        // back.
+        if (locking != null) {
+          locking.acquire(key, true);
+        }
         slots.put(key, new Slot(null, false));
       }
       occupy(key, row);

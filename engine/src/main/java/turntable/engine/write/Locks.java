@@ -83,6 +83,7 @@ final class Locks {
 
   private final Map<RowKey, Lock> rows = new HashMap<>();
   private volatile List<Claim> claims = List.of();
+  private boolean retired;
 
   /**
    * Regions are tested outside the monitor, as that may read files. This tells when a test is out
@@ -162,8 +163,20 @@ final class Locks {
     return null;
   }
 
-  private static void requireOpen(Holder holder) {
-    if (holder.ended) {
+  /**
+   * The table has a new definition, and so another writer. Whoever wants a lock here must start
+   * again.
+   */
+  synchronized void retire() {
+    retired = true;
+  }
+
+  synchronized boolean retired() {
+    return retired;
+  }
+
+  private void requireOpen(Holder holder) {
+    if (holder.ended || retired) {
       throw AgainException.overtaken();
     }
   }

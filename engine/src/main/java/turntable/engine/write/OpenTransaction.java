@@ -17,9 +17,10 @@ final class OpenTransaction {
   private final Address caller;
   private final long since = System.nanoTime();
   private final Map<TableWriter, Locks.Holder> holders = new HashMap<>(2);
-  private final Map<Long, Change> sealedChanges = new HashMap<>(0);
+  private final Map<TableWriter, Change> sealedChanges = new HashMap<>(0);
   private @Nullable CommitId sealedAs;
   private boolean ended;
+  private boolean mayRedefine;
 
   OpenTransaction(long id, Address caller) {
     this.id = id;
@@ -51,20 +52,32 @@ final class OpenTransaction {
     return holders.computeIfAbsent(writer, _ -> new Locks.Holder(id));
   }
 
-  synchronized void sealed(CommitId commit, long tableId, @Nullable Change change) {
+  synchronized void sealed(CommitId commit, TableWriter writer, @Nullable Change change) {
     requireOpen();
     if (!commit.equals(sealedAs)) {
       sealedChanges.clear();
     }
     sealedAs = commit;
     if (change != null) {
-      sealedChanges.put(tableId, change);
+      sealedChanges.put(writer, change);
     }
   }
 
-  /** Null unless this node sealed the table's part of that very commit. */
-  synchronized @Nullable Change sealedChange(long commit, long tableId) {
-    return sealedAs != null && sealedAs.unique() == commit ? sealedChanges.get(tableId) : null;
+  /**
+   * Null unless this writer sealed the table's part of that very commit. The transaction may also
+   * have met a writer of an older definition, under which the rows would be misread.
+   */
+  synchronized @Nullable Change sealedChange(long commit, TableWriter writer) {
+    return sealedAs != null && sealedAs.unique() == commit ? sealedChanges.get(writer) : null;
+  }
+
+  /** Only a transaction that has locked a whole table can change its definition. */
+  synchronized void noteTableLock() {
+    mayRedefine = true;
+  }
+
+  synchronized boolean mayRedefine() {
+    return mayRedefine;
   }
 
   private void requireOpen() {

@@ -71,9 +71,7 @@ final class Sealing {
     locking
         .transaction()
         .sealed(
-            request.commitId(),
-            writer.tableId(),
-            request.before().equals(request.after()) ? change : null);
+            request.commitId(), writer, request.before().equals(request.after()) ? change : null);
     return part(change, base.number(), listed ? expectations.hashes() : null);
   }
 

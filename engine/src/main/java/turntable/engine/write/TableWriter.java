@@ -2,6 +2,7 @@ package turntable.engine.write;
 
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableHead;
 import turntable.engine.run.Services;
 import turntable.engineapi.Request;
@@ -22,6 +23,7 @@ final class TableWriter {
   private static final long IDLE_NANOS = Duration.ofSeconds(10).toNanos();
 
   private final long tableId;
+  private final long definedAt;
   private final Layout layout;
   private final Changes changes;
   private final Head head;
@@ -31,6 +33,7 @@ final class TableWriter {
 
   TableWriter(Services services, Request.Target target, Definition.Table definition) {
     this.tableId = target.head().id();
+    this.definedAt = target.head().definedAt();
     this.layout = new Layout(definition);
     this.changes = new Changes(services.tables(), tableId, layout);
     this.head = new Head(services, layout, changes, Version.of(target));
@@ -58,6 +61,16 @@ final class TableWriter {
 
   Gate gate() {
     return gate;
+  }
+
+  /** Moves on to what a read point shows, unless that is under another definition. */
+  void follow(ReadPoint point) {
+    TableHead newest = point.tables().get(tableId);
+    if (newest == null || newest.definedAt() != definedAt) {
+      locks.retire();
+    } else {
+      head.catchUp(new Version(newest.version(), point.position()));
+    }
   }
 
   void touch() {

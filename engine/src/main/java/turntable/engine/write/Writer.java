@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
@@ -14,7 +15,6 @@ import org.slf4j.LoggerFactory;
 import turntable.catalog.api.CommitId;
 import turntable.catalog.api.Outcome;
 import turntable.catalog.api.ReadPoint;
-import turntable.catalog.api.TableHead;
 import turntable.engine.run.Execution;
 import turntable.engine.run.Job;
 import turntable.engine.run.PlannedQuery;
@@ -121,6 +121,7 @@ public final class Writer {
   public Reply lockTable(Job job, Request.LockTable request) {
     Locking locking = locking(job, request.step(), request.target(), request.definition());
     try {
+      locking.transaction().noteTableLock();
       Version base = locking.claim(WHOLE_TABLE);
       return new Reply.Written(
           0,
@@ -235,11 +236,15 @@ public final class Writer {
       return;
     }
     try {
+      if (transaction.mayRedefine() && finish.position() != 0) {
+        followCatalog(transaction);
+        return;
+      }
       for (TableWriter writer : transaction.holders().keySet()) {
         Long number = finish.versions().get(writer.tableId());
-        if (number != null) {
+        if (number != null && !writer.locks().retired()) {
           Version version = new Version(number, finish.position());
-          Change change = transaction.sealedChange(finish.commit(), writer.tableId());
+          Change change = transaction.sealedChange(finish.commit(), writer);
           writer.head().settle();
           if (change != null) {
             writer.changes().committed(version, change);
@@ -266,23 +271,25 @@ public final class Writer {
       if (commit != null
           && services.catalog().resolve(commit, Services.catalogDeadline()).join()
               instanceof Outcome.Committed) {
-        for (TableWriter writer : transaction.holders().keySet()) {
-          ReadPoint point =
-              Transport.await(
-                  services
-                      .catalog()
-                      .readPoint(new long[] {writer.tableId()}, Services.catalogDeadline()));
-          TableHead head = point.tables().get(writer.tableId());
-          if (head != null) {
-            writer.head().catchUp(new Version(head.version(), point.position()));
-          }
-        }
+        followCatalog(transaction);
       }
     } catch (RuntimeException failure) {
       LOG.debug("Freeing the locks of {} without knowing its outcome", owner, failure);
     } finally {
       end(transaction);
     }
+  }
+
+  private void followCatalog(OpenTransaction transaction) {
+    Set<TableWriter> writers = transaction.holders().keySet();
+    ReadPoint point =
+        Transport.await(
+            services
+                .catalog()
+                .readPoint(
+                    writers.stream().mapToLong(TableWriter::tableId).toArray(),
+                    Services.catalogDeadline()));
+    writers.forEach(writer -> writer.follow(point));
   }
 
   private void end(OpenTransaction transaction) {

@@ -118,6 +118,6 @@ final class Indexes {
         new StoredObject.Index(
             table.id(), IndexKind.PLAIN, ids, text(create.method(), keys) + where));
     // A concurrent DROP TABLE that has not seen this index must find the table changed.
- editor.replace(table, table.object());
+    editor.replace(table, table.object());
   }
 }

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.ReadPoint;
+import turntable.catalog.api.TableHead;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.StagedPart;
@@ -116,7 +117,8 @@ final class StagedTransaction implements Transaction {
   Result writeUnderTableLock(Statement statement, Invocation invocation, ReadPoint bound) {
     Savepoint before = savepoint();
     try {
-      lockTable(requireNonNull(statement.target()), invocation.cancellation());
+      Relation target = requireNonNull(statement.target());
+      lockTable(target, scopeAt(bound).head(target.id()).definedAt(), invocation.cancellation());
       ReadPoint point = readPoint(statement.tableIds());
       if (!Scope.sameDefinitions(statement, bound, point)) {
         throw new StalePlanException();
@@ -139,19 +141,24 @@ final class StagedTransaction implements Transaction {
   }
 
   @Override
-  public void lockTable(Relation table, Cancellation cancellation) {
+  public void lockTable(Relation table, long definedAt, Cancellation cancellation) {
     replay.giveUp();
     Patience patience = new Patience();
     while (!work.hasAlone(table.id())) {
       cancellation.throwIfCancelled();
-      if (!tryLockTable(table, cancellation, patience)) {
+      if (!tryLockTable(table, definedAt, cancellation, patience)) {
         patience.backOff("the table's writer is not available");
       }
     }
   }
 
-  private boolean tryLockTable(Relation table, Cancellation cancellation, Patience patience) {
+  private boolean tryLockTable(
+      Relation table, long definedAt, Cancellation cancellation, Patience patience) {
     ReadPoint point = readPoint(new long[] {table.id()}, patience);
+    TableHead head = point.tables().get(table.id());
+    if ((head == null ? 0 : head.definedAt()) != definedAt) {
+      throw new StalePlanException();
+    }
     Request.Target target =
         new Request.Target(new Scope(point, point, false, work).head(table.id()), point.position());
     Member node = links.nodes().writer(target.head().route().engine(), table.id());
@@ -183,8 +190,8 @@ final class StagedTransaction implements Transaction {
   }
 
   @Override
-  public void truncate(Relation table, Cancellation cancellation) {
-    lockTable(table, cancellation);
+  public void truncate(Relation table, long definedAt, Cancellation cancellation) {
+    lockTable(table, definedAt, cancellation);
     StagedTable staged = work.table(table.id());
     if (staged != null) {
       work.add(

@@ -23,11 +23,12 @@ public interface Transaction extends Runner {
   /**
    * Keeps other writers off a table until the end; if any gets past, the commit fails. Call it,
    * with the table as it was, before staging a Replace or Drop of a table or checking its rows.
+   * StalePlanException says that it is no longer as committed at {@code definedAt}.
    */
-  void lockTable(Relation table, Cancellation cancellation);
+  void lockTable(Relation table, long definedAt, Cancellation cancellation);
 
   /** Locks the table and empties it. */
-  void truncate(Relation table, Cancellation cancellation);
+  void truncate(Relation table, long definedAt, Cancellation cancellation);
 
   /**
    * Runs an INSERT whose rows replace all that its locked target held. The target has the new

@@ -7,14 +7,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.EntryChange;
-import turntable.catalog.api.TableHead;
 import turntable.engineapi.StatementText;
 import turntable.net.Transport;
 import turntable.proxy.ddl.Editor;
 import turntable.proxy.ddl.Workspace;
 import turntable.proxy.dispatch.Dispatcher;
 import turntable.proxy.dispatch.Result.Chunk;
-import turntable.proxy.dispatch.StalePlanException;
 import turntable.proxy.mirror.Entries;
 import turntable.proxy.mirror.Item;
 import turntable.proxy.plan.Names;
@@ -127,25 +125,17 @@ final class SessionWorkspace implements Workspace {
   @Override
   public void lock(Item table) {
     transaction.requireWritable("a schema change");
-    transaction.work().lockTable(entries.asRelation(table), session.cancellation());
-    if (table.entry().definedAt() != 0) {
-      TableHead head =
-          session
-              .services()
-              .dispatcher()
-              .readPoint(new long[] {table.id()})
-              .tables()
-              .get(table.id());
-      if (head == null || head.definedAt() != table.entry().definedAt()) {
-        throw new StalePlanException();
-      }
-    }
+    transaction
+        .work()
+        .lockTable(entries.asRelation(table), table.entry().definedAt(), session.cancellation());
   }
 
   @Override
   public void truncate(Item table) {
     transaction.requireWritable("TRUNCATE TABLE");
-    transaction.work().truncate(entries.asRelation(table), session.cancellation());
+    transaction
+        .work()
+        .truncate(entries.asRelation(table), table.entry().definedAt(), session.cancellation());
   }
 
   @Override

@@ -84,8 +84,12 @@ record ClusterViews(Catalog catalog, Dispatcher dispatcher) {
   }
 
   private Stream<Routed> routes(Seek seek) {
-    List<RelationInfo> tables = seek.relations().filter(RelationInfo::isStoredTable).filter(seek.directory()::isDisclosed).toList();
- ReadPoint point =
+    List<RelationInfo> tables =
+        seek.relations()
+            .filter(RelationInfo::isStoredTable)
+            .filter(seek.directory()::isDisclosed)
+            .toList();
+    ReadPoint point =
         Transport.await(
             seek.isNarrow()
                 ? catalog.readPoint(
@@ -99,8 +103,7 @@ record ClusterViews(Catalog catalog, Dispatcher dispatcher) {
   /** Tables are listed first, so that only one table's history is held at a time. */
   private Stream<Committed> commits(Seek seek) {
     return routes(seek)
-        .filter(
-            routed -> routed.head().version() > 0 )
+        .filter(routed -> routed.head().version() > 0)
         .flatMap(routed ->
             dispatcher.history(routed.table().id()).stream()
                 .map(version -> new Committed(routed.table(), version)));

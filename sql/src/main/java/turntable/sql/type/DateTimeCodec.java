@@ -15,7 +15,10 @@ record DateTimeCodec(SqlType type) implements LongCodec {
 
   @Override
   public Object fromText(String text, Environment environment) {
-    long plain = IsoTimes.parse(text, type.kind(), environment); return DateTimes.fit(plain != IsoTimes.NOT_PLAIN ? plain : DateTimeParser.parse(text, type.kind(), environment), type);
+    long plain = IsoTimes.parse(text, type.kind(), environment);
+    return DateTimes.fit(
+        plain != IsoTimes.NOT_PLAIN ? plain : DateTimeParser.parse(text, type.kind(), environment),
+        type);
   }
 
   @Override

@@ -1,13 +1,17 @@
 package turntable.system.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -130,22 +134,59 @@ final class TwoProxiesTest {
   }
 
   @Test
-void noWriteIsLostToConcurrentSchemaChanges() throws Exception {
- run(other, "CREATE TABLE altered (id int, v int)");
- CompletableFuture<List<String>> changes = CompletableFuture.supplyAsync(() -> Collections.nCopies(4, List.of("ADD PRIMARY KEY (id)", "SET ENGINE b", "ADD extra serial", "ALTER v TYPE bigint", "ADD UNIQUE (v)",
-   "DROP CONSTRAINT altered_pkey", "DROP extra", "SET ENGINE a", "DROP CONSTRAINT altered_v_key", "ALTER v TYPE int"))
-   .stream().flatMap(List::stream).map(change -> stateAfter(other, "ALTER TABLE altered " + change)).toList(), Thread::startVirtualThread);
- int written = 0;
- while (!changes.isDone()) {
-  String state = stateAfter(one, "INSERT INTO altered (id, v) VALUES (" + written + ", " + written + ")");
-  assertThat(state).isIn("", "40001");
-  written += state.isEmpty() ? 1 : 0;
- }
- assertThat(changes.get()).containsOnly("");
- assertThat(run(one, "SELECT count(*) || ' ' || count(DISTINCT v) FROM altered")).isEqualTo(written + " " + written);
-}
+  void noWriteIsLostToConcurrentSchemaChanges() throws Exception {
+    run(other, "CREATE TABLE altered (id int, v int)");
+    CompletableFuture<List<String>> changes =
+        CompletableFuture.supplyAsync(
+            () ->
+                Collections.nCopies(
+                        4,
+                        List.of(
+                            "ADD PRIMARY KEY (id)",
+                            "SET ENGINE b",
+                            "ADD extra serial",
+                            "ALTER v TYPE bigint",
+                            "ADD UNIQUE (v)",
+                            "DROP CONSTRAINT altered_pkey",
+                            "DROP extra",
+                            "SET ENGINE a",
+                            "DROP CONSTRAINT altered_v_key",
+                            "ALTER v TYPE int"))
+                    .stream()
+                    .flatMap(List::stream)
+                    .map(change -> stateAfter(other, "ALTER TABLE altered " + change))
+                    .toList(),
+            Thread::startVirtualThread);
+    int written = 0;
+    while (!changes.isDone()) {
+      String state =
+          stateAfter(one, "INSERT INTO altered (id, v) VALUES (" + written + ", " + written + ")");
+      assertThat(state).isIn("", "40001");
+      written += state.isEmpty() ? 1 : 0;
+    }
+    assertThat(changes.get()).containsOnly("");
+    assertThat(run(one, "SELECT count(*) || ' ' || count(DISTINCT v) FROM altered"))
+        .isEqualTo(written + " " + written);
+  }
 
-private long statementsRunOn(String engine) throws SQLException {
+  @Test
+  void aWriteThatWaitedForASchemaChangeRunsUnderTheNewDefinition() throws Exception {
+    run(other, "CREATE TABLE waited (id int, v int); INSERT INTO waited VALUES (1, 1)");
+    run(other, "BEGIN; ALTER TABLE waited ADD PRIMARY KEY (id), ADD note text DEFAULT 'new'");
+    run(one, "BEGIN");
+    CompletableFuture<String> insert =
+        CompletableFuture.supplyAsync(
+            () -> stateAfter(one, "INSERT INTO waited VALUES (2, 2)"), Thread::startVirtualThread);
+    assertThatThrownBy(() -> insert.get(300, TimeUnit.MILLISECONDS))
+        .isInstanceOf(TimeoutException.class);
+    run(other, "COMMIT");
+    assertThat(insert.get()).isEmpty();
+    run(one, "COMMIT");
+    assertThat(run(other, "SELECT string_agg(waited::text, ' ' ORDER BY id) FROM waited"))
+        .isEqualTo("(1,1,new) (2,2,new)");
+  }
+
+  private long statementsRunOn(String engine) throws SQLException {
     String count = "SELECT statements FROM turntable.engines WHERE engine = '" + engine + "'";
     long before = Long.parseLong(run(other, count));
     for (int i = 0; i < 3; i++) {
