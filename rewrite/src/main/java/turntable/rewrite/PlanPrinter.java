@@ -174,7 +174,7 @@ record PlanPrinter(Context context, Scope outer) {
             .equals(List.copyOf(input.columns().keySet()))) {
       return input.rename(assign(input, project.assignments()));
     }
-    Select select = renames ? input.renamable() : openFor(project, input);
+    Select select = renames ? input.renamable(outer.outer() != null) : openFor(project, input);
     Map<Integer, Sql> columns = assign(select, project.assignments());
     return renames ? select.rename(columns) : select.compute(columns, "");
   }

@@ -112,9 +112,12 @@ final class Select {
     return stage == Stage.LIMIT ? nest() : this;
   }
 
-  /** The same rows, with columns that can be dropped, repeated and renamed. */
-  Select renamable() {
-    return computed ? nest() : this;
+  /**
+   * The same rows, with columns that can be dropped, repeated and renamed. In a subquery, Spark
+   * ties a LIMIT to its order only if the keys are in the select list.
+   */
+  Select renamable(boolean inSubquery) {
+    return computed || (inSubquery && stage == Stage.LIMIT) ? nest() : this;
   }
 
   Select where(Sql condition, boolean loose) {

@@ -178,3 +178,4 @@ SELECT a.x, b.x FROM (SELECT 1 x) a LEFT JOIN (SELECT 2 x FROM limits WHERE id <
 SELECT m.id, t.id FROM merchants m LEFT JOIN LATERAL (SELECT m.id FROM limits WHERE limits.id = m.parent_id) t ON true
 SELECT lag(NULL::int, 1, 5) OVER (), lead(amount, 1, NULL) OVER (ORDER BY id), CASE WHEN captured THEN NULL::numeric END FROM payments
 SELECT id, n FROM merchants m, generate_series(1, (SELECT max(l.id) FROM limits l WHERE l.id < m.id)) n
+SELECT id, (SELECT m.parent_id FROM limits l ORDER BY l.id LIMIT 1) FROM (SELECT * FROM merchants ORDER BY parent_id DESC, id LIMIT 2) m

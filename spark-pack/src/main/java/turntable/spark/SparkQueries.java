@@ -3,6 +3,7 @@ package turntable.spark;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.spark.SparkThrowable;
@@ -25,6 +26,17 @@ import turntable.sql.type.Environment;
 
 /** Runs rewritten text on real Spark, adapting rows, parameters, results and errors. */
 public final class SparkQueries {
+  /** Optimizer rules of Spark 4.1 that gave wrong rows or errors for valid text. */
+  private static final List<String> FAULTY_RULES =
+      List.of(
+          // These two drop the sort under a LIMIT when the select list above has a subquery.
+          "PushProjectionThroughLimitAndOffset",
+          "EliminateSorts",
+          // Breaks some unions of limited queries.
+          "RemoveRedundantAliases",
+          // Overflows on an infinite date.
+          "UnwrapCastInBinaryComparison");
+
   /** The settings under which the rewriter's text has PostgreSQL's meaning. */
   public static final Map<String, String> SETTINGS =
       Map.of(
@@ -34,12 +46,10 @@ public final class SparkQueries {
           "UTC",
           "spark.sql.cteRecursionRowLimit",
           "-1",
-
-          // In Spark 4.1 the first breaks some unions of limited queries, and the second overflows
-          // on an infinite date.
           "spark.sql.optimizer.excludedRules",
-          "org.apache.spark.sql.catalyst.optimizer.RemoveRedundantAliases,"
-              + "org.apache.spark.sql.catalyst.optimizer.UnwrapCastInBinaryComparison",
+          FAULTY_RULES.stream()
+              .map("org.apache.spark.sql.catalyst.optimizer."::concat)
+              .collect(Collectors.joining(",")),
           // Otherwise parameters are pasted in as text, and lose their exact types.
           "spark.sql.legacy.parameterSubstitution.constantsOnly",
           "true");
