@@ -48,10 +48,7 @@ class DriftTest {
   @AfterEach
   void release() throws SQLException {
     ENGINE_B.heal();
-    for (String report :
-        sql.run("SELECT id FROM turntable.drift WHERE state = 'open'").lines().toList()) {
-      sql.run("CALL turntable.release_drift(" + report + ")");
-    }
+    sql.releaseDrift();
     sql.close();
   }
 

@@ -51,6 +51,13 @@ record Sql(Connection connection) implements AutoCloseable {
     assertThat(run(query)).isEqualTo(expected);
   }
 
+  void releaseDrift() throws SQLException {
+    for (String report :
+        run("SELECT id FROM turntable.drift WHERE state = 'open'").lines().toList()) {
+      run("CALL turntable.release_drift(" + report + ")");
+    }
+  }
+
   /** A table of awkward values. */
   void createPayments(String name) throws SQLException {
     run(
