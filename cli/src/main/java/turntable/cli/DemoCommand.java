@@ -19,11 +19,12 @@ import turntable.cli.cluster.ClusterDirectory;
 import turntable.cli.cluster.FreePorts;
 import turntable.cli.cluster.LocalCluster;
 import turntable.cli.cluster.LocalSize;
+import turntable.cli.demo.PlantedDrift;
 
 @Command(
     name = "demo",
     description =
-        "Run the main job: start a cluster sized to this machine, load Ledgerline, move every table under traffic, check every answer, and stop.")
+        "Run the main job: start a cluster sized to this machine, load Ledgerline, move every table under traffic, check every answer, show a planted drift being caught, and stop.")
 final class DemoCommand implements Callable<Integer> {
   @Mixin
   private BenchOptions options = BenchOptions.sizedFor(Runtime.getRuntime().availableProcessors());
@@ -56,8 +57,9 @@ final class DemoCommand implements Callable<Integer> {
               cluster.stop(cluster.description().withRole(Member.Role.ENGINE_A));
             });
     System.out.println(report.text());
-    passed.set(report.passed());
-    return report.passed() ? 0 : 1;
+    // Last, so that it takes nothing from the timed traffic.
+    passed.set(PlantedDrift.show(directory.root().resolve("data/planted-drift"), System.out) && report.passed());
+    return passed.get() ? 0 : 1;
   }
 
   private static void delete(Path root) throws IOException {

@@ -15,7 +15,7 @@ import turntable.cli.cluster.ClusterDescription;
 import turntable.cli.cluster.ClusterDirectory;
 import turntable.cli.cluster.FreePorts;
 import turntable.cli.cluster.LocalSize;
-import turntable.cli.cluster.Node;
+import turntable.cli.cluster.NodesInProcess;
 import turntable.cli.cluster.NodeDescription;
 import turntable.net.Transport;
 
@@ -26,8 +26,7 @@ public final class EmbeddedCluster implements Server {
   private static @Nullable EmbeddedCluster shared;
 
   private final ClusterDirectory directory;
-  private final BiFunction<String, Transport, Transport> wrapper;
-  private final Map<String, Node> nodes = new ConcurrentHashMap<>();
+  private final NodesInProcess nodes;
 
   /**
    * The cluster in {@code root}, or a new one of the default size, with {@code wrapper} between
@@ -35,7 +34,6 @@ public final class EmbeddedCluster implements Server {
    */
   public EmbeddedCluster(Path root, BiFunction<String, Transport, Transport> wrapper) {
     this.directory = new ClusterDirectory(root);
-    this.wrapper = wrapper;
     unchecked(() -> {
       if (!directory.exists()) {
         directory.create(
@@ -44,11 +42,7 @@ public final class EmbeddedCluster implements Server {
       }
       return root;
     });
-    description().nodes().stream()
-        .map(node ->
-            CompletableFuture.runAsync(() -> start(node.name()), Thread::startVirtualThread))
-        .toList()
-        .forEach(Transport::await);
+    nodes = unchecked(() -> new NodesInProcess(directory, wrapper));
   }
 
   public EmbeddedCluster(Path root) {
@@ -85,16 +79,11 @@ public final class EmbeddedCluster implements Server {
   }
 
   public void start(String name) {
-    unchecked(() -> {
-      Node node = new Node(directory, name, transport -> wrapper.apply(name, transport));
-      nodes.put(name, node);
-      node.start();
-      return node;
-    });
+    nodes.start(name);
   }
 
   public void stop(String name) {
-    nodes.remove(name).close();
+    nodes.stop(name);
   }
 
   @Override
@@ -109,9 +98,6 @@ public final class EmbeddedCluster implements Server {
 
   @Override
   public void close() {
-    description().nodes().reversed().stream()
-        .map(NodeDescription::name)
-        .filter(nodes::containsKey)
-        .forEach(this::stop);
+    nodes.close();
   }
 }

@@ -47,6 +47,11 @@ class ModuleDependenciesTest {
     forbid("bench", TOP_DOWN);
   }
 
+  @Test
+  void onlyTheDemoCanPlantAFault() {
+    noClasses().that().resideOutsideOfPackage("turntable.cli.demo").and().doNotHaveSimpleName("DemoCommand").should().dependOnClassesThat().resideInAPackage("turntable.cli.demo").check(CLASSES);
+  }
+
   private static void forbid(String module, List<String> others) {
     noClasses()
         .that()

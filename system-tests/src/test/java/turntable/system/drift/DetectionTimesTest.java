@@ -1,5 +1,6 @@
 package turntable.system.drift;
 
+import turntable.cli.demo.FaultyEngineB;
 import turntable.system.EmbeddedCluster;
 import java.util.ArrayList;
 import java.time.Duration;

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
+import turntable.cli.demo.FaultyEngineB;
 import turntable.system.EmbeddedCluster;
 
 /** Faults planted in what engine B runs must be found, and right answers must raise no alarm. */

@@ -1,4 +1,4 @@
-package turntable.system.drift;
+package turntable.cli.demo;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -18,9 +18,10 @@ import turntable.sql.plan.Rewritten;
 
 /**
  * Stands in front of engine B's nodes and edits the SQL that reaches them, as a bug in a rule or in
- * the engine would.
+ * the engine would. It can wrap only nodes that the demo or a test makes in its own process: no
+ * option, setting or message leads a node that is started any other way to it.
  */
-final class FaultyEngineB implements BiFunction<String, Transport, Transport> {
+public final class FaultyEngineB implements BiFunction<String, Transport, Transport> {
   private volatile UnaryOperator<String> fault = text -> text;
   private volatile boolean hiddenFromWitnesses;
   private final AtomicInteger edits = new AtomicInteger();
@@ -28,17 +29,17 @@ final class FaultyEngineB implements BiFunction<String, Transport, Transport> {
   /**
    * Engines cache compiled statements, so a fault reaches only shapes that they have not run yet.
    */
-  void plant(String regex, String replacement, boolean hidden) {
+  public void plant(String regex, String replacement, boolean hidden) {
     fault = text -> text.replaceAll(regex, replacement);
     hiddenFromWitnesses = hidden;
     edits.set(0);
   }
 
-  void heal() {
+  public void heal() {
     fault = text -> text;
   }
 
-  int edits() {
+  public int edits() {
     return edits.get();
   }
 

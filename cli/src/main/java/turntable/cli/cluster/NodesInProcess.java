@@ -1,0 +1,43 @@
+package turntable.cli.cluster;
+
+import java.util.function.BiFunction;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import turntable.net.Transport;
+import java.io.UncheckedIOException;
+
+/** Every node of a cluster, with real sockets and disks, in this one process. */
+public final class NodesInProcess implements AutoCloseable {
+  private final ClusterDirectory directory;
+  private final BiFunction<String, Transport, Transport> wrapper;
+  private final List<String> names;
+  private final Map<String, Node> running = new ConcurrentHashMap<>();
+
+  /** Returns once all serve, with {@code wrapper} between each named node and the network. */
+  public NodesInProcess(ClusterDirectory directory, BiFunction<String, Transport, Transport> wrapper) throws IOException {
+    this.directory = directory;
+    this.wrapper = wrapper;
+    names = directory.description().nodes().stream().map(NodeDescription::name).toList();
+    names.stream().map(name -> CompletableFuture.runAsync(() -> start(name), Thread::startVirtualThread)).toList().forEach(Transport::await);
+  }
+
+  public void start(String name) {
+    try {
+      Node node = new Node(directory, name, transport -> wrapper.apply(name, transport));
+      running.put(name, node);
+      node.start();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public void stop(String name) {
+    Optional.ofNullable(running.remove(name)).ifPresent(Node::close);
+  }
+
+  @Override public void close() { names.reversed().forEach(this::stop); }
+}
