@@ -35,6 +35,8 @@ final class DemoCommand implements Callable<Integer> {
   public Integer call() throws IOException, SQLException {
     ClusterDirectory directory = new ClusterDirectory(Files.createTempDirectory("turntable-demo"));
     directory.create(size.describe(FreePorts.block()));
+    // The planted drift's nodes run in this process, and their log is not for the screen.
+    System.setProperty("org.slf4j.simpleLogger.logFile", Files.createDirectories(directory.root().resolve("logs")).resolve("demo.log").toString());
     LocalCluster cluster = new LocalCluster(directory);
     AtomicBoolean passed = new AtomicBoolean();
     AtExit.run(() -> {

@@ -21,6 +21,9 @@ final class Sampler {
   /** Enough savings for a query of half a minute. */
   private static final double MAX_CREDIT_MICROS = 60e6;
 
+  /** How far the budget may be overdrawn for a shape's first sample. Later samples wait until that is paid back. */
+  private static final double MAX_DEBT_MICROS = 1e6;
+
   /** A busy shape offers a newer run this often. */
   private static final long OFFER_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -76,10 +79,10 @@ final class Sampler {
     // Counting what it would cost lets cheap shapes go first, and makes the budget save up for a
     // dear one in its turn.
     Comparator<Offer> leastSampled =
-        Comparator.comparingLong(offer -> offer.watch().sampledMicros + offer.micros());
+        Comparator.comparing((Offer offer) -> !isFirst(offer)).thenComparingLong(offer -> offer.watch().sampledMicros + offer.micros());
     for (Offer next :
         offers.values().stream().sorted(leastSampled).limit(SAMPLES_PER_TURN).toList()) {
-      if (creditMicros < 2.0 * next.micros()) {
+      if (creditMicros + (isFirst(next) ? MAX_DEBT_MICROS : 0) < 2.0 * next.micros()) {
         return;
       }
       offers.remove(next.watch());
@@ -87,6 +90,11 @@ final class Sampler {
         sample(next);
       }
     }
+  }
+
+  /** A dear statement has to save up like any other. */
+  private static boolean isFirst(Offer offer) {
+    return offer.watch().sampledMicros == 0 && 2.0 * offer.micros() < MAX_DEBT_MICROS;
   }
 
   private void sample(Offer offer) {

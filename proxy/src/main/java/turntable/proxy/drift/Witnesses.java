@@ -6,7 +6,9 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.stream.IntStream;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,175 +37,189 @@ import turntable.sql.type.Types;
  * rows get through its filters.
  */
 final class Witnesses {
-  private static final int ORDINARY_ROUNDS = 2;
   private static final int EXTREME_ROUNDS = 6;
 
-  /** By the number of scans, so that even a cross join stays small. */
-  private static final List<Integer> ROWS_BY_SCANS = List.of(0, 48, 40, 14, 7, 5, 4);
+  /** About as many as a type has edge values, so that the row that a key picks meets each. */
+  private static final int POINT_ROUNDS = 18;
 
-  private static final int MAX_HINTS = 32;
+  private static final int MAX_THRESHOLDS = 2;
+
+  /** By the number of scans, so that even a cross join stays small. */
+  private static final List<Integer> ROWS_BY_SCANS = List.of(0, 48, 20, 10, 6, 5, 4);
+
   private static final long TIME = 1_730_611_800_000_000L;
 
-  private record Hint(Object value, SqlType type) {}
+  /** What a round's fields are filled with. */
+  private enum Fill {
+    /** Every edge value, and the statement's own. */
+    EDGES,
+    /** What the field is compared with, or else so few values that rows tie, group and join. */
+    MATCHING,
+    /** Values with many digits, for faults in rounding. */
+    ARBITRARY,
+    /** One value, so that all rows fall in one group. */
+    SAME,
+    /** Zeros and limits, in tiny tables, because an error hides the other rows. */
+    EXTREME
+  }
 
-  private record Session(ZoneId timeZone, long transactionTime, long statementTime)
-      implements Environment {}
+  private record Hand(Fill fill, int slot, int field) {}
+
+  private record Session(ZoneId timeZone, long transactionTime, long statementTime) implements Environment {}
 
   private final SplittableRandom random;
   private final Session session;
-  private final List<Hint> hints = new ArrayList<>();
+  private final List<Source> sources;
+  private final List<@Nullable Object> parameters;
+  private final PlanParts parts;
+  private final OwnValues own;
+  private final List<Long> sought;
+  private final Map<SqlType, List<Object>> edges = new HashMap<>();
 
-  /** The whole numbers that the statement compares something with. */
-  private final List<Long> sought = new ArrayList<>();
+  /** Values are dealt in turn, not drawn, so that none is missed. */
+  private final Map<Hand, Deck> decks = new HashMap<>();
 
-  private final Map<SqlType, List<Object>> ordinary = new HashMap<>();
-  private final Map<SqlType, List<Object>> extreme = new HashMap<>();
+  private final class Deck {
+    private final List<@Nullable Object> values;
+    private int dealt;
 
-  private Witnesses(long seed, ZoneId zone) {
+    Deck(List<@Nullable Object> values) {
+      this.values = values;
+    }
+
+    @Nullable Object next() {
+      if (dealt % values.size() == 0) {
+        Collections.shuffle(values, random);
+      }
+      return values.get(dealt++ % values.size());
+    }
+  }
+
+  private Witnesses(BoundStatement statement, @Nullable List<@Nullable Object> given, ZoneId zone, long seed) {
     random = new SplittableRandom(seed);
     session = new Session(zone, TIME, TIME);
+    sources = statement.sources();
+    parameters = given != null ? given : madeUp(statement.parameters());
+    parts = PlanParts.of(Trial.queries(statement.program()));
+    own = new OwnValues(parts, parameters, session);
+    sought = own.sought();
   }
 
   /** {@code parameters} are a client's; with none, they are made up too. */
-  static Trial of(
-      BoundStatement statement,
-      @Nullable List<@Nullable Object> parameters,
-      ZoneId zone,
-      long seed) {
-    return new Witnesses(seed, zone).trial(statement, parameters);
+  static Trial of(BoundStatement statement, @Nullable List<@Nullable Object> parameters, ZoneId zone, long seed) {
+    return new Witnesses(statement, parameters, zone, seed).trial();
   }
 
-  private Trial trial(BoundStatement statement, @Nullable List<@Nullable Object> given) {
-    List<SqlType> types = statement.parameters();
-    List<@Nullable Object> parameters = new ArrayList<>();
-    for (int i = 0; i < types.size(); i++) {
-      // Rising numbers make a range that holds rows, whichever parameters are its ends.
-      parameters.add(
-          given != null
-              ? given.get(i)
-              : isInteger(types.get(i))
-                  ? Long.valueOf(1 + 50L * (i % 50))
-                  : pick(parse(types.get(i), EdgeValues.ordinary(types.get(i).kind()))));
-      hint(parameters.getLast(), types.get(i));
+  /** Rising numbers make a range that holds rows, whichever parameters are its ends. */
+  private List<@Nullable Object> madeUp(List<SqlType> types) {
+    List<@Nullable Object> values = new ArrayList<>();
+    for (SqlType type : types) {
+      values.add(EdgeValues.isInteger(type) ? Long.valueOf(1 + 50L * (values.size() % 50)) : pick(edges(type)));
     }
-    PlanParts parts = PlanParts.of(Trial.queries(statement.program()));
-    parts
-        .expressions()
-        .forEach(expr -> {
-          if (expr instanceof Expr.Constant constant) {
-            hint(constant.value(), constant.type());
-          }
-        });
-    for (Expr expr : parts.expressions()) {
-      if (expr instanceof Expr.Compare || expr instanceof Expr.InList) {
-        Exprs.children(expr).forEach(operand -> seek(operand, parameters));
-      }
-    }
+    return values;
+  }
+
+  private Trial trial() {
     int scans = (int) parts.nodes().stream().filter(node -> node instanceof Plan.Scan).count();
     int rows = scans < ROWS_BY_SCANS.size() ? ROWS_BY_SCANS.get(scans) : 2;
-    List<Trial.Round> rounds = new ArrayList<>();
-    for (int round = 0; round < (scans == 0 ? 1 : ORDINARY_ROUNDS + EXTREME_ROUNDS); round++) {
-      boolean limits = round >= ORDINARY_ROUNDS;
-      rounds.add(
-          new Trial.Round(
-              Values.encode(parameters),
-              statement.sources().stream()
-                  .map(source ->
-                      Values.encodeRows(
-                          rows(source, limits ? Math.min(rows, 2) : rows, limits).iterator(),
-                          Integer.MAX_VALUE))
-                  .toList()));
+    List<Trial.Round> rounds = new ArrayList<>(List.of(round(Fill.EDGES, scans == 1 ? Math.max(rows, own.reach() + 2) : rows)));
+    if (scans > 0) {
+      rounds.addAll(List.of(round(Fill.EDGES, rows), round(Fill.MATCHING, rows), round(Fill.ARBITRARY, rows), round(Fill.EDGES, 0)));
+      own.thresholds().stream().filter(count -> scans == 1 || count <= rows).limit(MAX_THRESHOLDS).forEach(count -> rounds.add(round(Fill.SAME, count)));
+      int points = sought.isEmpty() ? 0 : POINT_ROUNDS;
+      Stream.generate(() -> round(Fill.EDGES, 1)).limit(points).forEach(rounds::add);
+      Stream.generate(() -> round(Fill.EXTREME, 2)).limit(EXTREME_ROUNDS).forEach(rounds::add);
     }
     return new Trial(rounds, session.timeZone().getId(), TIME);
   }
 
-  private void hint(@Nullable Object value, SqlType type) {
-    if (value != null && hints.size() < MAX_HINTS) {
-      hints.add(new Hint(value, type));
-    }
+  private Trial.Round round(Fill fill, int rows) {
+    return new Trial.Round(Values.encode(parameters),
+        IntStream.range(0, sources.size()).mapToObj(slot -> Values.encodeRows(rows(slot, fill, rows).iterator(), Integer.MAX_VALUE)).toList());
   }
 
-  private void seek(Expr operand, List<@Nullable Object> parameters) {
-    Object value =
-        operand instanceof Expr.Constant constant
-            ? constant.value()
-            : operand instanceof Expr.Parameter parameter
-                ? parameters.get(parameter.index())
-                : null;
-    if (value instanceof Long number && isInteger(operand.type()) && sought.size() < MAX_HINTS) {
-      sought.add(number);
-    }
-    if (operand instanceof Expr.Call cast && cast.arguments().size() == 1) {
-      seek(cast.arguments().getFirst(), parameters);
-    }
-  }
-
-  private static boolean isInteger(SqlType type) {
-    return !type.array()
-        && List.of(TypeKind.INT2, TypeKind.INT4, TypeKind.INT8).contains(type.kind());
-  }
-
-  private List<@Nullable Object[]> rows(Source source, int count, boolean limits) {
+  private Collection<@Nullable Object[]> rows(int slot, Fill fill, int count) {
+    Source source = sources.get(slot);
     Comparator<@Nullable Object[]> order = (_, _) -> 0;
     for (int field : source.key()) {
       TypeCodec codec = Types.codec(source.types().get(field));
-      order =
-          order.thenComparing((left, right) ->
-              codec.compare(requireNonNull(left[field]), requireNonNull(right[field])));
+      order = order.thenComparing((left, right) -> codec.compare(requireNonNull(left[field]), requireNonNull(right[field])));
     }
-    Collection<@Nullable Object[]> rows =
-        source.key().isEmpty() ? new ArrayList<>() : new TreeSet<>(order);
-    for (int number = 0; number < count; number++) {
+    Collection<@Nullable Object[]> rows = source.key().isEmpty() ? new ArrayList<>() : new TreeSet<>(order);
+    for (int number = 0; rows.size() < count && number < 3 * count; number++) {
       @Nullable Object[] row = new Object[source.types().size()];
       for (int field = 0; field < row.length; field++) {
-        SqlType type = source.types().get(field);
-        row[field] =
-            source.key().contains(field)
-                ? key(type, number)
-                : random.nextInt(6) == 0 ? null : value(type, limits && random.nextBoolean());
+        if (!source.key().contains(field)) {
+          row[field] = deal(new Hand(fill, slot, field));
+        }
       }
-      if (source.key().stream().allMatch(field -> row[field] != null)) {
-        rows.add(row);
+      // A row whose key is taken gets another, or an integer key would allow only a dozen rows.
+      if (!add(rows, row, slot, number, false)) {
+        add(rows, row, slot, number, true);
       }
     }
-    return new ArrayList<>(rows);
+    return rows;
   }
 
-  /**
-   * Keys take the statement's own numbers first, then runs just above them, and values that other
-   * columns have, for joins.
-   */
-  private @Nullable Object key(SqlType type, int number) {
+  private boolean add(Collection<@Nullable Object[]> rows, @Nullable Object[] row, int slot, int number, boolean anyKey) {
+    Source source = sources.get(slot);
+    for (int field : source.key()) {
+      row[field] = anyKey && field == source.key().getLast() ? arbitrary(source.types().get(field)) : key(slot, field, number);
+    }
+    return source.key().stream().allMatch(field -> row[field] != null) && rows.add(row);
+  }
 
-    if (!isInteger(type) || sought.isEmpty() || (number > 1 && number % 3 == 0)) {
-      return value(type, false);
+  /** Keys take the statement's own values first, then runs just above them, and values that other columns have, for joins. */
+  private @Nullable Object key(int slot, int field, int number) {
+    SqlType type = typeOf(slot, field);
+    List<String> compared = number == 0 ? own.comparedWith(slot, field) : List.of();
+    if (!compared.isEmpty()) {
+      return pick(parse(type, compared.subList(0, 1)));
+    }
+    if (!EdgeValues.isInteger(type) || sought.isEmpty() || (number > 1 && number % 3 == 0)) {
+      return deal(new Hand(Fill.EDGES, slot, field));
     }
     long start = sought.get(number % 2 == 0 ? 0 : random.nextInt(sought.size()));
     return pick(parse(type, List.of(String.valueOf(start + number / 2))));
   }
 
-  private @Nullable Object value(SqlType type, boolean limit) {
-    return pick(
-        limit
-            ? extreme.computeIfAbsent(type, _ -> parse(type, EdgeValues.extreme(type.kind())))
-            : ordinary.computeIfAbsent(type, this::ordinaryValues));
+  private SqlType typeOf(int slot, int field) {
+    return sources.get(slot).types().get(field);
   }
 
-  /** Zero is left to the extreme rounds, where dividing by it does not hide the other rows. */
-  private List<Object> ordinaryValues(SqlType type) {
-    Stream<String> own =
-        hints.stream()
-            .filter(hint ->
-                hint.type().kind() == type.kind()
-                    || (isInteger(hint.type()) && isInteger(type))
-                    || (hint.value() instanceof String && ordinaryIsText(type)))
-            .map(hint -> Types.codec(hint.type()).toText(hint.value(), session))
-            .filter(text -> !text.equals("0") && (text.length() < 5 || !isInteger(type)));
-    return parse(type, Stream.concat(own, EdgeValues.ordinary(type.kind()).stream()).toList());
+  private @Nullable Object deal(Hand hand) {
+    return hand.fill() == Fill.ARBITRARY
+        ? arbitrary(typeOf(hand.slot(), hand.field()))
+        : decks.computeIfAbsent(hand, _ -> new Deck(values(hand))).next();
   }
 
-  private static boolean ordinaryIsText(SqlType type) {
-    return EdgeValues.ordinary(type.kind()).equals(EdgeValues.ordinary(TypeKind.TEXT));
+  private List<@Nullable Object> values(Hand hand) {
+    SqlType type = typeOf(hand.slot(), hand.field());
+    List<@Nullable Object> values = new ArrayList<>();
+    if (hand.fill() == Fill.EDGES) {
+      values.addAll(parse(type, own.like(type)));
+      values.addAll(edges(type));
+    } else if (hand.fill() == Fill.EXTREME) {
+      List<Object> limits = parse(type, EdgeValues.extreme(type.kind()));
+      values.addAll(limits);
+      limits.forEach(_ -> values.add(pick(edges(type))));
+    } else {
+      values.addAll(parse(type, own.comparedWith(hand.slot(), hand.field())));
+      if (values.isEmpty()) {
+        values.addAll(edges(type).stream().limit(2).toList());
+      }
+    }
+    values.addAll(Collections.nCopies(1 + values.size() / 8, null));
+    return hand.fill() == Fill.SAME ? values.subList(0, 1) : values;
+  }
+
+  private List<Object> edges(SqlType type) {
+    return edges.computeIfAbsent(type, _ -> parse(type, EdgeValues.ordinary(type.kind())));
+  }
+
+  private @Nullable Object arbitrary(SqlType type) {
+    List<Object> value = parse(type, EdgeValues.arbitrary(type.kind(), random).stream().toList());
+    return pick(value.isEmpty() ? edges(type) : value);
   }
 
   /** Leaves out what the type's modifier does not allow. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
@@ -74,6 +75,28 @@ class DriftTest {
     assertThat(sql.run("SELECT * FROM " + table + " ORDER BY id"))
         .isEqualTo(sql.run("SELECT * FROM " + table + "_on_a ORDER BY id"));
     assertThat(engine()).isEqualTo(statement.startsWith("SELECT") ? "b" : "a");
+  }
+
+  /** These were written without sight of the checks. A few hang on values that only real rows have. */
+  @Test
+  void everyBlindFaultIsCaughtAndNineInTenBeforeAnyClientSeesThem() throws SQLException {
+    List<Fault> faults = Fault.read("planted-blind.csv").toList();
+    List<Fault> leftToSamples = new ArrayList<>();
+    for (Fault fault : faults) {
+      table = "payments_" + TABLES.incrementAndGet();
+      sql.createPayments(table);
+      sql.run("ALTER TABLE " + table + " SET ENGINE b");
+      ENGINE_B.plant(fault.pattern(), fault.replacement(), false);
+      sql.answer(fault.on(table));
+      assertThat(ENGINE_B.edits()).as("edits made by " + fault).isPositive();
+      if (!sql.run(reports()).equals("witness")) {
+        leftToSamples.add(fault);
+        sql.await(reports(), "sample", fault.writes() ? "SELECT 1" : fault.on(table));
+      }
+      ENGINE_B.heal();
+      sql.releaseDrift();
+    }
+    assertThat(leftToSamples).hasSizeLessThanOrEqualTo(faults.size() / 10);
   }
 
   @Test

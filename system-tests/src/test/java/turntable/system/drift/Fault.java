@@ -13,7 +13,7 @@ record Fault(String name, String pattern, String replacement, String statement) 
     return Stream.of("planted.csv", "planted-blind.csv").flatMap(Fault::read);
   }
 
-  private static Stream<Fault> read(String resource) {
+  static Stream<Fault> read(String resource) {
     try (InputStream in = requireNonNull(Fault.class.getResourceAsStream(resource))) {
       return new String(in.readAllBytes(), UTF_8).lines().skip(1).map(line -> line.split("; ", 4)).map(fields -> new Fault(fields[0], fields[1].strip(), fields[2].strip(), fields[3]));
     } catch (IOException e) {
