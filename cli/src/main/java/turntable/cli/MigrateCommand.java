@@ -71,7 +71,7 @@ final class MigrateCommand implements Callable<Integer> {
                   "Moving tables",
                   status.moved(),
                   status.total(),
-                  status.secondsLeft() > 0 ? Math.round(status.secondsLeft()) + " s left" : "");
+                  status.secondsLeft() > 0 ? (long) Math.ceil(status.secondsLeft()) + " s left" : "");
             }
           };
       if (action.to != null) {
@@ -101,6 +101,9 @@ final class MigrateCommand implements Callable<Integer> {
         status.moved(),
         status.total(),
         status.note());
+    if (Set.of("paused", "halted").contains(status.state())) {
+      System.out.println("Go on with --resume, or move its tables back with --undo.");
+    }
     return status.state().equals("done") && status.moved() == status.total() ? 0 : 1;
   }
 
@@ -123,13 +126,16 @@ final class MigrateCommand implements Callable<Integer> {
         }
       }
     }
+    if (toMove.isEmpty() && there == 0 && !pattern.equals("*")) {
+      throw new IllegalArgumentException("no table matches \"" + pattern + "\"");
+    }
     Set<String> held = engine.equals("b") ? printBlockers(connection) : new HashSet<>();
     held.retainAll(toMove);
     System.out.printf(
         Locale.ROOT,
-        "%,d tables are ready to move to %s, %,d are held back, and %,d are there already. Nothing was moved.%n",
-        toMove.size() - held.size(),
+        "Tables ready to move to %s: %,d. Held back: %,d. There already: %,d. Nothing was moved.%n",
         engine,
+        toMove.size() - held.size(),
         held.size(),
         there);
     return 0;

@@ -1,6 +1,7 @@
 package turntable.controlapi;
 
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import turntable.catalog.api.Engine;
@@ -25,6 +26,8 @@ public record Migration(
     long total,
     long updatedMillis,
     String note) {
+  private static final int LEAST_TIMED_WAVE = 128;
+
   public static final RecordType<Migration> TYPE = new RecordType<>("migration", Migration.class);
 
   /** HALTED means that the controller stopped it, and the note says why. */
@@ -55,11 +58,16 @@ public record Migration(
         note);
   }
 
-  /** At the pace so far. */
-  public double secondsLeft() {
-    return moved == 0 || state != State.RUNNING
-        ? 0
-        : (updatedMillis - startedMillis) / 1e3 * (total - moved) / moved;
+  /**
+   * At the pace of the last wave, or 0 when that is not known. The first waves of a start or a resume are too small to go by.
+   */
+  public double secondsLeft(List<Wave> waves) {
+    List<Wave> own = waves.stream().filter(wave -> wave.migration() == id).sorted(Comparator.comparingLong(Wave::atMillis)).toList();
+    if (state != State.RUNNING || own.size() < 2 || own.getLast().tableIds().length < LEAST_TIMED_WAVE) {
+      return 0;
+    }
+    long millis = own.getLast().atMillis() - own.get(own.size() - 2).atMillis();
+    return millis / 1e3 * (total - moved) / own.getLast().tableIds().length;
   }
 
   public static Optional<Entry> newest(Stream<Entry> entries) {

@@ -2,7 +2,9 @@ package turntable.control;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Locale;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -150,7 +152,7 @@ final class Migrator {
     long[] ids = tables.stream().mapToLong(id -> id).toArray();
     return update(
             migration,
-            current -> current.at(moved, total, System.currentTimeMillis()),
+            current -> current.at(moved + ids.length, total, System.currentTimeMillis()),
             record(migration, migration.to(), ids, evidence))
         && writer.flip(ids, migration.to(), false);
   }
@@ -197,7 +199,8 @@ final class Migrator {
     if (back.length > 0 && writer.commit(record(migration, Engine.A, back, harm.get()))) {
       writer.flip(back, Engine.A, !drift.isEmpty());
     }
-    end(migration, State.HALTED, harm.get() + "; " + back.length + " tables were moved back");
+    update(migration, current -> current.at(Math.max(0, current.moved() - back.length), current.total(), System.currentTimeMillis()));
+    end(migration, State.HALTED, harm.get() + "; " + count(back.length, "table") + " went back to engine A");
     return true;
   }
 
@@ -208,15 +211,18 @@ final class Migrator {
             .map(ControlProtocol.Obstacle::statement)
             .distinct()
             .count();
-    return onA == 0 && needingA == 0
-        ? "Engine A can be turned off."
-        : "Engine A is still needed: it owns "
-            + onA
-            + " tables ("
-            + heldBack
-            + " held back), and "
-            + needingA
-            + " statements in turntable.blockers run only there.";
+    List<String> needs = new ArrayList<>();
+    if (onA > 0) {
+      needs.add(count(onA, "table") + (heldBack > 0 ? " (" + heldBack + " held back by writes)" : ""));
+    }
+    if (needingA > 0) {
+      needs.add(count(needingA, "statement") + " in turntable.blockers");
+    }
+    return needs.isEmpty() ? "Engine A can be turned off." : "Engine A is still needed, for " + String.join(" and ", needs) + ".";
+  }
+
+  private static String count(long number, String noun) {
+    return String.format(Locale.ROOT, "%,d %s%s", number, noun, number == 1 ? "" : "s");
   }
 
   private void end(Migration migration, State state, String why) {

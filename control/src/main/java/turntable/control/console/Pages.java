@@ -29,7 +29,7 @@ final class Pages {
         <section class="wide"><h2>Tables</h2>%s</section>
         <section><h2>Traffic, last 5 seconds</h2>%s</section>
         <section><h2>Migrations</h2>%s</section>
-        <section class="wide"><h2>Drift</h2>%s</section>
+        <section class="wide"><h2>Drift</h2>%s%s</section>
         <section><h2>Statements that need engine A</h2>%s</section>
         <section><h2>Nodes</h2>%s</section>
         """,
@@ -38,9 +38,10 @@ final class Pages {
             "SELECT upper(engine) AS engine, round(per_second) AS \"statements/s\", round(p50_ms::numeric, 1) AS \"p50 ms\", round(p99_ms::numeric, 1) AS \"p99 ms\", faults FROM turntable.traffic ORDER BY 1",
             ""),
         table(
-            "SELECT id, upper(engine) AS \"to\", state, moved || ' of ' || total AS moved, requested_by AS \"by\", CASE state WHEN 'running' THEN round(seconds_left) || ' s left' ELSE note END AS note FROM turntable.migrations ORDER BY id DESC LIMIT 5",
+            "SELECT id, upper(engine) AS \"to\", state, moved || ' of ' || total AS moved, requested_by AS \"by\", CASE WHEN seconds_left > 0 THEN ceil(seconds_left) || ' s left' ELSE note END AS note FROM turntable.migrations ORDER BY id DESC LIMIT 5",
             "No migration has been started."),
         drift(),
+        samples(),
         table(
             "SELECT statement, reason, count(*) AS tables FROM turntable.blockers GROUP BY 1, 2 ORDER BY 3 DESC",
             "None."),
@@ -63,6 +64,11 @@ final class Pages {
                     cell(schema, "total"),
                     cell(schema, "moved"),
                     cell(schema, "total"))));
+  }
+
+  private Html samples() throws SQLException {
+    Map<String, String> traffic = rows("SELECT samples, round(100 * sample_share::numeric, 1) AS percent FROM turntable.traffic").getFirst();
+    return Html.of("<p class=\"quiet\">Samples in the last 5 seconds: %s, for %s%% of the engines' time.</p>", cell(traffic, "samples"), cell(traffic, "percent"));
   }
 
   private Html drift() throws SQLException {

@@ -56,7 +56,7 @@ public final class ControlViews {
                         lowerCase(migration.state()),
                         migration.moved(),
                         migration.total(),
-                        migration.secondsLeft(),
+                        migration.state() == Migration.State.RUNNING ? migration.secondsLeft(all(Wave.TYPE, entries).toList()) : 0.0,
                         migration.note())));
     control.add(
         "moves",

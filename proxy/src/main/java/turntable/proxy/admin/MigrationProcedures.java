@@ -100,13 +100,7 @@ public final class MigrationProcedures {
       throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "the engine must be 'a' or 'b'");
     }
     Entries entries = session.entries();
-    TablePattern wanted = new TablePattern(pattern);
-    if (!pattern.equals("*")
-        && entries
-            .ofKind(Entry.Kind.TABLE)
-            .noneMatch(table -> wanted.matches(entries.schemaName(table), table.name()))) {
-      throw new SqlException(SqlState.UNDEFINED_TABLE, "no table matches \"" + pattern + "\"");
-    }
+    requireMatch(pattern, entries);
     Optional<Migration> last = Migration.newest(records(entries)).map(Migration.TYPE::read);
     if (last.isPresent() && last.get().state() == State.RUNNING) {
       throw new SqlException(
@@ -120,6 +114,17 @@ public final class MigrationProcedures {
             pattern,
             0,
             session));
+  }
+
+  /** A mistyped pattern must not pass for a move, or a dry run, that went well. */
+  private static void requireMatch(String pattern, Entries entries) {
+    TablePattern wanted = new TablePattern(pattern);
+    if (!pattern.equals("*")
+        && entries
+            .ofKind(Entry.Kind.TABLE)
+            .noneMatch(table -> wanted.matches(entries.schemaName(table), table.name()))) {
+      throw new SqlException(SqlState.UNDEFINED_TABLE, "no table matches \"" + pattern + "\"");
+    }
   }
 
   private EntryChange start(long id, Engine to, String pattern, long undoes, SessionInfo session) {
@@ -198,6 +203,7 @@ public final class MigrationProcedures {
 
   /** Checks every known shape of the matching tables, and lists those that need engine A. */
   public List<@Nullable Object[]> blockers(String pattern, Entries entries) {
+    requireMatch(pattern, entries);
     List<@Nullable Object[]> rows = new ArrayList<>();
     for (ControlProtocol.Obstacle obstacle :
         askController(ControlProtocol.READINESS, pattern).obstacles()) {
