@@ -36,7 +36,9 @@ final class DemoCommand implements Callable<Integer> {
     ClusterDirectory directory = new ClusterDirectory(Files.createTempDirectory("turntable-demo"));
     directory.create(size.describe(FreePorts.block()));
     // The planted drift's nodes run in this process, and their log is not for the screen.
-    System.setProperty("org.slf4j.simpleLogger.logFile", Files.createDirectories(directory.root().resolve("logs")).resolve("demo.log").toString());
+    System.setProperty(
+        "org.slf4j.simpleLogger.logFile",
+        Files.createDirectories(directory.root().resolve("logs")).resolve("demo.log").toString());
     LocalCluster cluster = new LocalCluster(directory);
     AtomicBoolean passed = new AtomicBoolean();
     AtExit.run(() -> {
@@ -60,7 +62,9 @@ final class DemoCommand implements Callable<Integer> {
             });
     System.out.println(report.text());
     // Last, so that it takes nothing from the timed traffic.
-    passed.set(PlantedDrift.show(directory.root().resolve("data/planted-drift"), System.out) && report.passed());
+    passed.set(
+        PlantedDrift.show(directory.root().resolve("data/planted-drift"), System.out)
+            && report.passed());
     return passed.get() ? 0 : 1;
   }
 

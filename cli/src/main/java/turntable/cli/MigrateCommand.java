@@ -71,7 +71,9 @@ final class MigrateCommand implements Callable<Integer> {
                   "Moving tables",
                   status.moved(),
                   status.total(),
-                  status.secondsLeft() > 0 ? (long) Math.ceil(status.secondsLeft()) + " s left" : "");
+                  status.secondsLeft() > 0
+                      ? (long) Math.ceil(status.secondsLeft()) + " s left"
+                      : "");
             }
           };
       if (action.to != null) {

@@ -59,11 +59,18 @@ public record Migration(
   }
 
   /**
-   * At the pace of the last wave, or 0 when that is not known. The first waves of a start or a resume are too small to go by.
+   * At the pace of the last wave, or 0 when that is not known. The first waves of a start or a
+   * resume are too small to go by.
    */
   public double secondsLeft(List<Wave> waves) {
-    List<Wave> own = waves.stream().filter(wave -> wave.migration() == id).sorted(Comparator.comparingLong(Wave::atMillis)).toList();
-    if (state != State.RUNNING || own.size() < 2 || own.getLast().tableIds().length < LEAST_TIMED_WAVE) {
+    List<Wave> own =
+        waves.stream()
+            .filter(wave -> wave.migration() == id)
+            .sorted(Comparator.comparingLong(Wave::atMillis))
+            .toList();
+    if (state != State.RUNNING
+        || own.size() < 2
+        || own.getLast().tableIds().length < LEAST_TIMED_WAVE) {
       return 0;
     }
     long millis = own.getLast().atMillis() - own.get(own.size() - 2).atMillis();

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Locale;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -199,8 +199,17 @@ final class Migrator {
     if (back.length > 0 && writer.commit(record(migration, Engine.A, back, harm.get()))) {
       writer.flip(back, Engine.A, !drift.isEmpty());
     }
-    update(migration, current -> current.at(Math.max(0, current.moved() - back.length), current.total(), System.currentTimeMillis()));
-    end(migration, State.HALTED, harm.get() + "; " + count(back.length, "table") + " went back to engine A");
+    update(
+        migration,
+        current ->
+            current.at(
+                Math.max(0, current.moved() - back.length),
+                current.total(),
+                System.currentTimeMillis()));
+    end(
+        migration,
+        State.HALTED,
+        harm.get() + "; " + count(back.length, "table") + " went back to engine A");
     return true;
   }
 
@@ -213,12 +222,15 @@ final class Migrator {
             .count();
     List<String> needs = new ArrayList<>();
     if (onA > 0) {
-      needs.add(count(onA, "table") + (heldBack > 0 ? " (" + heldBack + " held back by writes)" : ""));
+      needs.add(
+          count(onA, "table") + (heldBack > 0 ? " (" + heldBack + " held back by writes)" : ""));
     }
     if (needingA > 0) {
       needs.add(count(needingA, "statement") + " in turntable.blockers");
     }
-    return needs.isEmpty() ? "Engine A can be turned off." : "Engine A is still needed, for " + String.join(" and ", needs) + ".";
+    return needs.isEmpty()
+        ? "Engine A can be turned off."
+        : "Engine A is still needed, for " + String.join(" and ", needs) + ".";
   }
 
   private static String count(long number, String noun) {

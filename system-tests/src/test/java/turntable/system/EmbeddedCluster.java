@@ -6,8 +6,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -16,7 +14,6 @@ import turntable.cli.cluster.ClusterDirectory;
 import turntable.cli.cluster.FreePorts;
 import turntable.cli.cluster.LocalSize;
 import turntable.cli.cluster.NodesInProcess;
-import turntable.cli.cluster.NodeDescription;
 import turntable.net.Transport;
 
 /**

@@ -49,7 +49,15 @@ class ModuleDependenciesTest {
 
   @Test
   void onlyTheDemoCanPlantAFault() {
-    noClasses().that().resideOutsideOfPackage("turntable.cli.demo").and().doNotHaveSimpleName("DemoCommand").should().dependOnClassesThat().resideInAPackage("turntable.cli.demo").check(CLASSES);
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("turntable.cli.demo")
+        .and()
+        .doNotHaveSimpleName("DemoCommand")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("turntable.cli.demo")
+        .check(CLASSES);
   }
 
   private static void forbid(String module, List<String> others) {

@@ -1,14 +1,14 @@
 package turntable.cli.cluster;
 
-import java.util.function.BiFunction;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import turntable.net.Transport;
-import java.io.UncheckedIOException;
 
 /** Every node of a cluster, with real sockets and disks, in this one process. */
 public final class NodesInProcess implements AutoCloseable {
@@ -18,11 +18,16 @@ public final class NodesInProcess implements AutoCloseable {
   private final Map<String, Node> running = new ConcurrentHashMap<>();
 
   /** Returns once all serve, with {@code wrapper} between each named node and the network. */
-  public NodesInProcess(ClusterDirectory directory, BiFunction<String, Transport, Transport> wrapper) throws IOException {
+  public NodesInProcess(
+      ClusterDirectory directory, BiFunction<String, Transport, Transport> wrapper)
+      throws IOException {
     this.directory = directory;
     this.wrapper = wrapper;
     names = directory.description().nodes().stream().map(NodeDescription::name).toList();
-    names.stream().map(name -> CompletableFuture.runAsync(() -> start(name), Thread::startVirtualThread)).toList().forEach(Transport::await);
+    names.stream()
+        .map(name -> CompletableFuture.runAsync(() -> start(name), Thread::startVirtualThread))
+        .toList()
+        .forEach(Transport::await);
   }
 
   public void start(String name) {
@@ -39,5 +44,8 @@ public final class NodesInProcess implements AutoCloseable {
     Optional.ofNullable(running.remove(name)).ifPresent(Node::close);
   }
 
-  @Override public void close() { names.reversed().forEach(this::stop); }
+  @Override
+  public void close() {
+    names.reversed().forEach(this::stop);
+  }
 }

@@ -67,8 +67,12 @@ final class Pages {
   }
 
   private Html samples() throws SQLException {
-    Map<String, String> traffic = rows("SELECT samples, round(100 * sample_share::numeric, 1) AS percent FROM turntable.traffic").getFirst();
-    return Html.of("<p class=\"quiet\">Samples in the last 5 seconds: %s, for %s%% of the engines' time.</p>", cell(traffic, "samples"), cell(traffic, "percent"));
+    Map<String, String> traffic =
+        rows("SELECT samples, round(100 * sample_share::numeric, 1) AS percent FROM turntable.traffic")
+            .getFirst();
+    return Html.of(
+        "<p class=\"quiet\">Samples in the last 5 seconds: %s, for %s%% of the engines' time.</p>",
+        cell(traffic, "samples"), cell(traffic, "percent"));
   }
 
   private Html drift() throws SQLException {
@@ -98,7 +102,8 @@ final class Pages {
             Html.of(
                 """
                 <section class="wide"><h2>Drift report %s <b class="%s">%s</b></h2>
-                <p>Found by %s at %s on %s, in time zone %s, with parameters (%s).</p><p>Rules: %s. Suspect rule: %s.</p></section>
+                <p>Found by a %s check at %s, on %s.</p><p class="quiet">Time zone: %s. Parameters: %s. Rules: %s. Suspect rule: %s.</p>
+                <p class="quiet">Once the cause is fixed: <code>CALL turntable.release_drift(%s)</code></p></section>
                 <section><h2>Engine A: the client's text</h2><pre>%s</pre></section>
                 <section><h2>Engine B: the rewritten text</h2><pre>%s</pre></section>
                 <section><h2>Rows from A, from the first difference</h2><pre>%s</pre></section>
@@ -116,6 +121,7 @@ final class Pages {
                         "parameters",
                         "rules",
                         "suspect_rule",
+                        "id",
                         "statement_a",
                         "statement_b",
                         "rows_a",
@@ -126,7 +132,8 @@ final class Pages {
   }
 
   private static String cell(Map<String, String> row, String column) {
-    return row.getOrDefault(column, "none");
+    String value = row.getOrDefault(column, "");
+    return value.isEmpty() ? "none" : value;
   }
 
   private Html table(String sql, String whenEmpty) throws SQLException {

@@ -1,5 +1,6 @@
 package turntable.proxy.admin;
 
+import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Locale;
@@ -56,7 +57,9 @@ public final class ControlViews {
                         lowerCase(migration.state()),
                         migration.moved(),
                         migration.total(),
-                        migration.state() == Migration.State.RUNNING ? migration.secondsLeft(all(Wave.TYPE, entries).toList()) : 0.0,
+                        migration.state() == Migration.State.RUNNING
+                            ? migration.secondsLeft(all(Wave.TYPE, entries).toList())
+                            : 0.0,
                         migration.note())));
     control.add(
         "moves",
@@ -143,7 +146,7 @@ public final class ControlViews {
                 report.writes(),
                 report.historyShape(),
                 report.position() == 0 ? null : report.position(),
-                report.zone(),
+                report.zone().equals(ZoneOffset.UTC.getId()) ? "UTC" : report.zone(),
                 report.parameters(),
                 String.join(", ", report.rules()),
                 report.suspectRule(),

@@ -8,7 +8,6 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import turntable.sql.type.SqlType;
-import java.util.UUID;
 import turntable.sql.type.TypeKind;
 
 /** For each type, the values on which dialects tend to differ. */
@@ -18,8 +17,19 @@ final class EdgeValues {
       List.of("7", "-7", "1", "2", "3", "-1", "5", "13", "100", "-3");
   private static final List<String> DECIMALS =
       List.of(
-          "0.5", "-0.5", "2.5", "-2.5", "1", "0.125", "3.335", "-7", "99.99", "150", "0.0001",
-          "1234.5", "-1234.56");
+          "0.5",
+          "-0.5",
+          "2.5",
+          "-2.5",
+          "1",
+          "0.125",
+          "3.335",
+          "-7",
+          "99.99",
+          "150",
+          "0.0001",
+          "1234.5",
+          "-1234.56");
   private static final List<String> TEXTS =
       List.of(
           "a",
@@ -74,14 +84,18 @@ final class EdgeValues {
 
   /** A value that is in no way special, if the type has many. */
   static Optional<String> arbitrary(TypeKind kind, SplittableRandom random) {
-    return Optional.ofNullable(switch (kind) {
-      case INT2, INT4, INT8 -> String.valueOf(random.nextInt(1, 1_000));
-      case FLOAT4, FLOAT8, NUMERIC -> BigDecimal.valueOf(random.nextInt(-100_000_000, 100_000_000), 6).toPlainString();
-      case TEXT, VARCHAR, BPCHAR -> Integer.toString(random.nextInt(1 << 20), Character.MAX_RADIX);
-      case DATE, TIMESTAMP, TIMESTAMPTZ -> Instant.EPOCH.plus(random.nextLong(MICROS_TO_2040), ChronoUnit.MICROS).toString();
-      case UUID -> new UUID(random.nextLong(), random.nextLong()).toString();
-      default -> null;
-    });
+    return Optional.ofNullable(
+        switch (kind) {
+          case INT2, INT4, INT8 -> String.valueOf(random.nextInt(1, 1_000));
+          case FLOAT4, FLOAT8, NUMERIC ->
+              BigDecimal.valueOf(random.nextInt(-100_000_000, 100_000_000), 6).toPlainString();
+          case TEXT, VARCHAR, BPCHAR ->
+              Integer.toString(random.nextInt(1 << 20), Character.MAX_RADIX);
+          case DATE, TIMESTAMP, TIMESTAMPTZ ->
+              Instant.EPOCH.plus(random.nextLong(MICROS_TO_2040), ChronoUnit.MICROS).toString();
+          case UUID -> new UUID(random.nextLong(), random.nextLong()).toString();
+          default -> null;
+        });
   }
 
   /** Values that seldom make a statement fail. */

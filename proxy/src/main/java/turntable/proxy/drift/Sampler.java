@@ -21,7 +21,10 @@ final class Sampler {
   /** Enough savings for a query of half a minute. */
   private static final double MAX_CREDIT_MICROS = 60e6;
 
-  /** How far the budget may be overdrawn for a shape's first sample. Later samples wait until that is paid back. */
+  /**
+   * How far the budget may be overdrawn for a shape's first sample. Later samples wait until that
+   * is paid back.
+   */
   private static final double MAX_DEBT_MICROS = 1e6;
 
   /** A busy shape offers a newer run this often. */
@@ -79,7 +82,8 @@ final class Sampler {
     // Counting what it would cost lets cheap shapes go first, and makes the budget save up for a
     // dear one in its turn.
     Comparator<Offer> leastSampled =
-        Comparator.comparing((Offer offer) -> !isFirst(offer)).thenComparingLong(offer -> offer.watch().sampledMicros + offer.micros());
+        Comparator.comparing((Offer offer) -> !isFirst(offer))
+            .thenComparingLong(offer -> offer.watch().sampledMicros + offer.micros());
     for (Offer next :
         offers.values().stream().sorted(leastSampled).limit(SAMPLES_PER_TURN).toList()) {
       if (creditMicros + (isFirst(next) ? MAX_DEBT_MICROS : 0) < 2.0 * next.micros()) {

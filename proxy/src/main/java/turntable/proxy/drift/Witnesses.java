@@ -8,7 +8,6 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.stream.IntStream;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,20 +15,18 @@ import java.util.SplittableRandom;
 import java.util.StringJoiner;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.engineapi.Values;
 import turntable.engineapi.witness.Trial;
 import turntable.sql.SqlException;
 import turntable.sql.plan.BoundStatement;
-import turntable.sql.plan.Expr;
-import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Source;
 import turntable.sql.type.Environment;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeCodec;
-import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
 
 /**
@@ -65,7 +62,8 @@ final class Witnesses {
 
   private record Hand(Fill fill, int slot, int field) {}
 
-  private record Session(ZoneId timeZone, long transactionTime, long statementTime) implements Environment {}
+  private record Session(ZoneId timeZone, long transactionTime, long statementTime)
+      implements Environment {}
 
   private final SplittableRandom random;
   private final Session session;
@@ -95,7 +93,8 @@ final class Witnesses {
     }
   }
 
-  private Witnesses(BoundStatement statement, @Nullable List<@Nullable Object> given, ZoneId zone, long seed) {
+  private Witnesses(
+      BoundStatement statement, @Nullable List<@Nullable Object> given, ZoneId zone, long seed) {
     random = new SplittableRandom(seed);
     session = new Session(zone, TIME, TIME);
     sources = statement.sources();
@@ -106,7 +105,11 @@ final class Witnesses {
   }
 
   /** {@code parameters} are a client's; with none, they are made up too. */
-  static Trial of(BoundStatement statement, @Nullable List<@Nullable Object> parameters, ZoneId zone, long seed) {
+  static Trial of(
+      BoundStatement statement,
+      @Nullable List<@Nullable Object> parameters,
+      ZoneId zone,
+      long seed) {
     return new Witnesses(statement, parameters, zone, seed).trial();
   }
 
@@ -114,7 +117,10 @@ final class Witnesses {
   private List<@Nullable Object> madeUp(List<SqlType> types) {
     List<@Nullable Object> values = new ArrayList<>();
     for (SqlType type : types) {
-      values.add(EdgeValues.isInteger(type) ? Long.valueOf(1 + 50L * (values.size() % 50)) : pick(edges(type)));
+      values.add(
+          EdgeValues.isInteger(type)
+              ? Long.valueOf(1 + 50L * (values.size() % 50))
+              : pick(edges(type)));
     }
     return values;
   }
@@ -122,10 +128,20 @@ final class Witnesses {
   private Trial trial() {
     int scans = (int) parts.nodes().stream().filter(node -> node instanceof Plan.Scan).count();
     int rows = scans < ROWS_BY_SCANS.size() ? ROWS_BY_SCANS.get(scans) : 2;
-    List<Trial.Round> rounds = new ArrayList<>(List.of(round(Fill.EDGES, scans == 1 ? Math.max(rows, own.reach() + 2) : rows)));
+    List<Trial.Round> rounds =
+        new ArrayList<>(
+            List.of(round(Fill.EDGES, scans == 1 ? Math.max(rows, own.reach() + 2) : rows)));
     if (scans > 0) {
-      rounds.addAll(List.of(round(Fill.EDGES, rows), round(Fill.MATCHING, rows), round(Fill.ARBITRARY, rows), round(Fill.EDGES, 0)));
-      own.thresholds().stream().filter(count -> scans == 1 || count <= rows).limit(MAX_THRESHOLDS).forEach(count -> rounds.add(round(Fill.SAME, count)));
+      rounds.addAll(
+          List.of(
+              round(Fill.EDGES, rows),
+              round(Fill.MATCHING, rows),
+              round(Fill.ARBITRARY, rows),
+              round(Fill.EDGES, 0)));
+      own.thresholds().stream()
+          .filter(count -> scans == 1 || count <= rows)
+          .limit(MAX_THRESHOLDS)
+          .forEach(count -> rounds.add(round(Fill.SAME, count)));
       int points = sought.isEmpty() ? 0 : POINT_ROUNDS;
       Stream.generate(() -> round(Fill.EDGES, 1)).limit(points).forEach(rounds::add);
       Stream.generate(() -> round(Fill.EXTREME, 2)).limit(EXTREME_ROUNDS).forEach(rounds::add);
@@ -134,8 +150,12 @@ final class Witnesses {
   }
 
   private Trial.Round round(Fill fill, int rows) {
-    return new Trial.Round(Values.encode(parameters),
-        IntStream.range(0, sources.size()).mapToObj(slot -> Values.encodeRows(rows(slot, fill, rows).iterator(), Integer.MAX_VALUE)).toList());
+    return new Trial.Round(
+        Values.encode(parameters),
+        IntStream.range(0, sources.size())
+            .mapToObj(
+                slot -> Values.encodeRows(rows(slot, fill, rows).iterator(), Integer.MAX_VALUE))
+            .toList());
   }
 
   private Collection<@Nullable Object[]> rows(int slot, Fill fill, int count) {
@@ -143,9 +163,12 @@ final class Witnesses {
     Comparator<@Nullable Object[]> order = (_, _) -> 0;
     for (int field : source.key()) {
       TypeCodec codec = Types.codec(source.types().get(field));
-      order = order.thenComparing((left, right) -> codec.compare(requireNonNull(left[field]), requireNonNull(right[field])));
+      order =
+          order.thenComparing((left, right) ->
+              codec.compare(requireNonNull(left[field]), requireNonNull(right[field])));
     }
-    Collection<@Nullable Object[]> rows = source.key().isEmpty() ? new ArrayList<>() : new TreeSet<>(order);
+    Collection<@Nullable Object[]> rows =
+        source.key().isEmpty() ? new ArrayList<>() : new TreeSet<>(order);
     for (int number = 0; rows.size() < count && number < 3 * count; number++) {
       @Nullable Object[] row = new Object[source.types().size()];
       for (int field = 0; field < row.length; field++) {
@@ -161,15 +184,26 @@ final class Witnesses {
     return rows;
   }
 
-  private boolean add(Collection<@Nullable Object[]> rows, @Nullable Object[] row, int slot, int number, boolean anyKey) {
+  private boolean add(
+      Collection<@Nullable Object[]> rows,
+      @Nullable Object[] row,
+      int slot,
+      int number,
+      boolean anyKey) {
     Source source = sources.get(slot);
     for (int field : source.key()) {
-      row[field] = anyKey && field == source.key().getLast() ? arbitrary(source.types().get(field)) : key(slot, field, number);
+      row[field] =
+          anyKey && field == source.key().getLast()
+              ? arbitrary(source.types().get(field))
+              : key(slot, field, number);
     }
     return source.key().stream().allMatch(field -> row[field] != null) && rows.add(row);
   }
 
-  /** Keys take the statement's own values first, then runs just above them, and values that other columns have, for joins. */
+  /**
+   * Keys take the statement's own values first, then runs just above them, and values that other
+   * columns have, for joins.
+   */
   private @Nullable Object key(int slot, int field, int number) {
     SqlType type = typeOf(slot, field);
     List<String> compared = number == 0 ? own.comparedWith(slot, field) : List.of();

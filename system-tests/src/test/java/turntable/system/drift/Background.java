@@ -1,20 +1,21 @@
 package turntable.system.drift;
 
-import turntable.system.Server;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Collectors;
+import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.concurrent.locks.LockSupport;
-import java.sql.PreparedStatement;
-import java.sql.SQLException;
-import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import turntable.system.Server;
 
 /** Ordinary traffic at a steady rate, on tables of its own that are on engine B. */
 final class Background implements AutoCloseable {
@@ -30,7 +31,10 @@ final class Background implements AutoCloseable {
 
   Background(Server server) throws SQLException {
     try (Sql sql = new Sql(server.connect())) {
-      String names = IntStream.range(0, COLUMNS).mapToObj(i -> "v" + i + " bigint DEFAULT 1").collect(Collectors.joining(", "));
+      String names =
+          IntStream.range(0, COLUMNS)
+              .mapToObj(i -> "v" + i + " bigint DEFAULT 1")
+              .collect(Collectors.joining(", "));
       sql.run("CREATE TABLE accounts (k int PRIMARY KEY, " + names + ")");
       sql.run("INSERT INTO accounts (k) SELECT generate_series(0, " + (ROWS - 1) + ")");
       sql.run("ALTER TABLE accounts SET ENGINE b");
@@ -45,13 +49,20 @@ final class Background implements AutoCloseable {
   private static String statement(SplittableRandom random) {
     String column = "v" + random.nextInt(COLUMNS);
     int kind = random.nextInt(100);
-    return (kind < 85 ? "SELECT # FROM accounts WHERE k = ?" : kind < 95 ? "UPDATE accounts SET # = 2 WHERE k = ?" : "SELECT max(#) FROM accounts WHERE k > ?").replace("#", column);
+    return (kind < 85
+            ? "SELECT # FROM accounts WHERE k = ?"
+            : kind < 95
+                ? "UPDATE accounts SET # = 2 WHERE k = ?"
+                : "SELECT max(#) FROM accounts WHERE k > ?")
+        .replace("#", column);
   }
 
   private Void send(Server server, SplittableRandom random) throws SQLException {
     try (Sql sql = new Sql(server.connect())) {
       long gap = TimeUnit.SECONDS.toNanos(CLIENTS) / STATEMENTS_PER_SECOND;
-      for (long due = System.nanoTime(); !stopping; due = Math.max(due + gap, System.nanoTime() - 100 * gap)) {
+      for (long due = System.nanoTime();
+          !stopping;
+          due = Math.max(due + gap, System.nanoTime() - 100 * gap)) {
         LockSupport.parkNanos(due - System.nanoTime());
         try (PreparedStatement statement = sql.connection().prepareStatement(statement(random))) {
           statement.setInt(1, random.nextInt(ROWS));
@@ -65,7 +76,9 @@ final class Background implements AutoCloseable {
     return null;
   }
 
-  long sent() { return sent.get(); }
+  long sent() {
+    return sent.get();
+  }
 
   /** Returns once this many statements have been answered in all. */
   void await(long statements) {
@@ -75,5 +88,9 @@ final class Background implements AutoCloseable {
     }
   }
 
-  @Override public void close() { stopping = true; clients.close(); }
+  @Override
+  public void close() {
+    stopping = true;
+    clients.close();
+  }
 }

@@ -1,24 +1,26 @@
 package turntable.system.drift;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import turntable.cli.demo.FaultyEngineB;
 import turntable.system.EmbeddedCluster;
-import java.util.ArrayList;
-import java.time.Duration;
-import java.io.IOException;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import java.io.PrintStream;
-import java.sql.SQLException;
-import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
-import org.junit.jupiter.params.provider.ValueSource;
 /**
- * Measures how soon each planted fault is found when its statement is a thousandth of the traffic. Run it with
- * {@code -Dturntable.drift.measure=PATTERN}, where the pattern picks faults by name. It writes its tables to target/.
+ * Measures how soon each planted fault is found when its statement is a thousandth of the traffic.
+ * Run it with {@code -Dturntable.drift.measure=PATTERN}, where the pattern picks faults by name. It
+ * writes its tables to target/.
  */
 @EnabledIfSystemProperty(named = DetectionTimesTest.PROPERTY, matches = ".+")
 class DetectionTimesTest {
@@ -36,31 +38,49 @@ class DetectionTimesTest {
 
   @ParameterizedTest(name = "hidden from witness tables: {0}")
   @ValueSource(booleans = {false, true})
-  void everyFaultIsFoundWithinAMinute(boolean hidden, @TempDir Path directory) throws SQLException, IOException {
+  void everyFaultIsFoundWithinAMinute(boolean hidden, @TempDir Path directory)
+      throws SQLException, IOException {
     List<Outcome> outcomes = new ArrayList<>();
     try (EmbeddedCluster cluster = new EmbeddedCluster(directory, engineB);
         Background background = new Background(cluster);
         Sql sql = new Sql(cluster.connect());
-        PrintStream out = new PrintStream(Path.of("target", hidden ? "drift-samples-alone.md" : "drift-all-layers.md").toFile(), UTF_8)) {
+        PrintStream out =
+            new PrintStream(
+                Path.of("target", hidden ? "drift-samples-alone.md" : "drift-all-layers.md")
+                    .toFile(),
+                UTF_8)) {
       sql.run("SET TIME ZONE 'America/New_York'; SET turntable.result_cache = off");
       background.await(WARM_UP_STATEMENTS);
       long start = System.nanoTime();
       long sentBefore = background.sent();
-      out.println("| Fault | Found by | Seconds | Runs | Wrong answers |\n| --- | --- | --- | --- | --- |");
-      for (Fault fault : Fault.all().filter(each -> each.name().matches(System.getProperty(PROPERTY))).toList()) {
+      out.println(
+          "| Fault | Found by | Seconds | Runs | Wrong answers |\n| --- | --- | --- | --- | --- |");
+      for (Fault fault :
+          Fault.all().filter(each -> each.name().matches(System.getProperty(PROPERTY))).toList()) {
         Outcome outcome = measure(fault, hidden, sql, background, "payments_" + outcomes.size());
         outcomes.add(outcome);
-        out.printf("| %s | %s | %.3f | %d | %d |%n", outcome.fault(), outcome.layer(), outcome.seconds(), outcome.runs(), outcome.wrong());
+        out.printf(
+            "| %s | %s | %.3f | %d | %d |%n",
+            outcome.fault(), outcome.layer(), outcome.seconds(), outcome.runs(), outcome.wrong());
       }
       double rate = (background.sent() - sentBefore) / secondsSince(start);
-      out.printf("%nTraffic: %.0f statements/s. Computed from it, a uniform 1%% sample needs %.0f s and %d wrong answers on average, and misses %.0f%% of faults in %d s.%n",
-          rate, UNIFORM_RUNS * ONE_IN / rate, UNIFORM_RUNS, 100 * Math.pow(1 - 1.0 / UNIFORM_RUNS, PATIENCE.toSeconds() * rate / ONE_IN), PATIENCE.toSeconds());
-      assertThat(sql.run("SELECT statement_a FROM turntable.drift WHERE tables = 'public.accounts'")).as("false alarms").isEmpty();
+      out.printf(
+          "%nTraffic: %.0f statements/s. Computed from it, a uniform 1%% sample needs %.0f s and %d wrong answers on average, and misses %.0f%% of faults in %d s.%n",
+          rate,
+          UNIFORM_RUNS * ONE_IN / rate,
+          UNIFORM_RUNS,
+          100 * Math.pow(1 - 1.0 / UNIFORM_RUNS, PATIENCE.toSeconds() * rate / ONE_IN),
+          PATIENCE.toSeconds());
+      assertThat(
+              sql.run("SELECT statement_a FROM turntable.drift WHERE tables = 'public.accounts'"))
+          .as("false alarms")
+          .isEmpty();
     }
     assertThat(outcomes).isNotEmpty().noneMatch(outcome -> outcome.layer().isEmpty());
   }
 
-  private Outcome measure(Fault fault, boolean hidden, Sql sql, Background background, String table) throws SQLException {
+  private Outcome measure(Fault fault, boolean hidden, Sql sql, Background background, String table)
+      throws SQLException {
     sql.createPayments(table);
     // One run on A does not yet start a witness check.
     String right = effect(sql, fault, table);
@@ -70,7 +90,8 @@ class DetectionTimesTest {
     int runs = 0;
     int wrong = 0;
     String[] found = {""};
-    for (long due = background.sent(); found[0].isEmpty() && secondsSince(start) < PATIENCE.toSeconds(); ) {
+    for (long due = background.sent();
+        found[0].isEmpty() && secondsSince(start) < PATIENCE.toSeconds(); ) {
       if (background.sent() >= due) {
         due += ONE_IN;
         runs++;
@@ -78,7 +99,9 @@ class DetectionTimesTest {
       } else {
         background.await(Math.min(due, background.sent() + ONE_IN / 20));
       }
-      found = sql.run("SELECT found_by FROM turntable.drift WHERE tables LIKE '%public." + table + "'").split("\n", -1);
+      found =
+          sql.run("SELECT found_by FROM turntable.drift WHERE tables LIKE '%public." + table + "'")
+              .split("\n", -1);
     }
     Outcome outcome = new Outcome(fault.name(), found[0], secondsSince(start), runs, wrong);
     engineB.heal();
@@ -86,7 +109,10 @@ class DetectionTimesTest {
     return outcome;
   }
 
-  /** What the client is told and, for a write, the table that it leaves. The write is rolled back, so every run meets the same rows. */
+  /**
+   * What the client is told and, for a write, the table that it leaves. The write is rolled back,
+   * so every run meets the same rows.
+   */
   private static String effect(Sql sql, Fault fault, String table) throws SQLException {
     if (!fault.writes()) {
       return sql.answer(fault.on(table));
@@ -98,5 +124,7 @@ class DetectionTimesTest {
     return answer.equals("error 40001") ? effect(sql, fault, table) : answer + rows;
   }
 
-  private static double secondsSince(long nanos) { return (System.nanoTime() - nanos) / 1e9; }
+  private static double secondsSince(long nanos) {
+    return (System.nanoTime() - nanos) / 1e9;
+  }
 }

@@ -77,7 +77,9 @@ class DriftTest {
     assertThat(engine()).isEqualTo(statement.startsWith("SELECT") ? "b" : "a");
   }
 
-  /** These were written without sight of the checks. A few hang on values that only real rows have. */
+  /**
+   * These were written without sight of the checks. A few hang on values that only real rows have.
+   */
   @Test
   void everyBlindFaultIsCaughtAndNineInTenBeforeAnyClientSeesThem() throws SQLException {
     List<Fault> faults = Fault.read("planted-blind.csv").toList();

@@ -1,13 +1,17 @@
 package turntable.system.drift;
 
-import java.io.IOException;
-import java.io.InputStream;
-import java.util.stream.Stream;
-import java.io.UncheckedIOException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-/** An edit to the text that engine B runs, and a statement that it makes wrong. In that, @ stands for the table. */
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.stream.Stream;
+
+/**
+ * An edit to the text that engine B runs, and a statement that it makes wrong. In that, @ stands
+ * for the table.
+ */
 record Fault(String name, String pattern, String replacement, String statement) {
   static Stream<Fault> all() {
     return Stream.of("planted.csv", "planted-blind.csv").flatMap(Fault::read);
@@ -15,15 +19,26 @@ record Fault(String name, String pattern, String replacement, String statement) 
 
   static Stream<Fault> read(String resource) {
     try (InputStream in = requireNonNull(Fault.class.getResourceAsStream(resource))) {
-      return new String(in.readAllBytes(), UTF_8).lines().skip(1).map(line -> line.split("; ", 4)).map(fields -> new Fault(fields[0], fields[1].strip(), fields[2].strip(), fields[3]));
+      return new String(in.readAllBytes(), UTF_8)
+          .lines()
+          .skip(1)
+          .map(line -> line.split("; ", 4))
+          .map(fields -> new Fault(fields[0], fields[1].strip(), fields[2].strip(), fields[3]));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  String on(String table) { return statement.replace("@", table); }
+  String on(String table) {
+    return statement.replace("@", table);
+  }
 
-  boolean writes() { return !statement.startsWith("SELECT"); }
+  boolean writes() {
+    return !statement.startsWith("SELECT");
+  }
 
-  @Override public String toString() { return name; }
+  @Override
+  public String toString() {
+    return name;
+  }
 }

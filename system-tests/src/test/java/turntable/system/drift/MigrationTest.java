@@ -119,6 +119,8 @@ class MigrationTest {
     warming.release(1_000);
     assertThat(sql.run(STATE)).isEqualTo("paused");
     assertThat(Integer.parseInt(sql.run(ON_B))).isLessThan(TABLES);
+    sql.await("SELECT moved - (" + ON_B + ") FROM turntable.migrations", "0", "SELECT 1");
+    assertThat(sql.answer("CALL turntable.readiness('mistyped')")).isEqualTo("error 42P01");
     sql.run("CALL turntable.resume_migration()");
     sql.await(STATE, "done", "SELECT 1");
     sql.run("CALL turntable.undo_migration()");
