@@ -1,5 +1,7 @@
 package turntable.table;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.util.List;
 import java.util.Optional;
 import turntable.blob.BlobStore;
@@ -38,6 +40,14 @@ public final class StoredTables implements Tables, AutoCloseable {
    * size.
    */
   private static final int MAX_LAYERS = 10;
+
+  /** By the definition's identity. A busy writer asks for its table's with every statement. */
+  private final LoadingCache<Definition.Table, Schema> schemas =
+      Caffeine.newBuilder()
+          .weakKeys()
+          .maximumSize(1_000)
+          .executor(Runnable::run)
+          .build(Schema::new);
 
   private final Settings settings;
   private final FileStore store;
@@ -78,7 +88,7 @@ public final class StoredTables implements Tables, AutoCloseable {
     return new LayeredSnapshot(
         store,
         new Base(tableId, 0, Contents.EMPTY, () -> Contents.EMPTY),
-        new Schema(definition),
+        schemas.get(definition),
         Contents.EMPTY);
   }
 
@@ -141,7 +151,7 @@ public final class StoredTables implements Tables, AutoCloseable {
 
   @Override
   public ChangeWriter writer(long tableId, long position, Definition.Table definition) {
-    return new SortingWriter(store, tableId, position, new Schema(definition), settings);
+    return new SortingWriter(store, tableId, position, schemas.get(definition), settings);
   }
 
   @Override
@@ -151,17 +161,17 @@ public final class StoredTables implements Tables, AutoCloseable {
 
   @Override
   public byte[] encode(Change change, Definition.Table definition) {
-    return Edits.of(change, new Schema(definition)).toBytes();
+    return Edits.of(change, schemas.get(definition)).toBytes();
   }
 
   @Override
   public Change decode(byte[] change, Definition.Table definition) {
-    return Edits.fromBytes(change).toChange(new Schema(definition));
+    return Edits.fromBytes(change).toChange(schemas.get(definition));
   }
 
   @Override
   public BatchStream read(Change change, Definition.Table definition) {
-    Schema schema = new Schema(definition);
+    Schema schema = schemas.get(definition);
     Projection projection = Projection.all(schema);
     Cursor rows =
         new LayerReader(store, projection, false)
