@@ -19,7 +19,8 @@ class FaultsTest {
   void keepsEveryPromise(@TempDir Path directory) {
     String report =
         Shell.run(
-                Map.of(),
+                // On few cores, thirteen optimising compilers would leave little for the nodes.
+                Map.of("TURNTABLE_JAVA_OPTIONS", "-XX:TieredStopAtLevel=1"),
                 ProcessCluster.command(
                     "faults",
                     "--seed",
