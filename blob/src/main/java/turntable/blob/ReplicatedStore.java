@@ -10,8 +10,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -144,6 +147,7 @@ public final class ReplicatedStore implements BlobStore {
         Math.clamp(3 * usualNanos.get(), HEDGE.toNanos(), MAX_HEDGE.toNanos())
             + HEDGE_NANOS_PER_BYTE * Arrays.stream(get.lengths()).asLongStream().sum();
     BlockingQueue<Optional<BlobProtocol.Got>> replies = new LinkedBlockingQueue<>();
+    Queue<String> objections = new ConcurrentLinkedQueue<>();
     int asked = 0;
     int lacking = 0;
     for (int answered = 0; answered < replicas.size(); ) {
@@ -153,9 +157,14 @@ public final class ReplicatedStore implements BlobStore {
         var _ =
             nodes
                 .call(map, node, BlobProtocol.GET, get, deadline)
-                .whenComplete((reply, _) -> {
+                .whenComplete((reply, failure) -> {
                   if (reply == null) {
                     nodes.suspect(node);
+                    if ((failure instanceof CompletionException ? failure.getCause() : failure)
+                            instanceof RpcException rpc
+                        && rpc.reason() == RpcException.Reason.HANDLER_FAILED) {
+                      objections.add(node + ": " + rpc.getMessage());
+                    }
                   } else {
                     usualNanos.accumulateAndGet(
                         Math.min(System.nanoTime() - sent, MAX_HEDGE.toNanos()),
@@ -186,6 +195,11 @@ public final class ReplicatedStore implements BlobStore {
         }
         lacking++;
       }
+    }
+    // Such as a newer format, which only the nodes' own words can explain.
+    if (objections.size() == replicas.size()) {
+      throw new BlobException(
+          Reason.UNAVAILABLE, "could not read " + get.name() + " from " + objections.peek());
     }
     return lacking == replicas.size()
         ? new Failed<>(Reason.MISSING, true)

@@ -148,6 +148,10 @@ public final class EngineNode implements AutoCloseable {
     return execution.answer(execution.open(query), query.types());
   }
 
+  public long statementCount() {
+    return statements.sum();
+  }
+
   @Override
   public void close() {
     sweeper.close();

@@ -33,6 +33,7 @@ import turntable.proxy.plan.Scope;
 import turntable.proxy.session.Login;
 import turntable.proxy.session.Services;
 import turntable.proxy.session.Sessions;
+import turntable.proxy.session.Tally;
 import turntable.proxy.session.TemporarySchema;
 import turntable.proxy.spi.Procedure;
 import turntable.proxy.spi.SystemCatalog;
@@ -91,6 +92,7 @@ public final class ProxyNode implements AutoCloseable {
             Resources.serial(),
             new MemoryBudget(Runtime.getRuntime().maxMemory() / 3),
             new Sessions(transport, catalog, settings),
+            new Tally(),
             Numbers.entryIds(catalog),
             Stream.concat(migrations.all().stream(), DriftProcedures.all(quarantines).stream())
                 .collect(Collectors.toMap(Procedure::name, procedure -> procedure)),
@@ -118,6 +120,14 @@ public final class ProxyNode implements AutoCloseable {
         new Names(mirror.current(), new Scope(shape.searchPath(), null), system, List.of());
     return new Statement(
         shape.text(), shape.searchPath(), Binder.bind(plannable, names, shape.parameters()));
+  }
+
+  public int sessionCount() {
+    return services.sessions().count();
+  }
+
+  public Tally.Totals totals() {
+    return services.tally().totals();
   }
 
   public int sqlPort() {

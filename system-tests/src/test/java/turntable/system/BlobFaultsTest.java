@@ -43,7 +43,7 @@ class BlobFaultsTest {
           old.nodes().stream().flatMap(node -> Stream.of(node.port(), node.sqlPort())).toList();
       NodeDescription spare =
           new NodeDescription(
-              "blob-4", "blob", "127.0.0.1", Collections.max(taken) + 1, null, null, 0, 256);
+              "blob-4", "blob", "127.0.0.1", Collections.max(taken) + 1, null, null, 0, null, 256);
       directory.describe(
           new ClusterDescription(
               old.format(),

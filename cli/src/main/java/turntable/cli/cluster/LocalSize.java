@@ -83,6 +83,7 @@ public final class LocalSize {
                 null,
                 null,
                 sqlPort,
+                null,
                 Math.max(
                     group.role() == Role.CATALOG ? CatalogNode.LEAST_HEAP_MB : LEAST_MB,
                     (int) (mbPerWeight * group.memoryWeight()))));

@@ -9,6 +9,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,6 +21,8 @@ import turntable.catalog.CatalogClient;
 import turntable.catalog.CatalogNode;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Member;
+import turntable.cli.monitor.Metrics;
+import turntable.cli.monitor.Monitor;
 import turntable.control.ControllerNode;
 import turntable.control.console.Console;
 import turntable.engine.EngineNode;
@@ -42,10 +45,14 @@ public final class Node implements AutoCloseable {
   /** The rest of the heap is for running queries, and is the collector's room to work. */
   private static final double TABLE_CACHE_SHARE = 0.4;
 
+  private static final Duration MAX_FLEET_WAIT = Duration.ofSeconds(5);
+  private static final Duration FLEET_POLL = Duration.ofMillis(10);
+
   private final ClusterDirectory directory;
   private final ClusterDescription cluster;
   private final NodeDescription self;
   private final Transport transport;
+  private final Monitor monitor = new Monitor();
   private final Deque<AutoCloseable> parts = new ConcurrentLinkedDeque<>();
   private final CompletableFuture<Method.Nothing> stopped = new CompletableFuture<>();
 
@@ -67,10 +74,20 @@ public final class Node implements AutoCloseable {
   public void start() throws IOException {
     Path data = Files.createDirectories(directory.dataDirectory(self));
     Member member = self.member(new SecureRandom().nextLong(1, Long.MAX_VALUE));
+    monitor.add(page -> Metrics.ofProcess(page, data));
+    if (self.httpPort() != null) {
+      own(monitor).listen(self.host(), self.httpPort());
+    }
+    if (member.role() == Member.Role.CATALOG) {
+      startCatalog(member, data);
+    }
+    CatalogClient catalog = awaitCatalog();
     switch (member.role()) {
-      case CATALOG -> startCatalog(member, data);
+      case CATALOG -> {
+        catalog.join(member, () -> Long.MAX_VALUE);
+        monitor.add(page -> Metrics.ofCatalog(page, catalog, member.address()));
+      }
       case BLOB -> {
-        Catalog catalog = awaitCatalog();
         own(
             new BlobNode(
                 transport,
@@ -79,34 +96,37 @@ public final class Node implements AutoCloseable {
         catalog.join(member, () -> Long.MAX_VALUE);
       }
       case ENGINE_A, ENGINE_B -> {
-        Catalog catalog = awaitCatalog();
-        own(
-            new EngineNode(
-                transport,
-                catalog,
-                tables(catalog, new ReplicatedStore(transport, catalog)),
-                EngineNode.Settings.defaults(member, data)));
+        EngineNode engine =
+            own(
+                new EngineNode(
+                    transport,
+                    catalog,
+                    tables(catalog, new ReplicatedStore(transport, catalog)),
+                    EngineNode.Settings.defaults(member, data)));
+        monitor.add(page -> Metrics.ofEngine(page, engine));
       }
-      case PROXY ->
-          own(
-              new ProxyNode(
-                  transport,
-                  awaitCatalog(),
-                  new ProxySettings(
-                      member,
-                      self.host(),
-                      cluster.endpointHost() == null ? cluster.endpointPort() : 0,
-                      self.sqlPort(),
-                      cluster.database(),
-                      cluster.administrator(),
-                      directory.firstPassword(),
-                      ProxySettings.DEFAULT_MAX_CONNECTIONS,
-                      cluster.needsTls()
-                          ? new ProxySettings.Tls(
-                              directory.certificate(), directory.privateKey(), true)
-                          : null)));
+      case PROXY -> {
+        ProxyNode proxy =
+            own(
+                new ProxyNode(
+                    transport,
+                    catalog,
+                    new ProxySettings(
+                        member,
+                        self.host(),
+                        cluster.endpointHost() == null ? cluster.endpointPort() : 0,
+                        self.sqlPort(),
+                        cluster.database(),
+                        cluster.administrator(),
+                        directory.firstPassword(),
+                        ProxySettings.DEFAULT_MAX_CONNECTIONS,
+                        cluster.needsTls()
+                            ? new ProxySettings.Tls(
+                                directory.certificate(), directory.privateKey(), true)
+                            : null)));
+        monitor.add(page -> Metrics.ofProxy(page, proxy));
+      }
       case CONTROLLER -> {
-        Catalog catalog = awaitCatalog();
         own(
             new ControllerNode(
                 transport, catalog, new ReplicatedStore(transport, catalog), member));
@@ -124,6 +144,18 @@ public final class Node implements AutoCloseable {
       }
       case RELAY ->
           throw new IllegalArgumentException(self.name() + ": this release has no relays");
+    }
+    awaitFleet(catalog, member);
+    monitor.serving(catalog, member);
+  }
+
+  /**
+   * Work goes only to the fleet, so until then a rolling restart must not stop this node's peer.
+   */
+  private void awaitFleet(Catalog catalog, Member member) {
+    Deadline patience = Deadline.after(MAX_FLEET_WAIT);
+    while (!catalog.fleet().members().contains(member) && !patience.passed() && !stopped.isDone()) {
+      LockSupport.parkNanos(FLEET_POLL.toNanos());
     }
   }
 
@@ -143,10 +175,9 @@ public final class Node implements AutoCloseable {
               }
             });
     Transport.await(CompletableFuture.anyOf(node.ready(), stopped));
-    awaitCatalog().join(member, () -> Long.MAX_VALUE);
   }
 
-  private Catalog awaitCatalog() {
+  private CatalogClient awaitCatalog() {
     CatalogClient catalog = own(CatalogClient.connect(transport, cluster.catalogAddresses()));
     while (true) {
       try {
@@ -177,6 +208,7 @@ public final class Node implements AutoCloseable {
 
   @Override
   public void close() {
+    monitor.stopping();
     stopped.complete(Method.NOTHING);
     for (AutoCloseable part = parts.poll(); part != null; part = parts.poll()) {
       try {

@@ -12,6 +12,7 @@ import turntable.net.Address;
  * @param host the address that it listens on
  * @param advertised host:port by which the others reach it, if that differs, as behind NAT
  * @param sqlPort for a proxy, the port that reaches it alone
+ * @param httpPort where it serves /health and /metrics, if anywhere
  * @param memoryMb the most heap that it may use; caches take a part of it
  */
 public record NodeDescription(
@@ -22,6 +23,7 @@ public record NodeDescription(
     @Nullable String advertised,
     @Nullable String zone,
     int sqlPort,
+    @Nullable Integer httpPort,
     int memoryMb) {
   private static final int LEAST_MEMORY_MB = 128;
 
@@ -45,6 +47,11 @@ public record NodeDescription(
     if (role.equals("proxy") ? sqlPort < 1 || sqlPort > 65_535 : sqlPort != 0) {
       throw new IllegalArgumentException(
           name + ": sql_port must be from 1 to 65535 for a proxy, and absent otherwise");
+    }
+    if (httpPort != null
+        && (httpPort < 1 || httpPort > 65_535 || httpPort == port || httpPort == sqlPort)) {
+      throw new IllegalArgumentException(
+          name + ": http_port must be from 1 to 65535, and differ from its other ports");
     }
     if (memoryMb < LEAST_MEMORY_MB) {
       throw new IllegalArgumentException(name + ": memory_mb must be at least " + LEAST_MEMORY_MB);

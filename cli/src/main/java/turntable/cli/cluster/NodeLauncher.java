@@ -22,6 +22,9 @@ public final class NodeLauncher {
           "-Dorg.slf4j.simpleLogger.dateTimeFormat=yyyy-MM-dd_HH:mm:ss.SSSX",
           "-Dorg.slf4j.simpleLogger.showShortLogName=true",
           "-Dorg.slf4j.simpleLogger.log.io.microraft=error",
+          // Idle or slow HTTP clients must not use up a node's sockets.
+          "-Djdk.httpserver.maxConnections=128",
+          "-Dsun.net.httpserver.maxReqTime=10",
           "-Dio.netty.leakDetection.level=disabled");
 
   private NodeLauncher() {}

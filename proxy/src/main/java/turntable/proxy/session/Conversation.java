@@ -44,17 +44,22 @@ final class Conversation {
         continue;
       }
       boolean answeredWithReady = type == 'Q' || type == 'S' || type == 'F';
+      long start = System.nanoTime();
       try {
         handle(message);
       } catch (RuntimeException | StackOverflowError | OutOfMemoryError failure) {
         connection.throwIfAborted();
         SqlException error = Errors.forClient(failure);
+        session.services().tally().failed(error);
         session.transaction().fail();
         session.replies().error(error);
         skipping = !answeredWithReady;
         if (skipping) {
           session.replies().flush();
         }
+      }
+      if (type == 'Q' || type == 'E') {
+        session.services().tally().ran(System.nanoTime() - start);
       }
       if (answeredWithReady) {
         session.ready();

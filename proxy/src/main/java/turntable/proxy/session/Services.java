@@ -30,6 +30,7 @@ public record Services(
     Resources kernel,
     MemoryBudget memory,
     Sessions sessions,
+    Tally tally,
     Numbers entryIds,
     Map<String, Procedure> procedures,
     ScheduledExecutorService timer) {

@@ -21,6 +21,7 @@ import turntable.proxy.settings.Settings;
 import turntable.proxy.settings.Values;
 import turntable.proxy.spi.Activity;
 import turntable.proxy.wire.Connection;
+import turntable.proxy.wire.ConnectionEnded;
 import turntable.proxy.wire.Replies;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -175,7 +176,13 @@ final class Session {
     query = text;
     statementTime = now();
     transaction.touch(statementTime);
+    boolean wasIdle = state == State.IDLE;
     state = State.ACTIVE;
+    // The proxy may have just seen this session idle and ended it, and the client will then take
+    // the statement as not run.
+    if (wasIdle && ending) {
+      throw new ConnectionEnded(proxyIsStopping());
+    }
   }
 
   /** Until {@link #stopRunning}, cancel requests and the statement timeout go to this. */
@@ -239,7 +246,7 @@ final class Session {
     settings.report(replies()::parameterStatus);
     replies().readyForQuery(status);
     if (ending && status == 'I') {
-      terminate();
+      connection.abort(proxyIsStopping());
     }
   }
 
@@ -262,10 +269,13 @@ final class Session {
   void endWhenIdle() {
     ending = true;
     if (state == State.IDLE) {
-      connection.abort(
-          new SqlException(
-              SqlState.ADMIN_SHUTDOWN, "terminating connection because the proxy is stopping"));
+      connection.abort(proxyIsStopping());
     }
+  }
+
+  private static SqlException proxyIsStopping() {
+    return new SqlException(
+        SqlState.ADMIN_SHUTDOWN, "terminating connection because the proxy is stopping");
   }
 
   /** From any thread, so its parts may be from slightly different moments. */

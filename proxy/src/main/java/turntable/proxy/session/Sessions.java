@@ -51,6 +51,9 @@ public final class Sessions {
   /** Guarded by this. */
   private final Map<Long, Integer> countByRole = new HashMap<>();
 
+  /** Guarded by this. */
+  private boolean stopping;
+
   public Sessions(Transport transport, Catalog catalog, ProxySettings settings) {
     this.transport = transport;
     this.catalog = catalog;
@@ -60,9 +63,17 @@ public final class Sessions {
     transport.serveBlocking(LIST, _ -> new Listing(local().toList()));
   }
 
-  /** Ends each session once it is outside a transaction. Returns how many are left. */
-  public int endIdle() {
+  /**
+   * Admits no more sessions, and ends each once it is outside a transaction. Returns how many are
+   * left.
+   */
+  public synchronized int endIdle() {
+    stopping = true;
     byProcessId.values().forEach(Session::endWhenIdle);
+    return byProcessId.size();
+  }
+
+  public int count() {
     return byProcessId.size();
   }
 
@@ -71,6 +82,9 @@ public final class Sessions {
   }
 
   synchronized void add(Session session, Item role) {
+    if (stopping) {
+      throw new SqlException(SqlState.CANNOT_CONNECT_NOW, "the proxy is stopping");
+    }
     boolean administrator = role.role().administrator();
     int limit = role.role().connectionLimit();
     if (byProcessId.size()

@@ -28,6 +28,7 @@ public final class Listener implements AutoCloseable {
 
   private final EventLoopGroup loops = EventLoops.group("clients", THREADS);
   private final ChannelGroup ports = new DefaultChannelGroup(loops.next());
+  private final ChannelGroup clients = new DefaultChannelGroup(loops.next());
   private final ServerBootstrap bootstrap;
 
   public Listener(@Nullable SslContext tls, MemoryBudget budget, Consumer<Connection> serve) {
@@ -44,6 +45,7 @@ public final class Listener implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
+                    clients.add(channel);
                     new Connection(channel, tls, budget, serve).start();
                   }
                 });
@@ -72,8 +74,13 @@ public final class Listener implements AutoCloseable {
     ports.close().awaitUninterruptibly();
   }
 
+  /**
+   * Gives connections a second to say why they end, which tells a client that its statement did not
+   * run.
+   */
   @Override
   public void close() {
+    clients.newCloseFuture().awaitUninterruptibly(1, TimeUnit.SECONDS);
     loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 }

@@ -1,0 +1,120 @@
+package turntable.cli.monitor;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import turntable.catalog.CatalogClient;
+import turntable.catalog.api.CatalogStatus;
+import turntable.catalog.api.Fleet;
+import turntable.catalog.api.Member;
+import turntable.catalog.api.Outcome;
+import turntable.catalog.state.Limits;
+import turntable.engine.EngineNode;
+import turntable.net.Address;
+import turntable.net.Deadline;
+import turntable.net.Transport;
+import turntable.proxy.ProxyNode;
+import turntable.proxy.ProxySettings;
+import turntable.proxy.session.Tally;
+
+/** What each part of a node reports. */
+public final class Metrics {
+  private static final double MICROS_PER_SECOND = 1e6;
+  private static final double NANOS_PER_SECOND = 1e9;
+  private static final Duration MAX_STATUS_WAIT = Duration.ofSeconds(1);
+
+  private Metrics() {}
+
+  public static void ofProcess(Exposition page, Path data) {
+    Runtime runtime = Runtime.getRuntime();
+    page.value(
+        "start_time_seconds",
+        "When the process started.",
+        ManagementFactory.getRuntimeMXBean().getStartTime() / 1_000);
+    page.value(
+        "cpu_seconds_total",
+        "Processor time used.",
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime()
+            / NANOS_PER_SECOND);
+    page.value(
+        "heap_used_bytes",
+        "Heap in use, with garbage.",
+        runtime.totalMemory() - runtime.freeMemory());
+    page.value("heap_limit_bytes", "The most heap that the node may use.", runtime.maxMemory());
+    page.value(
+        "disk_free_bytes",
+        "Free space where the node keeps its data.",
+        data.toFile().getUsableSpace());
+    page.value("disk_size_bytes", "The size of that file system.", data.toFile().getTotalSpace());
+  }
+
+  public static void ofFleet(Exposition page, Fleet fleet) {
+    page.values(
+        "fleet_nodes",
+        "Nodes that the catalog holds to be alive.",
+        "role",
+        Stream.of(Member.Role.values())
+            .collect(Collectors.toMap(Metrics::label, role -> fleet.withRole(role).size())));
+  }
+
+  public static void ofCatalog(Exposition page, CatalogClient catalog, Address self) {
+    CatalogStatus status = Transport.await(catalog.status(Deadline.after(MAX_STATUS_WAIT)));
+    page.value("catalog_leader", "1 if this member leads.", self.equals(status.leader()) ? 1 : 0);
+    page.values(
+        "catalog_members",
+        "Members, as this one sees them.",
+        "health",
+        Stream.of(CatalogStatus.Health.values())
+            .collect(Collectors.toMap(Metrics::label, health -> status.with(health).size())));
+    page.value("catalog_term", "Rises with each election.", status.term());
+    page.value("catalog_position", "The end of the log.", status.position());
+    page.value("catalog_horizon", "The position that clean-up has reached.", status.horizon());
+    page.value("catalog_tables", "Tables.", status.tables());
+    page.value(
+        "catalog_tail_bytes", "Commits that are not yet flushed to files.", status.tailBytes());
+    page.value(
+        "catalog_tail_limit_bytes",
+        "The size of the tails at which commits are rejected.",
+        Limits.DEFAULT.totalTailBytes());
+    page.values(
+        "catalog_rejections_total",
+        "Commits rejected since the cluster was made.",
+        "reason",
+        Stream.of(Outcome.Reason.values())
+            .collect(
+                Collectors.toMap(
+                    Metrics::label, reason -> status.rejections().getOrDefault(reason, 0L))));
+  }
+
+  public static void ofProxy(Exposition page, ProxyNode proxy) {
+    Tally.Totals totals = proxy.totals();
+    page.value("sessions", "Clients that are logged in.", proxy.sessionCount());
+    page.value(
+        "session_limit",
+        "The most clients that this proxy takes.",
+        ProxySettings.DEFAULT_MAX_CONNECTIONS);
+    page.histogram(
+        "statement_seconds",
+        "How long statements ran, without the commit that follows a Sync message.",
+        Tally.BOUNDS_MICROS.stream().map(micros -> micros / MICROS_PER_SECOND).toList(),
+        totals.buckets(),
+        totals.micros() / MICROS_PER_SECOND);
+    page.values(
+        "errors_total", "Errors sent to clients that are logged in.", "sqlstate", totals.errors());
+  }
+
+  public static void ofEngine(Exposition page, EngineNode engine) {
+    page.value(
+        "engine_statements_total",
+        "Statements that this node ran for clients.",
+        engine.statementCount());
+  }
+
+  private static String label(Enum<?> value) {
+    return value.name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}

@@ -1,0 +1,51 @@
+# Example Prometheus rules. They expect one job named turntable, with every node's http_port as a target.
+groups:
+  - name: turntable
+    rules:
+      - alert: TurntableNodeDown
+        expr: up{job="turntable"} == 0 or turntable_healthy == 0
+        for: 1m
+        annotations:
+          summary: "{{ $labels.instance }} does not serve. Its /health and its log say why."
+      - alert: TurntableCatalogHasNoLeader
+        expr: (sum(turntable_catalog_leader) or vector(0)) == 0
+        for: 30s
+        annotations:
+          summary: No statement can run. See "When a person must act" in catalog.md.
+      - alert: TurntableCatalogMemberMissing
+        expr: max by (health) (turntable_catalog_members{health!="up"}) > 0
+        for: 2m
+        annotations:
+          summary: "A member is {{ $labels.health }}. Restart no other until it is back."
+      - alert: TurntableDiskFilling
+        expr: turntable_disk_free_bytes / turntable_disk_size_bytes < 0.15
+        for: 5m
+        annotations:
+          summary: "{{ $labels.instance }} has under 15% of its disk free."
+      - alert: TurntableTailsFilling
+        expr: max(turntable_catalog_tail_bytes / turntable_catalog_tail_limit_bytes) > 0.6
+        for: 1m
+        annotations:
+          summary: Flushes are behind, and writes will be refused. Check the blob nodes and the controller.
+      - alert: TurntableConnectionsRunningOut
+        expr: turntable_sessions / turntable_session_limit > 0.9
+        for: 1m
+        annotations:
+          summary: "{{ $labels.instance }} is near its limit. Add a proxy."
+      - alert: TurntableSlowStatements
+        expr: histogram_quantile(0.99, sum by (le) (rate(turntable_statement_seconds_bucket[5m]))) > 0.1
+        for: 10m
+        annotations:
+          summary: More than one statement in a hundred takes over 100 ms.
+      - alert: TurntableStatementsRefused
+        expr: sum(rate(turntable_errors_total{sqlstate=~"40001|53..."}[5m])) > 0.01 * sum(rate(turntable_statement_seconds_count[5m]))
+        for: 5m
+        annotations:
+          summary: More than one statement in a hundred meets a conflict, an outage or overload.
+      # A code has no series until its first error, which increase() alone would miss.
+      - alert: TurntableInternalErrors
+        expr: >
+          increase(turntable_errors_total{sqlstate=~"XX...|40003"}[10m]) > 0
+          or (turntable_errors_total{sqlstate=~"XX...|40003"} unless turntable_errors_total offset 10m)
+        annotations:
+          summary: "Clients of {{ $labels.instance }} got {{ $labels.sqlstate }}. Read its log, and run turntable check."
