@@ -43,14 +43,15 @@ public final class EngineProtocol {
 
   public record Id(long request) {}
 
-  public enum Progress {
-    ABSENT,
-    RUNNING,
-    /**
-     * It has run so long that it will hand its change to the proxy, so there is no commit to
-     * resolve.
-     */
-    RUNNING_WITHOUT_COMMIT
+  /**
+   * How a request is getting on.
+   *
+   * @param idle it waits for a lock or sleeps, and costs the engine nothing
+   * @param mayCommit false once it has run so long that it will hand its change to the proxy, so
+   *     there is no commit to resolve
+   */
+  public record Progress(boolean idle, boolean mayCommit) {
+    public static final Progress UNKNOWN = new Progress(false, true);
   }
 
   /** Frees the locks that a transaction took in steps {@code first} to {@code last}. */

@@ -94,7 +94,7 @@ final class Jobs {
 
   EngineProtocol.Progress progress(long id) {
     Job job = running.get(id);
-    return job == null ? EngineProtocol.Progress.ABSENT : job.progress();
+    return job == null ? EngineProtocol.Progress.UNKNOWN : job.progress();
   }
 
   void cancel(long id) {

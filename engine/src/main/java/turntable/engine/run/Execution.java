@@ -196,7 +196,12 @@ public final class Execution {
     @Override
     public void sleep(Duration duration) {
       if (!recheck) {
-        Environment.super.sleep(duration);
+        job.setIdle(true);
+        try {
+          Environment.super.sleep(duration);
+        } finally {
+          job.setIdle(false);
+        }
       }
     }
 

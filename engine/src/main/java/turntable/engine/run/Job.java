@@ -37,6 +37,7 @@ public final class Job {
   private final AtomicReference<@Nullable DataRows> rest = new AtomicReference<>();
   private volatile boolean cancelled;
   private volatile boolean abandoned;
+  private volatile boolean idle;
   private volatile long sliceStart = arrived;
 
   public Job(Request request) {
@@ -118,9 +119,12 @@ public final class Job {
     if (olderThan(MAX_AGE_TO_COMMIT)) {
       commit.compareAndSet(Commit.UNDECIDED, Commit.BARRED);
     }
-    return commit.get() == Commit.BARRED
-        ? EngineProtocol.Progress.RUNNING_WITHOUT_COMMIT
-        : EngineProtocol.Progress.RUNNING;
+    return new EngineProtocol.Progress(idle, commit.get() != Commit.BARRED);
+  }
+
+  /** Marks the time that it spends waiting for a lock or sleeping. */
+  public void setIdle(boolean idle) {
+    this.idle = idle;
   }
 
   /** Takes the next chunk of {@code rows}, and keeps what is left for {@link #fetch}. */

@@ -68,11 +68,27 @@ final class Changes {
    * the test.
    */
   boolean anyBetween(long after, Version through, Predicate<Row> test) {
+    return anyChangeBetween(after, through, change -> any(change, test));
+  }
+
+  /** As {@link #anyBetween}, but says yes to a large change instead of reading it. */
+  boolean mayHaveBetween(long after, Version through, Predicate<Row> test) {
+    return anyChangeBetween(
+        after,
+        through,
+        change ->
+            leaves(change)
+                .anyMatch(leaf ->
+                    (leaf instanceof Change.Files files && files.rows() > MAX_LISTED_ROWS)
+                        || any(leaf, test)));
+  }
+
+  private boolean anyChangeBetween(long after, Version through, Predicate<Change> test) {
     for (long from = after; from < through.number(); from += VERSIONS_AT_ONCE) {
       long to = Math.min(through.number(), from + VERSIONS_AT_ONCE);
       for (Change change :
           tables.changesBetween(tableId, from, to, through.position(), layout.definition())) {
-        if (any(change, test)) {
+        if (test.test(change)) {
           return true;
         }
       }

@@ -283,7 +283,7 @@ final class Head {
   }
 
   private boolean chainConflictsThrough(Version version) {
-    return changes.anyBetween(
+    return changes.mayHaveBetween(
         version().number(),
         version,
         row ->

@@ -65,6 +65,7 @@ final class Waiting {
 
   private void repeat(BooleanSupplier waitABit, LongSupplier blocker) {
     boolean reported = false;
+    job.setIdle(true);
     long since = System.nanoTime();
     try {
       for (int checks = 0; !waitABit.getAsBoolean(); checks++) {
@@ -89,6 +90,7 @@ final class Waiting {
         }
       }
     } finally {
+      job.setIdle(false);
       waits.byRequest().remove(job.id());
       if (reported) {
         waits.deadlocks().withdraw(job);

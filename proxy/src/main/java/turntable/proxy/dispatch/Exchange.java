@@ -26,6 +26,13 @@ final class Exchange {
    */
   private static final long MIN_SILENCE_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /**
+   * Under overload every statement is slow, so only one far slower than that gives up its place for
+   * being long.
+   */
+  private static final long SHORT_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private static final long FIRST_PROBE_NANOS = Duration.ofMillis(90).toNanos();
   private static final long PROBE_EVERY_NANOS = Duration.ofMillis(500).toNanos();
   private static final Duration PROBE_WAIT = Duration.ofSeconds(1);
 
@@ -42,9 +49,10 @@ final class Exchange {
    */
   private int silentSlices;
 
-  private long lastProbe = started;
+  private long nextProbe = started + FIRST_PROBE_NANOS;
   private boolean cancelSent;
   private volatile boolean probing;
+  private volatile boolean idle;
   private volatile boolean mayCommit = true;
 
   private <Q> Exchange(Links links, Member node, long id, Method<Q, Reply> method, Q request) {
@@ -106,11 +114,11 @@ final class Exchange {
    */
   Reply await(Cancellation cancellation, Patience patience) {
     while (!Futures.awaitFor(reply, SLICE_NANOS)) {
-      patience.leavePlace();
+
       if (cancellation.cancelled()) {
         cancel();
       }
-      tend();
+      tend(patience);
     }
     return take(patience);
   }
@@ -119,13 +127,16 @@ final class Exchange {
    * Call it after each slice without a reply. It ends the exchange if the node has been silent for
    * too long.
    */
-  void tend() {
+  void tend(Patience patience) {
+    if (idle || elapsedNanos() > SHORT_NANOS) {
+      patience.leavePlace();
+    }
     long heard = health.lastHeard();
     silentSlices = heard == heardAtLastSlice ? silentSlices + 1 : 0;
     heardAtLastSlice = heard;
     long now = System.nanoTime();
-    if (!probing && (silentSlices > 1 || now - lastProbe > PROBE_EVERY_NANOS)) {
-      lastProbe = now;
+    if (!probing && (silentSlices > 1 || now - nextProbe > 0)) {
+      nextProbe = now + PROBE_EVERY_NANOS;
       probe();
     }
     long allowed =
@@ -155,9 +166,10 @@ final class Exchange {
             .whenComplete((progress, _) -> {
               if (progress != null) {
                 health.heard();
-              }
-              if (progress == EngineProtocol.Progress.RUNNING_WITHOUT_COMMIT) {
-                mayCommit = false;
+                idle = progress.idle();
+                if (!progress.mayCommit()) {
+                  mayCommit = false;
+                }
               }
               probing = false;
             });

@@ -94,8 +94,7 @@ final class Reading {
             : CompletableFuture.anyOf(
                 attempts.get(0).exchange().reply(), attempts.get(1).exchange().reply());
     if (!Futures.awaitFor(any, Exchange.SLICE_NANOS)) {
-      patience.leavePlace();
-      attempts.forEach(attempt -> attempt.exchange().tend());
+      attempts.forEach(attempt -> attempt.exchange().tend(patience));
       if (attempts.size() == 1
           && attempts.getFirst().exchange().silentNanos() >= HEDGE_AFTER_NANOS) {
         links.nodes().noteLagging(attempts.getFirst().exchange().node());
