@@ -1,4 +1,4 @@
-# A plan cache that is never stale and fits in memory
+# The proxy: a plan cache that is never stale and fits in memory
 
 ## The problem
 
@@ -43,5 +43,13 @@ proxy's user and system time together, for each statement, once compiled:
 | simple | 59 and 54 µs |
 | prepared | 43 and 53 µs |
 
-The profile is flat: no method has more than 7% of the samples. With one client, on the same machine at a load of 32, a
-statement cost about 500 µs, mostly in waking threads.
+The profile is flat: no method has more than 7% of the samples. At low rates nothing is batched, and waking threads costs ten
+times the work: at 1,500 statements/s over 300 connections, the same prepared statement took about 510 µs, over half of it in
+the kernel. With 4 carrier threads in place of 32 it took about 410 µs and latency was no better (one run each, same shared
+machine). A read changes threads six times in the proxy, so fewer hand-offs is what is left to gain.
+
+## COPY
+
+2 million CSV rows of five columns, on 6 shared cores, against PostgreSQL 15 on the same machine: in, 3.0 to 4.5 s against
+4.4 s; out, 2.0 to 2.9 s against 1.4 to 1.6 s. Loading took 5.8 to 7.5 s until ISO timestamps got a reader of their own: the
+general one was 41% of the proxy's samples.
