@@ -16,6 +16,7 @@ import turntable.engine.run.Job;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
+import turntable.net.EagerThreads;
 import turntable.net.RpcException;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -44,20 +45,23 @@ final class Jobs {
 
   private CompletableFuture<Reply> run(Job job, Function<Job, CompletableFuture<Reply>> work) {
     CompletableFuture<Reply> answered = new CompletableFuture<>();
-    Thread.startVirtualThread(() -> {
-      var _ =
-          attempt(job, work)
-              .exceptionally(Jobs::explain)
-              .thenAccept(reply -> {
-                if (reply instanceof Reply.Again || reply instanceof Reply.Failed) {
-                  job.cancel();
-                }
-                if (!job.hasMoreRows()) {
-                  running.remove(job.id());
-                }
-                answered.complete(reply);
-              });
-    });
+    EagerThreads.unstarted(
+            "request",
+            () -> {
+              var _ =
+                  attempt(job, work)
+                      .exceptionally(Jobs::explain)
+                      .thenAccept(reply -> {
+                        if (reply instanceof Reply.Again || reply instanceof Reply.Failed) {
+                          job.cancel();
+                        }
+                        if (!job.hasMoreRows()) {
+                          running.remove(job.id());
+                        }
+                        answered.complete(reply);
+                      });
+            })
+        .start();
     return answered;
   }
 

@@ -8,6 +8,7 @@ import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.net.Address;
+import turntable.net.EagerThreads;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 
@@ -99,15 +100,10 @@ public final class Job {
       }
       throw new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request");
     }
-    if (System.nanoTime() - sliceStart > TIME_SLICE_NANOS && Thread.currentThread().isVirtual()) {
-      giveWay();
+    if (System.nanoTime() - sliceStart > TIME_SLICE_NANOS) {
+      EagerThreads.giveWay();
       sliceStart = System.nanoTime();
     }
-  }
-
-  @SuppressWarnings("ThreadPriorityCheck") // For a virtual thread, yielding is the way to requeue.
-  private static void giveWay() {
-    Thread.yield();
   }
 
   /** Claims the right to commit under the request's own id. */

@@ -12,6 +12,7 @@ import turntable.engineapi.witness.Answer;
 import turntable.engineapi.witness.Builds;
 import turntable.engineapi.witness.Trial;
 import turntable.net.Deadline;
+import turntable.net.EagerThreads;
 import turntable.net.Method;
 import turntable.net.RpcException;
 import turntable.net.Transport;
@@ -112,6 +113,7 @@ final class WitnessCheck {
   }
 
   private boolean agree(Watch watch, Rewritten rewritten) {
+    EagerThreads.giveWay();
     Watch.Example example = watch.example;
     BoundStatement bound = example.statement().bound();
     Trial trial = Witnesses.of(bound, example.parameters(), example.zone(), watch.key);

@@ -18,6 +18,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import turntable.net.Deadline;
+import turntable.net.EagerThreads;
 import turntable.sql.SqlException;
 
 /** One client's socket, as the thread that serves it sees it. That thread's calls block. */
@@ -32,6 +33,9 @@ public final class Connection {
 
   /** What a queued message costs besides its body. */
   private static final int MESSAGE_OVERHEAD_BYTES = 96;
+
+  /** A longer message may take too long to parse on a network thread. */
+  private static final int SHORT_MESSAGE_BYTES = 1 << 13;
 
   private final Channel channel;
   private final MemoryBudget budget;
@@ -67,7 +71,7 @@ public final class Connection {
     this.budget = budget;
     this.channel = channel;
     this.tls = tls;
-    this.server = Thread.ofVirtual().name("session").unstarted(() -> serve.accept(this));
+    this.server = EagerThreads.unstarted("session", () -> serve.accept(this));
   }
 
   void start() {
@@ -130,6 +134,9 @@ public final class Connection {
     Message next = peek();
     inbox.remove();
     taken++;
+    if (cost(next) > SHORT_MESSAGE_BYTES) {
+      EagerThreads.giveWay();
+    }
     reserved += next.reserved();
     if (queuedBytes.addAndGet(-cost(next)) < MAX_QUEUED_BYTES / 2 && paused) {
       channel.eventLoop().execute(this::throttle);

@@ -1,0 +1,147 @@
+package turntable.net;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.FastThreadLocal;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import io.netty.util.internal.ThreadExecutorMap;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
+import java.util.concurrent.Executor;
+import java.util.concurrent.locks.AbstractOwnableSynchronizer;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Virtual threads for short requests. The network thread that wakes one also runs it, until it next
+ * waits, because waking a second processor costs more than most statements do. A thread whose turns
+ * are long, or that a busy network thread wakes, runs in the JDK's own pool instead.
+ *
+ * <p>The JDK has no public way to choose a scheduler yet, so this needs {@code --add-opens
+ * java.base/java.lang}.
+ */
+public final class EagerThreads {
+
+  private static final long LONG_TURN_NANOS = 2_000_000;
+  private static final Executor POOL;
+  private static final Constructor<?> BUILDER;
+  private static final FastThreadLocal<Host> HOSTS =
+      new FastThreadLocal<>() {
+        @Override
+        protected Host initialValue() {
+          return new Host(ThreadExecutorMap.currentExecutor());
+        }
+      };
+
+  static {
+    try {
+      Field pool = Class.forName("java.lang.VirtualThread").getDeclaredField("DEFAULT_SCHEDULER");
+      pool.setAccessible(true);
+      POOL = (Executor) requireNonNull(pool.get(null));
+      BUILDER =
+          Class.forName("java.lang.ThreadBuilders$VirtualThreadBuilder")
+              .getDeclaredConstructor(Executor.class);
+      BUILDER.setAccessible(true);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("Turntable needs JDK 25", e);
+    }
+  }
+
+  private EagerThreads() {}
+
+  public static Thread unstarted(String name, Runnable work) {
+    Scheduler scheduler = new Scheduler();
+    try {
+      Thread thread = ((Thread.Builder) BUILDER.newInstance(scheduler)).name(name).unstarted(work);
+      scheduler.thread = thread;
+      return thread;
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  /**
+   * Goes on in the pool, behind whatever waits there. Call it before work that would hold up a
+   * network thread.
+   */
+  @SuppressWarnings("ThreadPriorityCheck") // For a virtual thread, yielding is the way to requeue.
+  public static void giveWay() {
+    if (Thread.currentThread().isVirtual()) {
+      Thread.yield();
+    }
+  }
+
+  /**
+   * A network thread as a host. It takes one turn at a time, and lends at most half of its time.
+   */
+  private static final class Host {
+    private final @Nullable EventExecutor loop;
+    private boolean taken;
+    private long creditNanos;
+    private long countedAt = System.nanoTime();
+
+    Host(@Nullable EventExecutor loop) {
+      this.loop = loop;
+    }
+
+    boolean take(Scheduler scheduler, Runnable turn) {
+      long now = System.nanoTime();
+      creditNanos = Math.min(LONG_TURN_NANOS, creditNanos + (now - countedAt) / 2);
+      countedAt = now;
+      if (taken || creditNanos <= 0 || loop == null || loop.isShuttingDown()) {
+        return false;
+      }
+      taken = true;
+      // As a task of its own, because a carrier must hold no monitor and the caller may.
+      loop.execute(() -> {
+        creditNanos -= scheduler.run(turn);
+        taken = false;
+      });
+      return true;
+    }
+  }
+
+  private static final class Scheduler implements Executor {
+    private volatile @Nullable Thread thread;
+
+    /**
+     * The JDK passes the same object for each turn of a thread. Any other is of a thread that this
+     * one started.
+     */
+    private volatile @Nullable Runnable ownTurn;
+
+    private volatile boolean lastTurnWasLong;
+
+    @Override
+    @SuppressWarnings("ReferenceEquality")
+    public void execute(Runnable turn) {
+      if (ownTurn == null) {
+        ownTurn = turn;
+      }
+      if (turn != ownTurn) {
+        POOL.execute(turn);
+      } else if (lastTurnWasLong
+          || !(Thread.currentThread() instanceof FastThreadLocalThread)
+          || awaitsLock()
+          || !HOSTS.get().take(this, turn)) {
+        POOL.execute(() -> run(turn));
+      }
+    }
+
+    /** The host might queue for that lock behind this thread, and so never get to run it. */
+    private boolean awaitsLock() {
+      Object blocker = LockSupport.getBlocker(requireNonNull(thread));
+      return blocker instanceof AbstractOwnableSynchronizer || blocker instanceof Condition;
+    }
+
+    long run(Runnable turn) {
+      long start = System.nanoTime();
+      turn.run();
+      long took = System.nanoTime() - start;
+      lastTurnWasLong = took > LONG_TURN_NANOS;
+      return took;
+    }
+  }
+}
