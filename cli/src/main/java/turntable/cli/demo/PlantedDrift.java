@@ -42,7 +42,7 @@ public final class PlantedDrift {
                 "--memory=1000")
             .describe(FreePorts.block()));
     FaultyEngineB engineB = new FaultyEngineB();
-    engineB.plant("(\\S+\\.cents) div (\\w+)", "round($1 / $2)", false);
+    engineB.plant("(\\w+\\.cents) div (\\w+)", "(2 * $1 + $2) div (2 * $2)", false);
     try (NodesInProcess _ = new NodesInProcess(directory, engineB);
         Connection connection = Endpoint.fromEnvironment(directory.environment()).connect()) {
       for (String sql :

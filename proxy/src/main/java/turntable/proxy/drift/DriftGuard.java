@@ -197,6 +197,11 @@ public final class DriftGuard implements AutoCloseable {
       return result;
     } catch (SqlException e) {
       meter.failed(toB ? Engine.B : Engine.A, e);
+      // An error is an answer too, and may be one that only engine B gives.
+      if (toB && committedSchema && !Meter.isFault(e)) {
+        long now = System.nanoTime();
+        sampler.offer(watch, statement, invocation, point, now, (now - start) / 1_000);
+      }
       throw e;
     }
   }

@@ -58,6 +58,13 @@ class DriftTest {
     return "SELECT found_by FROM turntable.drift WHERE tables = 'public." + table + "'";
   }
 
+  /** An edit that does not even compile would be caught whatever the witness tables held. */
+  private void assertEngineBCouldRun(String fault) throws SQLException {
+    assertThat(sql.run(reports().replace("found_by", "rows_b")))
+        .as(fault)
+        .doesNotMatch("error (?!22).*");
+  }
+
   private String engine() throws SQLException {
     return sql.run("SELECT engine FROM turntable.routes WHERE table_name = '" + table + "'");
   }
@@ -71,6 +78,7 @@ class DriftTest {
     assertThat(ENGINE_B.edits()).as("edits made by " + fault).isPositive();
     ENGINE_B.heal();
     assertThat(sql.run(reports())).isEqualTo("witness");
+    assertEngineBCouldRun(fault);
     assertThat(answer).isEqualTo(sql.answer(statement.replace("@", table + "_on_a")));
     assertThat(sql.run("SELECT * FROM " + table + " ORDER BY id"))
         .isEqualTo(sql.run("SELECT * FROM " + table + "_on_a ORDER BY id"));
@@ -95,6 +103,7 @@ class DriftTest {
         leftToSamples.add(fault);
         sql.await(reports(), "sample", fault.writes() ? "SELECT 1" : fault.on(table));
       }
+      assertEngineBCouldRun(fault.name());
       ENGINE_B.heal();
       sql.releaseDrift();
     }
@@ -113,6 +122,15 @@ class DriftTest {
         assertThat(other.answer(query)).isEqualTo("error 0A000");
       }
     }
+  }
+
+  @Test
+  void samplesCatchAStatementThatOnlyEverFailsOnB() throws SQLException {
+    ENGINE_B.plant("(r\\d+\\.big) \\* (\\w+)", "CAST(CAST($1 * $2 AS INT) AS BIGINT)", true);
+    String query = "SELECT id, big * 100 FROM " + table;
+    assertThat(sql.answer(query)).isEqualTo("error 22003");
+    sql.await(reports(), "sample", query);
+    assertThat(sql.run(query)).isEqualTo(sql.run(query + "_on_a"));
   }
 
   @Test

@@ -18,7 +18,9 @@ class PlantedDriftTest {
       throws IOException, SQLException {
     ByteArrayOutputStream printed = new ByteArrayOutputStream();
     boolean caught = PlantedDrift.show(directory, new PrintStream(printed, true, UTF_8));
-    assertThat(printed.toString(UTF_8)).contains("by a witness check", "which is right");
+    assertThat(printed.toString(UTF_8))
+        .contains("by a witness check", "which is right")
+        .doesNotContain("error");
     assertThat(caught).isTrue();
   }
 }
