@@ -83,14 +83,17 @@ public final class BenchOptions {
       description = "Write each second's p50, p99 and worst short wait to this CSV file.")
   @Nullable Path timeline;
 
-  /** Ledgerline's size on 32 cores, and in proportion on fewer. */
+  /**
+   * Ledgerline's size on 32 cores, and less on fewer, where the nodes themselves take a larger
+   * share.
+   */
   public static BenchOptions sizedFor(int cores) {
     BenchOptions options = new BenchOptions();
     double share = Math.min(1, cores / 32.0);
     options.tables = (int) (options.tables * share * Math.sqrt(share));
     options.rows = (long) (options.rows * share * Math.sqrt(share));
     options.connections = (int) (options.connections * share);
-    options.rate = (int) (options.rate * share);
+    options.rate = (int) (options.rate * share * Math.sqrt(share));
     return options;
   }
 

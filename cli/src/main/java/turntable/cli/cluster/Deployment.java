@@ -88,7 +88,7 @@ public record Deployment(ClusterDescription cluster, ClusterDirectory out) {
     [Install]
     WantedBy=multi-user.target
     """
-        .formatted(node.name(), String.join(" ", NodeLauncher.jvmOptions(node)));
+        .formatted(node.name(), String.join(" ", NodeLauncher.jvmOptions(node, false)));
   }
 
   /** The check asks for TLS, which a proxy answers at once unless it is frozen or dead. */

@@ -112,7 +112,7 @@ public final class LocalCluster {
     List<String> command =
         Stream.concat(
                 Files.isExecutable(SETSID) ? Stream.of(SETSID.toString()) : Stream.empty(),
-                NodeLauncher.command(directory, node).stream())
+                NodeLauncher.command(directory, node, nodes().size()).stream())
             .toList();
     Process process =
         new ProcessBuilder(command)

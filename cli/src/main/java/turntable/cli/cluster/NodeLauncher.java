@@ -8,12 +8,21 @@ import java.util.stream.Stream;
 
 /** The command line of a node's process. */
 public final class NodeLauncher {
+  /** Left to itself this collector fills the whole heap before it runs, and keeps it. */
+  private static final List<String> SHORT_PAUSES =
+      List.of("-XX:+UseZGC", "-XX:ZCollectionIntervalMinor=1", "-XX:ZUncommitDelay=30");
+
+  /**
+   * Where many nodes share a core, their optimising compilers and concurrent collectors would take
+   * all of it.
+   */
+  private static final List<String> FRUGAL =
+      List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:ReservedCodeCacheSize=128m");
+
+  private static final int CROWDED_NODES_PER_CORE = 3;
+
   private static final List<String> JVM_OPTIONS =
       List.of(
-          "-XX:+UseZGC",
-          // Left to itself this collector fills the whole heap before it runs, and keeps it.
-          "-XX:ZCollectionIntervalMinor=1",
-          "-XX:ZUncommitDelay=30",
           "-XX:+UseCompactObjectHeaders",
           "-XX:+ExitOnOutOfMemoryError",
           "-XX:-UsePerfData",
@@ -30,15 +39,22 @@ public final class NodeLauncher {
 
   private NodeLauncher() {}
 
-  static List<String> jvmOptions(NodeDescription node) {
-    return Stream.concat(Stream.of("-Xmx" + node.memoryMb() + "m"), JVM_OPTIONS.stream()).toList();
+  static List<String> jvmOptions(NodeDescription node, boolean crowded) {
+    return Stream.of(
+            List.of("-Xmx" + node.memoryMb() + "m"), crowded ? FRUGAL : SHORT_PAUSES, JVM_OPTIONS)
+        .flatMap(List::stream)
+        .toList();
   }
 
-  public static List<String> command(ClusterDirectory directory, NodeDescription node) {
+  public static List<String> command(
+      ClusterDirectory directory, NodeDescription node, int nodesHere) {
     List<String> command =
         new ArrayList<>(
             List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
-    command.addAll(jvmOptions(node));
+    command.addAll(
+        jvmOptions(
+            node,
+            nodesHere >= CROWDED_NODES_PER_CORE * Runtime.getRuntime().availableProcessors()));
     command.addAll(
         new Scanner(System.getenv().getOrDefault("TURNTABLE_JAVA_OPTIONS", "")).tokens().toList());
     command.addAll(

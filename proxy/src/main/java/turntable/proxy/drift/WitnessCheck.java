@@ -3,8 +3,10 @@ package turntable.proxy.drift;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Catalog;
+import turntable.catalog.api.Engine;
 import turntable.catalog.api.Member;
 import turntable.controlapi.DriftReport;
 import turntable.controlapi.KnownShape.Verdict;
@@ -29,6 +31,8 @@ import turntable.sql.plan.Rewritten;
  */
 final class WitnessCheck {
   private static final Duration WAIT_FOR_ONE_NODE = Duration.ofSeconds(2);
+
+  private static final Duration FLEET_POLL = Duration.ofMillis(20);
 
   private final Transport transport;
   private final Catalog catalog;
@@ -141,8 +145,17 @@ final class WitnessCheck {
     return true;
   }
 
+  /** A node that has just started takes a moment to appear in the fleet. */
+  private List<Member> awaitEngineB() {
+    Deadline deadline = Deadline.after(WAIT_FOR_ONE_NODE);
+    while (catalog.fleet().writer(Engine.B, 0) == null && !deadline.passed()) {
+      LockSupport.parkNanos(FLEET_POLL.toNanos());
+    }
+    return catalog.fleet().withRole(Member.Role.ENGINE_B);
+  }
+
   private List<Answer> onEngineB(long key, Trial.Request request) {
-    List<Member> nodes = catalog.fleet().withRole(Member.Role.ENGINE_B);
+    List<Member> nodes = awaitEngineB();
     RpcException failure =
         new RpcException(RpcException.Reason.NOT_SENT, "no engine B node is running");
     for (int attempt = 0; attempt < Math.min(3, nodes.size()); attempt++) {
