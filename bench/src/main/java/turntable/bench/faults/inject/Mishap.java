@@ -1,6 +1,7 @@
 package turntable.bench.faults.inject;
 
 import java.util.List;
+import java.util.Set;
 import java.util.Locale;
 import java.util.stream.Stream;
 
@@ -21,7 +22,9 @@ public record Mishap(Kind kind, Target target) {
     /** Nothing sent to it arrives. */
     DEAFEN,
     /** Cut off from about half of the others. */
-    SPLIT;
+    SPLIT,
+/** Kills, freezes and partitions that overlap, with no time to recover between them. */
+STORM;
 
     public boolean partitions() {
       return compareTo(ISOLATE) >= 0;
@@ -66,11 +69,11 @@ public record Mishap(Kind kind, Target target) {
 
   private boolean isWorthTrying() {
     return switch (target) {
-      case CATALOG_LEADER, CATALOG_FOLLOWER, BLOB, ONE_OF_EACH -> true;
+      case CATALOG_LEADER, CATALOG_FOLLOWER, BLOB, ONE_OF_EACH -> kind != Kind.STORM;
       // These keep nothing on disk that they would read again.
       case ENGINE_A, ENGINE_B, PROXY, CONTROLLER ->
-          kind != Kind.OLD_DISK && kind != Kind.CORRUPT_DISK;
-      case ALL_CATALOGS, ALL_ENGINES, ALL -> kind == Kind.KILL || kind == Kind.FREEZE;
+          !Set.of(Kind.OLD_DISK, Kind.CORRUPT_DISK, Kind.STORM).contains(kind);
+      case ALL_CATALOGS, ALL_ENGINES, ALL -> Set.of(Kind.KILL, Kind.FREEZE, Kind.STORM).contains(kind);
     };
   }
 
