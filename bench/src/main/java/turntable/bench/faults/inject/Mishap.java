@@ -1,8 +1,8 @@
 package turntable.bench.faults.inject;
 
 import java.util.List;
-import java.util.Set;
 import java.util.Locale;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** A kind of fault, and whom it strikes. */
@@ -23,8 +23,8 @@ public record Mishap(Kind kind, Target target) {
     DEAFEN,
     /** Cut off from about half of the others. */
     SPLIT,
-/** Kills, freezes and partitions that overlap, with no time to recover between them. */
-STORM;
+    /** Kills, freezes and partitions that overlap, with no time to recover between them. */
+    STORM;
 
     public boolean partitions() {
       return compareTo(ISOLATE) >= 0;
@@ -42,6 +42,7 @@ STORM;
     /** The catalog's leader, a blob node, a node of each engine and a proxy. */
     ONE_OF_EACH,
     ALL_CATALOGS,
+    ALL_BLOBS,
     ALL_ENGINES,
     ALL
   }
@@ -73,7 +74,8 @@ STORM;
       // These keep nothing on disk that they would read again.
       case ENGINE_A, ENGINE_B, PROXY, CONTROLLER ->
           !Set.of(Kind.OLD_DISK, Kind.CORRUPT_DISK, Kind.STORM).contains(kind);
-      case ALL_CATALOGS, ALL_ENGINES, ALL -> Set.of(Kind.KILL, Kind.FREEZE, Kind.STORM).contains(kind);
+      case ALL_CATALOGS, ALL_BLOBS, ALL_ENGINES, ALL ->
+          Set.of(Kind.KILL, Kind.FREEZE, Kind.STORM).contains(kind);
     };
   }
 

@@ -30,7 +30,7 @@ public final class Saboteur {
   private static final Duration LONG_FAULT = Duration.ofSeconds(12);
 
   private static final int LONG_ONE_IN = 5;
-private static final int STORM_GUSTS = 12;
+  private static final int STORM_GUSTS = 12;
 
   private final Cluster cluster;
   private final History history;
@@ -112,6 +112,7 @@ private static final int STORM_GUSTS = 12;
               .flatMap(each -> victims(each, random).stream())
               .toList();
       case ALL_CATALOGS -> where(site -> site.role().equals("catalog"));
+      case ALL_BLOBS -> where(site -> site.role().equals("blob"));
       case ALL_ENGINES -> where(site -> site.role().startsWith("engine"));
       case ALL -> cluster.sites();
     };
@@ -159,7 +160,7 @@ private static final int STORM_GUSTS = 12;
         cluster.thaw();
       }
       case STORM -> storm(victims, random);
-case ISOLATE, MUTE, DEAFEN, SPLIT -> {
+      case ISOLATE, MUTE, DEAFEN, SPLIT -> {
         for (Site other :
             where(
                 site -> !victims.contains(site) && (kind != Kind.SPLIT || random.nextBoolean()))) {
@@ -171,27 +172,30 @@ case ISOLATE, MUTE, DEAFEN, SPLIT -> {
     }
   }
 
-  /** No disk is touched, so any mix of these must be survived. No proxy is frozen, so no long wait is excused. */
-private void storm(List<Site> victims, Random random) throws IOException {
-for (int gust = 0; gust < STORM_GUSTS; gust++) {
-Site cutOff = one(victims, random).getFirst();
-Kind way = List.of(Kind.ISOLATE, Kind.MUTE, Kind.DEAFEN).get(random.nextInt(3));
-where(_ -> random.nextInt(4) > 0).forEach(other -> cut(way, cutOff, other));
-Workload.pause(Duration.ofMillis(random.nextInt(1_500)));
-cluster.freeze(one(victims.stream().filter(site -> site.sqlPort() == 0).toList(), random));
-Workload.pause(Duration.ofMillis(random.nextInt(1_500)));
-List<Site> killed = random.nextInt(3) == 0 ? one(victims, random) : List.of();
-cluster.relays().heal();
-Workload.pause(Duration.ofMillis(random.nextInt(500)));
-cluster.thaw();
-if (!killed.isEmpty()) {
-restart(killed, "KILL", Duration.ZERO, _ -> {});
-cluster.refresh();
-}
-}
-}
+  /**
+   * No disk is touched, so any mix of these must be survived. No proxy is frozen, so no long wait
+   * is excused.
+   */
+  private void storm(List<Site> victims, Random random) throws IOException {
+    for (int gust = 0; gust < STORM_GUSTS; gust++) {
+      Site cutOff = one(victims, random).getFirst();
+      Kind way = List.of(Kind.ISOLATE, Kind.MUTE, Kind.DEAFEN).get(random.nextInt(3));
+      where(_ -> random.nextInt(4) > 0).forEach(other -> cut(way, cutOff, other));
+      Workload.pause(Duration.ofMillis(random.nextInt(1_500)));
+      cluster.freeze(one(victims.stream().filter(site -> site.sqlPort() == 0).toList(), random));
+      Workload.pause(Duration.ofMillis(random.nextInt(1_500)));
+      List<Site> killed = random.nextInt(3) == 0 ? one(victims, random) : List.of();
+      cluster.relays().heal();
+      Workload.pause(Duration.ofMillis(random.nextInt(500)));
+      cluster.thaw();
+      if (!killed.isEmpty()) {
+        restart(killed, "KILL", Duration.ZERO, _ -> {});
+        cluster.refresh();
+      }
+    }
+  }
 
-private void cut(Kind kind, Site victim, Site other) {
+  private void cut(Kind kind, Site victim, Site other) {
     if (kind != Kind.DEAFEN) {
       cluster.relays().cut(new Relays.Link(victim.host(), other.host()));
     }
