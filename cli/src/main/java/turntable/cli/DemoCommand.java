@@ -60,11 +60,11 @@ final class DemoCommand implements Callable<Integer> {
               System.out.println("Every table is on engine B. Stopping engine A.");
               cluster.stop(cluster.description().withRole(Member.Role.ENGINE_A));
             });
-    System.out.println(report.text());
-    // Last, so that it takes nothing from the timed traffic.
+    // After the run, so that it takes nothing from the timed traffic.
     passed.set(
         PlantedDrift.show(directory.root().resolve("data/planted-drift"), System.out)
             && report.passed());
+    System.out.println(report.text());
     return passed.get() ? 0 : 1;
   }
 

@@ -28,10 +28,6 @@ public final class NodeLauncher {
           "-XX:-UsePerfData",
           "--enable-native-access=ALL-UNNAMED",
           "--add-opens=java.base/java.lang=ALL-UNNAMED",
-          "-Dorg.slf4j.simpleLogger.showDateTime=true",
-          "-Dorg.slf4j.simpleLogger.dateTimeFormat=yyyy-MM-dd_HH:mm:ss.SSSX",
-          "-Dorg.slf4j.simpleLogger.showShortLogName=true",
-          "-Dorg.slf4j.simpleLogger.log.io.microraft=error",
           // Idle or slow HTTP clients must not use up a node's sockets.
           "-Djdk.httpserver.maxConnections=128",
           "-Dsun.net.httpserver.maxReqTime=10",
