@@ -24,6 +24,19 @@ both in the draft and changed, and lays a patch over the draft. Each round cover
 versions or fewer are left, it locks the draft's rows, runs one last round and commits. Without pinning, on the same loaded
 machine, short p99 was 12.1 ms with no job and 11.3 ms with the job and the flip.
 
+**The full 40 minutes, once.** The same table and 300 writes a second, on one proxy and one node of each engine, with retention cut to
+3 minutes. A read and an update of every row slept their way through the scan for 40 minutes, and the table flipped three times.
+
+| | |
+| --- | --- |
+| The read | 2,403 s; its sum equalled the one taken at its start |
+| The write | 2,421 s, started once, computed under epoch 1 on A and committed under epoch 4 on B; every row changed once |
+| The flips | 45, 53 and 12 ms |
+| Short writes | 791,420 acknowledged and all there; none failed |
+| Short p99 / worst | 16 / 67 ms while the job caught up and committed; 7.3 / 68 ms in its last minutes before that; 8.8 / 39 ms after it |
+
+Over the whole job short p99 was 72 ms and the worst 689 ms, because other experiments used the same four cores for most of it.
+
 **What did not work.**
 
 - Re-checking by simply running the statement again on the changed rows repeats its subqueries. A job whose time goes into one
