@@ -169,6 +169,10 @@ final class Traffic implements AutoCloseable {
         return true;
       }
       client.close();
+      if (Endpoint.isHandOver(e)) {
+        findings.add(Findings.Kind.REFUSED, message);
+        return true;
+      }
       findings.add(Endpoint.isDoubt(e) ? Findings.Kind.IN_DOUBT : Findings.Kind.FAILED, message);
       return Endpoint.isDoubt(e) && !(connected && operation.kind() == Operation.Kind.WRITE);
     }

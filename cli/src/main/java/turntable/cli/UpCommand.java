@@ -65,12 +65,17 @@ final class UpCommand implements Callable<Integer> {
       AtExit.run(cluster::down);
     }
     cluster.up();
-    System.out.printf(
-        "Turntable is up on port %d. Connect with: . %s && psql%n",
-        actual, directory.root().resolve("env"));
-    System.out.printf(
-        "The console is at http://127.0.0.1:%d/, with the same user and password.%n",
-        cluster.description().consolePort());
+    if (directory.machine().isPresent()) {
+      System.out.println(
+          "This machine's nodes are up. Connect with the env file that deploy wrote.");
+    } else {
+      System.out.printf(
+          "Turntable is up on port %d. Connect with: . %s && psql%n",
+          actual, directory.root().resolve("env"));
+      System.out.printf(
+          "The console is at http://127.0.0.1:%d/, with the same user and password.%n",
+          cluster.description().consolePort());
+    }
     if (!detach) {
       System.out.println("Press Ctrl-C to stop it.");
       Thread.currentThread().join();

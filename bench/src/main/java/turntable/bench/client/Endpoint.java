@@ -128,6 +128,15 @@ public record Endpoint(
     return "40001".equals(e.getSQLState()) || "40P01".equals(e.getSQLState());
   }
 
+  /**
+   * The proxy ended the session before it ran the statement. Other causes of this code promise
+   * nothing.
+   */
+  public static boolean isHandOver(SQLException e) {
+    return "57P01".equals(e.getSQLState())
+        && String.valueOf(e.getMessage()).contains("the proxy is stopping");
+  }
+
   /** The connection is gone, or a commit's outcome is unknown. */
   public static boolean isDoubt(SQLException e) {
     return e.getSQLState() != null

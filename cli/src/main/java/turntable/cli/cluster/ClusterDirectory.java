@@ -139,7 +139,7 @@ public record ClusterDirectory(Path root) {
   }
 
   /** Which of the cluster's machines this is. Empty if all nodes run here. */
-  Optional<String> machine() throws IOException {
+  public Optional<String> machine() throws IOException {
     return has(MACHINE) ? Optional.of(read(MACHINE)) : Optional.empty();
   }
 

@@ -206,8 +206,12 @@ public final class Node implements AutoCloseable {
     Transport.await(stopped);
   }
 
+  /**
+   * A second caller waits. Closing side by side would take the catalog from a proxy that is still
+   * draining.
+   */
   @Override
-  public void close() {
+  public synchronized void close() {
     monitor.stopping();
     stopped.complete(Method.NOTHING);
     for (AutoCloseable part = parts.poll(); part != null; part = parts.poll()) {

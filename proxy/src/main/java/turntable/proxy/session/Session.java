@@ -273,7 +273,7 @@ final class Session {
     }
   }
 
-  private static SqlException proxyIsStopping() {
+  static SqlException proxyIsStopping() {
     return new SqlException(
         SqlState.ADMIN_SHUTDOWN, "terminating connection because the proxy is stopping");
   }

@@ -83,7 +83,7 @@ public final class Sessions {
 
   synchronized void add(Session session, Item role) {
     if (stopping) {
-      throw new SqlException(SqlState.CANNOT_CONNECT_NOW, "the proxy is stopping");
+      throw Session.proxyIsStopping();
     }
     boolean administrator = role.role().administrator();
     int limit = role.role().connectionLimit();

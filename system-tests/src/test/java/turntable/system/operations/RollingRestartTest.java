@@ -1,6 +1,7 @@
 package turntable.system.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -23,15 +24,15 @@ import turntable.bench.Bench;
 import turntable.bench.BenchOptions;
 import turntable.bench.Report;
 import turntable.bench.client.Endpoint;
+import turntable.cli.cluster.ClusterDirectory;
+import turntable.cli.cluster.LocalCluster;
 import turntable.cli.cluster.NodeDescription;
 import turntable.net.Deadline;
 import turntable.system.EmbeddedCluster;
 import turntable.system.Server;
+import turntable.system.TextRows;
 
-/**
- * Each node in turn is closed, which is all that SIGTERM does, and started again under the
- * benchmark's checked traffic.
- */
+/** Each node in turn is closed and started again under the benchmark's checked traffic. */
 class RollingRestartTest {
   private static final int WRITERS = 4;
 
@@ -90,6 +91,43 @@ class RollingRestartTest {
     }
   }
 
+  @Test
+  void aProxyThatGetsSigtermLetsAnOpenTransactionCommit() throws Exception {
+    new ClusterDirectory(root).create(Layouts.smallest());
+    try (EmbeddedCluster cluster = new EmbeddedCluster(root)) {
+      LocalCluster processes = new LocalCluster(cluster.directory());
+      NodeDescription proxy = cluster.description().node("proxy-1");
+      cluster.stop(proxy.name());
+      try {
+        processes.start(proxy);
+        try (Connection idle = cluster.connect();
+            Connection busy = cluster.connect();
+            Statement statement = busy.createStatement()) {
+          statement.execute("CREATE TABLE appended (id bigint)");
+          statement.execute("BEGIN; INSERT INTO appended VALUES (1)");
+
+          processes.process(proxy).orElseThrow().destroy();
+          assertThatThrownBy(
+                  () -> {
+                    while (true) {
+                      TextRows.of(idle, "SELECT 1");
+                    }
+                  })
+              .isInstanceOfSatisfying(
+                  SQLException.class,
+                  e -> assertThat(Endpoint.isHandOver(e)).as(e.toString()).isTrue());
+
+          statement.execute("INSERT INTO appended VALUES (2); COMMIT");
+        }
+      } finally {
+        processes.stop(List.of(proxy));
+      }
+      cluster.start(proxy.name());
+      assertThat(cluster.client("psql", "-Atc", "SELECT sum(id) FROM appended").checked())
+          .isEqualTo("3\n");
+    }
+  }
+
   private void awaitMoreTraffic() {
     long enough = ids.get() + 10 * WRITERS;
     Deadline deadline = Deadline.after(Duration.ofMinutes(1));
@@ -116,7 +154,7 @@ class RollingRestartTest {
           id = ids.incrementAndGet();
         }
       } catch (SQLException e) {
-        if (!Endpoint.isRefusal(e) && !"57P01".equals(e.getSQLState())) {
+        if (!Endpoint.isRefusal(e) && !Endpoint.isHandOver(e)) {
           throw e;
         }
       }
