@@ -1,6 +1,7 @@
 package turntable.engine;
 
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -20,7 +21,9 @@ import turntable.engineapi.Call;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
+import turntable.engineapi.StagedPart;
 import turntable.kernel.Resources;
+import turntable.net.EagerThreads;
 import turntable.net.Method;
 import turntable.net.Transport;
 import turntable.sql.plan.Program;
@@ -47,6 +50,8 @@ public final class EngineNode implements AutoCloseable {
       return new Settings(self, spillDirectory, Runtime.getRuntime().maxMemory() / 5);
     }
   }
+
+  private static final int LIGHT_BYTES = 8 << 10;
 
   private final Services services;
   private final Resources resources;
@@ -115,7 +120,42 @@ public final class EngineNode implements AutoCloseable {
     };
   }
 
+  /**
+   * Whether it starts with work that has no pause in it, such as compiling. On a network thread,
+   * that would make the node seem dead.
+   */
+  private static boolean startsHeavily(Request.Work work) {
+    return switch (work) {
+      case Request.Read read -> startsHeavily(read.call());
+      case Request.Write write ->
+          write.draft() != null || write.supply() != null || startsHeavily(write.call());
+      case Request.Seal seal -> isLarge(seal.parts());
+      case Request.Recall _, Request.LockTable _ -> true;
+    };
+  }
+
+  private static boolean startsHeavily(Call call) {
+    return call.text() != null
+        || call.parameters().length > LIGHT_BYTES
+        || call.tables().stream()
+            .anyMatch(table -> table.cachedPart() != 0 || isLarge(table.parts()));
+  }
+
+  private static boolean isLarge(List<StagedPart> parts) {
+    int bytes = 0;
+    for (StagedPart part : parts) {
+      bytes += part.change().length;
+      if (bytes > LIGHT_BYTES || part.kind() != StagedPart.Kind.ROWS) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private CompletableFuture<Reply> run(Job job, Request.Work work) {
+    if (startsHeavily(work)) {
+      EagerThreads.giveWay();
+    }
     return switch (work) {
       case Request.Read(Call call, boolean counted) -> {
         if (counted) {
