@@ -20,6 +20,7 @@ public final class NodeLauncher {
       List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:ReservedCodeCacheSize=128m");
 
   private static final int CROWDED_NODES_PER_CORE = 3;
+  private static final long CARRIERS_PER_CORE = 3;
 
   private static final List<String> JVM_OPTIONS =
       List.of(
@@ -47,10 +48,13 @@ public final class NodeLauncher {
     List<String> command =
         new ArrayList<>(
             List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
-    command.addAll(
-        jvmOptions(
-            node,
-            nodesHere >= CROWDED_NODES_PER_CORE * Runtime.getRuntime().availableProcessors()));
+    int cores = Runtime.getRuntime().availableProcessors();
+    command.addAll(jvmOptions(node, nodesHere >= CROWDED_NODES_PER_CORE * cores));
+    // Nodes that share a machine do not each need a carrier thread for every core, and idle
+    // carriers wake each other.
+    command.add(
+        "-Djdk.virtualThreadScheduler.parallelism="
+            + Math.clamp(CARRIERS_PER_CORE * cores / nodesHere, Math.min(2, cores), cores));
     command.addAll(
         new Scanner(System.getenv().getOrDefault("TURNTABLE_JAVA_OPTIONS", "")).tokens().toList());
     command.addAll(
