@@ -38,6 +38,92 @@ witness tables miss the fault, so it bans the least used rule as well.
 
 ## Results
 
-`DriftTest` plants 27 faults by editing the text that reaches engine B. The witness layer caught all 27 before a client saw
-a wrong answer. Three more, one on a rare value and two hidden from the witness layer, are caught by a sample or by a
-verified table. All were written by the detector's author, after it. They were not compared with a uniform 1% sample.
+Faults are planted by editing the text that reaches engine B. The detector's author wrote 27, in `planted.csv`. Another 26,
+in `planted-blind.csv`, were written and committed by someone who had not seen it. `DetectionTimesTest` plants one at a time,
+in a statement that is 0.1% of the traffic, beside 60 other shapes. The machine was shared and overloaded, so the traffic,
+paced at 2,500 statements/s, fell as low as 1,200 in the early runs.
+
+**The blind result failed the goal of 9 in 10 before any client.** Witness tables caught 16 of the 26. Samples caught 9, in 2
+to 17 seconds and after 101 wrong answers in all. One was missed; no row of the table showed it, so no answer was wrong.
+Some faults had to be retyped and run again on the unchanged detector: a pattern did not match once literals were lifted, or
+the edit called a function that B lacks. The second kind is caught whatever the tables hold. It had also flattered 5 of the
+first 27, so the tests now refuse it.
+
+| Cause | Change |
+| --- | --- |
+| An integer key had 10 values, so a table of "48 rows" had at most 10 | A row whose key is taken gets another |
+| Values were drawn at random, and some never came | They are dealt in turn |
+| No value just missed a constant, as `' held'` does `'held'` | Near misses go in the column that is compared |
+| No table was as long as an offset or a frame, and no group as large as a threshold | Sizes follow the statement's numbers, up to 200 |
+| Every decimal was short | One round has values with many digits |
+| Busy shapes kept the budget at zero, so a new one waited for its first sample | A first sample may overdraw it by a second |
+| A statement that always failed on B was never sampled | Errors are sampled too |
+
+A new shape's first statement on B took 8.0, 9.2 and 7.6 ms of proxy and engine CPU before (a point read, an update and a
+join; barely warm), and 12.3, 10.1 and 9.7 ms after. 3,000 generated statements still agreed with PostgreSQL on both engines.
+
+| After the changes, which are no longer blind | Found in 60 s | Before any client | Slowest | Wrong answers a fault |
+| --- | --- | --- | --- | --- |
+| Both layers | 53 of 53 | 51 | 2.2 s | 0, but 4 and 6 for two |
+| Witness tables alone | 51 | 51 | 0.1 s | 0, or no end to them |
+| Samples alone | 49 | 0 | 0.5 s | 1 or 2, or no end to them |
+| A uniform 1% sample, computed for 2,500/s and not run | 78% | 0 | 40 s on average | 100 on average |
+
+Samples alone miss three faults in `ON CONFLICT DO UPDATE` and `RETURNING`, which they do not run, and one that no row shows.
+The multiplier in "interest rounded twice" was changed after the first run, so that rows do show it.
+
+| Fault | First run | Now | Samples alone |
+| --- | --- | --- | --- |
+| nulls first ascending | witness | witness | 0.4 s, 2 wrong |
+| nulls last descending | witness | witness | 0.4 s, 2 wrong |
+| nulls first among ties | witness | witness | 0.5 s, 2 wrong |
+| nulls first in a window | witness | witness | 0.5 s, 2 wrong |
+| nulls first in groups | witness | witness | 0.5 s, 2 wrong |
+| fractional division | witness | witness | 0.5 s, 2 wrong |
+| floored division | witness | witness | 0.5 s, 2 wrong |
+| positive remainder | witness | witness | 0.5 s, 2 wrong |
+| session zone ignored | witness | witness | 0.4 s, 2 wrong |
+| no daylight saving | witness | witness | 0.5 s, 2 wrong |
+| day cut in UTC | witness | witness | 0.5 s, 2 wrong |
+| first of the repeated hours | witness | witness | 0.4 s, 2 wrong |
+| week starts at one | witness | witness | 0.5 s, 2 wrong |
+| scale lost | witness | witness | 0.5 s, 2 wrong |
+| nulls counted | witness | witness | 0.5 s, 2 wrong |
+| distinct dropped | witness | witness | 0.5 s, 2 wrong |
+| outer join made inner | witness | witness | 0.4 s, 2 wrong |
+| duplicates merged | witness | witness | 0.4 s, 2 wrong |
+| null-safe comparison lost | witness | witness | 0.5 s, 2 wrong |
+| range end left out | witness | witness | 0.5 s, 2 wrong |
+| escape lost in a pattern | witness | witness | 0.5 s, 2 wrong |
+| case folded | witness | witness | 0.4 s, 2 wrong |
+| division by zero hidden | witness | witness | 0.5 s, 2 wrong |
+| update rounds a quotient | witness | witness | 0.5 s, 2 wrong |
+| delete by the wrong day | witness | witness | 0.5 s, 2 wrong |
+| upsert subtracts | witness | witness | missed, 151 wrong |
+| returning is wrong | witness | witness | missed, 150 wrong |
+| float halves rounded up (blind) | witness | witness | 0.1 s, 1 wrong |
+| exact halves rounded down (blind) | witness | witness | 0.5 s, 2 wrong |
+| a year is 365 days (blind) | witness | witness | 0.4 s, 2 wrong |
+| leap day taken for the 28th (blind) | sample, 10.0 s, 12 wrong | witness | 0.4 s, 2 wrong |
+| Sunday is day zero (blind) | witness | witness | 0.5 s, 2 wrong |
+| a day is 24 hours (blind) | witness | witness | 0.5 s, 2 wrong |
+| length in bytes (blind) | sample, 17.3 s, 21 wrong | witness | 0.4 s, 2 wrong |
+| padding ignored (blind) | sample, 8.0 s, 10 wrong | witness | 0.4 s, 2 wrong |
+| case ignored (blind) | sample, 6.3 s, 13 wrong | sample, 2.2 s, 6 wrong | 0.5 s, 2 wrong |
+| empty text taken for null (blind) | witness | witness | 0.5 s, 2 wrong |
+| null in a NOT IN list forgotten (blind) | witness | witness | 0.5 s, 2 wrong |
+| peers left out of a frame (blind) | witness | witness | 0.5 s, 2 wrong |
+| long frame one row short (blind) | sample, 3.8 s, 6 wrong | witness | 0.5 s, 2 wrong |
+| far page off by one (blind) | sample, 16.3 s, 27 wrong | witness | 0.5 s, 2 wrong |
+| threshold of a large group (blind) | sample, 1.7 s, 3 wrong | witness | 0.5 s, 2 wrong |
+| empty sum is zero (blind) | witness | witness | 0.4 s, 2 wrong |
+| nulls join (blind) | sample, 2.8 s, 5 wrong | witness | 0.5 s, 2 wrong |
+| sign of a product lost in a filter (blind) | witness | witness | missed, 0 wrong |
+| one merchant loses its refunds (blind) | witness | witness | 0.1 s, 1 wrong |
+| sum through a narrow integer (blind) | witness | witness | 0.5 s, 2 wrong |
+| interest rounded twice (blind) | missed, 0 wrong | witness | 0.4 s, 2 wrong |
+| delete takes the unknown rows (blind) | witness | witness | 0.5 s, 2 wrong |
+| update blanks an untouched column (blind) | witness | witness | 0.4 s, 2 wrong |
+| insert drops microseconds (blind) | witness | witness | 0.5 s, 2 wrong |
+| upsert ignores a null guard (blind) | witness | witness | missed, 151 wrong |
+| distant duplicates kept (blind) | sample, 1.7 s, 4 wrong | sample, 1.7 s, 4 wrong | 0.3 s, 1 wrong |

@@ -1,6 +1,9 @@
 package turntable.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
+import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -35,10 +38,6 @@ final class DemoCommand implements Callable<Integer> {
   public Integer call() throws IOException, SQLException {
     ClusterDirectory directory = new ClusterDirectory(Files.createTempDirectory("turntable-demo"));
     directory.create(size.describe(FreePorts.block()));
-    // The planted drift's nodes run in this process, and their log is not for the screen.
-    System.setProperty(
-        "org.slf4j.simpleLogger.logFile",
-        Files.createDirectories(directory.root().resolve("logs")).resolve("demo.log").toString());
     LocalCluster cluster = new LocalCluster(directory);
     AtomicBoolean passed = new AtomicBoolean();
     AtExit.run(() -> {
@@ -61,11 +60,21 @@ final class DemoCommand implements Callable<Integer> {
               cluster.stop(cluster.description().withRole(Member.Role.ENGINE_A));
             });
     // After the run, so that it takes nothing from the timed traffic.
-    passed.set(
-        PlantedDrift.show(directory.root().resolve("data/planted-drift"), System.out)
-            && report.passed());
+    passed.set(showPlantedDrift(directory.root()) && report.passed());
     System.out.println(report.text());
     return passed.get() ? 0 : 1;
+  }
+
+  /** Its nodes run in this process and log to its standard error, which is not for the screen. */
+  private static boolean showPlantedDrift(Path root) throws IOException, SQLException {
+    PrintStream screen = System.err;
+    try (PrintStream log =
+        new PrintStream(root.resolve("logs/planted-drift.log").toFile(), UTF_8)) {
+      System.setErr(log);
+      return PlantedDrift.show(root.resolve("data/planted-drift"), System.out);
+    } finally {
+      System.setErr(screen);
+    }
   }
 
   private static void delete(Path root) throws IOException {

@@ -76,7 +76,8 @@ class DetectionTimesTest {
           .as("false alarms")
           .isEmpty();
     }
-    assertThat(outcomes).isNotEmpty().noneMatch(outcome -> outcome.layer().isEmpty());
+    // Samples alone are measured for comparison. The promise is made for the layers together.
+    assertThat(outcomes).isNotEmpty().allMatch(outcome -> hidden || !outcome.layer().isEmpty());
   }
 
   private Outcome measure(Fault fault, boolean hidden, Sql sql, Background background, String table)
