@@ -88,7 +88,7 @@ final class Nodes {
     Outage known = outages.get(engine);
     Deadline tooLong =
         known == null || known.over().passed()
-            ? Deadline.after(Patience.ALLOWANCE)
+            ? Deadline.after(Patience.ALLOWANCE.minus(Patience.COLD_START))
             : known.tooLong();
     outages.put(engine, new Outage(tooLong, Deadline.after(OUTAGE_GAP)));
     return tooLong.passed();

@@ -16,6 +16,9 @@ final class Patience {
   /** Leaves a second of the promised ten to tell the client. */
   static final Duration ALLOWANCE = Duration.ofSeconds(9);
 
+  /** A node that has only just started takes up to this long over its first statements. */
+  static final Duration COLD_START = Duration.ofSeconds(3);
+
   /** No engine waits longer on a fault before it says so, so the rest of an attempt was work. */
   static final Duration LONGEST_FAULT_IN_ATTEMPT = Duration.ofSeconds(4);
 
@@ -78,6 +81,13 @@ final class Patience {
   /** For when an engine has shown progress that will not be lost. */
   void renew() {
     deadline = Deadline.after(ALLOWANCE);
+  }
+
+  /** For when no node is left. One that came back any later could not answer in time. */
+  void requireTimeForColdStart(String trouble) {
+    if (deadline.remainingNanos() < COLD_START.toNanos()) {
+      throw refusal(trouble);
+    }
   }
 
   /** Waits before the next attempt, or refuses the statement. */

@@ -72,7 +72,9 @@ final class Reading {
       while (result == null) {
         invocation.cancellation().throwIfCancelled();
         if (attempts.isEmpty() && !startAttempt(owner)) {
-          patience.backOff("no node of engine " + preferredEngine() + " is available");
+          String trouble = "no node of engine " + preferredEngine() + " is available";
+          patience.requireTimeForColdStart(trouble);
+          patience.backOff(trouble);
         } else {
           result = awaitSlice(owner);
         }

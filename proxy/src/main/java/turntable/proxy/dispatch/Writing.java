@@ -82,6 +82,7 @@ final class Writing {
       if (engine != null && links.nodes().outageIsLong(engine)) {
         throw Patience.refusal(trouble);
       }
+      patience.requireTimeForColdStart(trouble);
       retry(trouble);
       return null;
     }

@@ -26,9 +26,9 @@ record ClusterViews(Catalog catalog, Dispatcher dispatcher) {
 
   private record Committed(RelationInfo table, TableLog.Version version) {}
 
-  /** As long as any statement waits during a failure. */
+  /** Leaves a second of the promised ten to tell the client. */
   static Deadline deadline() {
-    return Deadline.after(Duration.ofSeconds(10));
+    return Deadline.after(Duration.ofSeconds(9));
   }
 
   void register(BiConsumer<String, Contents<?>> add) {
