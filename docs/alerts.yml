@@ -45,7 +45,7 @@ groups:
       # A code has no series until its first error, which increase() alone would miss.
       - alert: TurntableInternalErrors
         expr: >
-          increase(turntable_errors_total{sqlstate=~"XX...|40003"}[10m]) > 0
-          or (turntable_errors_total{sqlstate=~"XX...|40003"} unless turntable_errors_total offset 10m)
+          increase(turntable_errors_total{sqlstate=~"XX...|08007"}[10m]) > 0
+          or (turntable_errors_total{sqlstate=~"XX...|08007"} unless turntable_errors_total offset 10m)
         annotations:
           summary: "Clients of {{ $labels.instance }} got {{ $labels.sqlstate }}. Read its log, and run turntable check."
