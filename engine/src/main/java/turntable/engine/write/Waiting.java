@@ -71,7 +71,7 @@ final class Waiting {
       for (int checks = 0; !waitABit.getAsBoolean(); checks++) {
         job.checkCancelled();
         job.checkLockTimeout(since);
-        if (waits.catalog().catalogIsDown()) {
+        if (waits.catalog().blamesCatalog(System.nanoTime() - since)) {
           throw new AgainException(Reply.Why.UNAVAILABLE);
         }
         waits
