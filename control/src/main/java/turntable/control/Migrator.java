@@ -229,7 +229,7 @@ final class Migrator {
       needs.add(count(needingA, "statement") + " in turntable.blockers");
     }
     return needs.isEmpty()
-        ? "Engine A can be turned off."
+        ? "Engine A can be turned off, once new tables start on B: ALTER SYSTEM SET turntable.default_engine = 'b'"
         : "Engine A is still needed, for " + String.join(" and ", needs) + ".";
   }
 

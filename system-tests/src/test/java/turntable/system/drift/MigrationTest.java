@@ -105,7 +105,8 @@ class MigrationTest {
     sql.await(STATE, "done", "SELECT 1");
     assertThat(sql.run(ON_B)).isEqualTo(String.valueOf(TABLES));
     assertThat(sql.run("SELECT note FROM turntable.migrations"))
-        .isEqualTo("Engine A can be turned off.");
+        .isEqualTo(
+            "Engine A can be turned off, once new tables start on B: ALTER SYSTEM SET turntable.default_engine = 'b'");
     assertThat(sql.run("SELECT count(DISTINCT table_name), min(moved_by) FROM turntable.moves"))
         .isEqualTo(TABLES + "|admin");
   }
