@@ -127,3 +127,9 @@ The multiplier in "interest rounded twice" was changed after the first run, so t
 | insert drops microseconds (blind) | witness | witness | 0.5 s, 2 wrong |
 | upsert ignores a null guard (blind) | witness | witness | missed, 151 wrong |
 | distant duplicates kept (blind) | sample, 1.7 s, 4 wrong | sample, 1.7 s, 4 wrong | 0.3 s, 1 wrong |
+
+## False alarms
+
+One hour of Ledgerline traffic (10,000 tables, 500 statements/s, 1,808,902 statements) ran on engine B on an 8-core machine.
+For 52 minutes of it, pgbench also sent 30 statements a second with ties, unordered limits, float sums, `now()` and `random()`.
+No drift report was made. That was bf2d975, before the witness tables grew, so it has to be repeated.
