@@ -1,6 +1,5 @@
 package turntable.engine;
 
-import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
@@ -14,6 +13,7 @@ import turntable.engine.run.Execution;
 import turntable.engine.run.Job;
 import turntable.engine.run.PlanCache;
 import turntable.engine.run.PlannedQuery;
+import turntable.engine.run.QueryEngine;
 import turntable.engine.run.Services;
 import turntable.engine.run.StagedViews;
 import turntable.engine.write.Writer;
@@ -22,7 +22,6 @@ import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.StagedPart;
-import turntable.kernel.Resources;
 import turntable.net.EagerThreads;
 import turntable.net.Method;
 import turntable.net.Transport;
@@ -39,30 +38,32 @@ public final class EngineNode implements AutoCloseable {
    * @param cacheBytes for compiled statements and staged parts; the tables have a cache of their
    *     own
    */
-  public record Settings(Member self, Path spillDirectory, long cacheBytes) {
+  public record Settings(Member self, long cacheBytes) {
     public Settings {
       if (self.role() != Member.Role.ENGINE_A && self.role() != Member.Role.ENGINE_B) {
         throw new IllegalArgumentException(self.role() + " is not an engine");
       }
     }
 
-    public static Settings defaults(Member self, Path spillDirectory) {
-      return new Settings(self, spillDirectory, Runtime.getRuntime().maxMemory() / 5);
+    public static Settings defaults(Member self) {
+      return new Settings(self, Runtime.getRuntime().maxMemory() / 5);
     }
   }
 
   private static final int LIGHT_BYTES = 8 << 10;
 
   private final Services services;
-  private final Resources resources;
+  private final QueryEngine queries;
   private final Writer writer;
   private final Jobs jobs = new Jobs();
   private final Sweeper sweeper;
   private final LongAdder statements = new LongAdder();
 
-  public EngineNode(Transport transport, Catalog catalog, Tables tables, Settings settings) {
+  /** The node closes {@code queries} when it is closed. */
+  public EngineNode(
+      Transport transport, Catalog catalog, Tables tables, QueryEngine queries, Settings settings) {
     Engine engine = settings.self().role() == Member.Role.ENGINE_A ? Engine.A : Engine.B;
-    resources = Resources.ofMachine(settings.spillDirectory());
+    this.queries = queries;
     services =
         new Services(
             engine,
@@ -70,13 +71,13 @@ public final class EngineNode implements AutoCloseable {
             catalog,
             tables,
             new IdSource(catalog),
-            new PlanCache(engine, resources, settings.cacheBytes() / 2),
+            new PlanCache(queries, settings.cacheBytes() / 2),
             new StagedViews(tables, settings.cacheBytes() / 2));
     writer = new Writer(services);
     sweeper = new Sweeper(transport, writer, jobs);
     serve(transport, tables);
     if (engine == Engine.B) {
-      WitnessService.serve(transport);
+      WitnessService.serve(transport, queries);
     }
     // Proxies report the positions of all that an engine reads.
     catalog.join(settings.self(), () -> Long.MAX_VALUE);
@@ -196,6 +197,6 @@ public final class EngineNode implements AutoCloseable {
   public void close() {
     sweeper.close();
     jobs.abandonAll();
-    resources.close();
+    queries.close();
   }
 }

@@ -2,40 +2,42 @@ package turntable.engine;
 
 import java.time.ZoneOffset;
 import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import turntable.dialectb.DialectB;
+import turntable.engine.run.Compiled;
+import turntable.engine.run.QueryEngine;
+import turntable.engineapi.PlanHash;
+import turntable.engineapi.StatementText;
 import turntable.engineapi.witness.Answer;
-import turntable.engineapi.witness.Builds;
 import turntable.engineapi.witness.Trial;
-import turntable.kernel.Planner;
 import turntable.net.Transport;
 import turntable.sql.SqlException;
-import turntable.sql.plan.Plan;
+import turntable.sql.plan.Rewritten;
 
 /** Engine B's part in drift checks. */
 final class WitnessService {
   private WitnessService() {}
 
-  static void serve(Transport transport) {
-    long build = Builds.of(DialectB.class, Planner.class, Plan.class);
-    transport.serve(Trial.BUILD, _ -> CompletableFuture.completedFuture(build));
+  static void serve(Transport transport, QueryEngine engine) {
+    long version = engine.version();
+    transport.serve(Trial.BUILD, _ -> CompletableFuture.completedFuture(version));
     transport.serveBlocking(
         Trial.RUN,
-        request -> {
-          try {
-            return request
-                .trial()
-                .run(
-                    DialectB.compile(request.statement()),
-                    request.statement().sources(),
-                    ZoneOffset.UTC);
-          } catch (SqlException e) {
-            return new Trial.Answers(
-                Collections.nCopies(
-                    Trial.queries(request.statement().program()).size()
-                        * request.trial().rounds().size(),
-                    Answer.failed(e.state())));
-          }
-        });
+        request -> new Trial.Answers(answers(engine, request.statement(), request.trial())));
+  }
+
+  private static List<Answer> answers(QueryEngine engine, Rewritten statement, Trial trial) {
+    try {
+      Compiled compiled =
+          engine.compile(PlanHash.of(statement), new StatementText.Spark(statement));
+      return Trial.queries(compiled.program()).stream()
+          .flatMap(
+              query -> trial.run(query, query.types(), compiled.sources(), ZoneOffset.UTC).stream())
+          .toList();
+    } catch (SqlException e) {
+      return Collections.nCopies(
+          Trial.queries(statement.program()).size() * trial.rounds().size(),
+          Answer.failed(e.state()));
+    }
   }
 }

@@ -26,6 +26,10 @@ import turntable.cli.monitor.Monitor;
 import turntable.control.ControllerNode;
 import turntable.control.console.Console;
 import turntable.engine.EngineNode;
+import turntable.engine.run.QueryEngine;
+import turntable.engine.standin.StandInA;
+import turntable.engine.standin.StandInB;
+import turntable.kernel.Resources;
 import turntable.net.Deadline;
 import turntable.net.Method;
 import turntable.net.Network;
@@ -102,7 +106,8 @@ public final class Node implements AutoCloseable {
                     transport,
                     catalog,
                     tables(catalog, new ReplicatedStore(transport, catalog)),
-                    EngineNode.Settings.defaults(member, data)));
+                    queryEngine(data),
+                    EngineNode.Settings.defaults(member)));
         monitor.add(page -> Metrics.ofEngine(page, engine));
       }
       case PROXY -> {
@@ -190,6 +195,13 @@ public final class Node implements AutoCloseable {
         LOG.info("waiting for the catalog: {}", e.getMessage());
       }
     }
+  }
+
+  private QueryEngine queryEngine(Path scratch) {
+    Resources resources = Resources.ofMachine(scratch);
+    return self.memberRole() == Member.Role.ENGINE_A
+        ? new StandInA(resources)
+        : new StandInB(resources);
   }
 
   private StoredTables tables(Catalog catalog, BlobStore store) {

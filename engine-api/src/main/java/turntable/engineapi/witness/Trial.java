@@ -15,12 +15,13 @@ import turntable.kernel.vector.BatchStream;
 import turntable.net.Method;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
-import turntable.sql.plan.Column;
 import turntable.sql.plan.Plan;
+import turntable.sql.plan.Plans;
 import turntable.sql.plan.Program;
 import turntable.sql.plan.Rewritten;
 import turntable.sql.plan.Source;
 import turntable.sql.type.Environment;
+import turntable.sql.type.SqlType;
 import turntable.sql.type.Types;
 
 /**
@@ -76,15 +77,22 @@ public record Trial(List<Round> rounds, String zone, long time) {
     List<Answer> answers = new ArrayList<>();
     for (Plan plan : queries(program)) {
       PreparedQuery query = Planner.prepare(plan, sources, _ -> 1, Resources.serial());
-      rounds.forEach(
-          round -> answers.add(run(query, plan.output(), sources, round, new Sandbox(engineZone))));
+      answers.addAll(run(query, Plans.types(plan.output()), sources, engineZone));
     }
     return new Answers(answers);
   }
 
+  /** One query's answer in each round. */
+  public List<Answer> run(
+      PreparedQuery query, List<SqlType> columns, List<Source> sources, ZoneId engineZone) {
+    return rounds.stream()
+        .map(round -> run(query, columns, sources, round, new Sandbox(engineZone)))
+        .toList();
+  }
+
   private Answer run(
       PreparedQuery query,
-      List<Column> columns,
+      List<SqlType> columns,
       List<Source> sources,
       Round round,
       Sandbox sandbox) {
@@ -108,7 +116,7 @@ public record Trial(List<Round> rounds, String zone, long time) {
             texts.add(
                 value == null
                     ? Answer.NULL
-                    : Types.codec(columns.get(column).type()).toText(value, session));
+                    : Types.codec(columns.get(column)).toText(value, session));
           }
           rows.add(texts);
         }

@@ -148,7 +148,7 @@ public final class Execution {
 
   private BatchStream open(PlannedQuery query, IntFunction<DataSource> data, boolean recheck) {
     ZoneId zone = services.engine() == Engine.A ? sessionZone : ZoneOffset.UTC;
-    return query.preparedFor(data).open(data, parameters, new Surroundings(zone, recheck));
+    return query.open(data, parameters, new Surroundings(zone, recheck));
   }
 
   /** Encodes rows of these types for the client, and returns the first chunk. */

@@ -1,85 +1,19 @@
 package turntable.engine.run;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.IntFunction;
-import turntable.kernel.DataSource;
-import turntable.kernel.Planner;
 import turntable.kernel.PreparedQuery;
-import turntable.kernel.Resources;
-import turntable.sql.plan.Plan;
-import turntable.sql.plan.Plans;
-import turntable.sql.plan.Source;
 import turntable.sql.type.SqlType;
 
-/** One query of a statement. It is planned anew for each mix of table sizes that it meets. */
-public final class PlannedQuery {
-  private static final int MAX_PLANS = 64;
+/**
+ * One query of a statement. {@code open} is given the rows of each slot, which are exactly those of
+ * the read point with the session's staged changes, and gives rows of {@link #types}. It is called
+ * on a virtual thread, and any number of runs may be open. A run fails with a SqlException in
+ * PostgreSQL's SQLSTATE, and lets through what a slot or {@code Environment.checkCancelled} throws.
+ */
+public interface PlannedQuery extends PreparedQuery {
+  /** The client's types of the columns. */
+  List<SqlType> types();
 
-  private final Plan plan;
-  private final List<Source> sources;
-  private final Resources resources;
-  private final List<SqlType> types;
-  private final int[] scannedSlots;
-  private final boolean joins;
-  private final Map<Long, PreparedQuery> bySizes = new ConcurrentHashMap<>(2);
-
-  PlannedQuery(Plan plan, List<Source> sources, Resources resources) {
-    this.plan = plan;
-    this.sources = sources;
-    this.resources = resources;
-    this.types = Plans.types(plan.output());
-    List<Plan> nodes = new ArrayList<>();
-    Plans.forEach(plan, nodes::add);
-    this.joins = nodes.stream().anyMatch(node -> node instanceof Plan.Join);
-    this.scannedSlots =
-        nodes.stream()
-            .filter(node -> node instanceof Plan.Scan)
-            .mapToInt(node -> ((Plan.Scan) node).slot())
-            .distinct()
-            .toArray();
-  }
-
-  public List<SqlType> types() {
-    return types;
-  }
-
-  /** Whether one source row may give several rows. */
-  public boolean joins() {
-    return joins;
-  }
-
-  PreparedQuery preparedFor(IntFunction<DataSource> data) {
-    long sizes = 0;
-    if (scannedSlots.length > 1) {
-      for (int slot : scannedSlots) {
-        sizes = sizes * 31 + sizeClass(data.apply(slot).estimatedRows());
-      }
-    }
-    PreparedQuery prepared = bySizes.get(sizes);
-    if (prepared == null) {
-      prepared =
-          Planner.prepare(
-              plan,
-              sources,
-              slot ->
-                  Arrays.stream(scannedSlots).anyMatch(scanned -> scanned == slot)
-                      ? data.apply(slot).estimatedRows()
-                      : 1,
-              resources);
-      if (bySizes.size() >= MAX_PLANS) {
-        bySizes.clear();
-      }
-      bySizes.put(sizes, prepared);
-    }
-    return prepared;
-  }
-
-  /** Sizes within a factor of eight share a plan. */
-  private static int sizeClass(long rows) {
-    return (Long.SIZE - Long.numberOfLeadingZeros(rows)) / 3;
-  }
+  /** Whether one source row may give several rows. It is always safe to say so. */
+  boolean joins();
 }

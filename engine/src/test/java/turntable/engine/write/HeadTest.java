@@ -30,6 +30,7 @@ import turntable.engine.run.AgainException;
 import turntable.engine.run.PlanCache;
 import turntable.engine.run.Services;
 import turntable.engine.run.StagedViews;
+import turntable.engine.standin.StandInA;
 import turntable.kernel.Resources;
 import turntable.net.Deadline;
 import turntable.net.Network;
@@ -71,7 +72,7 @@ class HeadTest {
           catalog,
           tables,
           new IdSource(catalog),
-          new PlanCache(Engine.A, Resources.serial(), 1),
+          new PlanCache(new StandInA(Resources.serial()), 1),
           new StagedViews(tables, 1));
   private final Layout layout = new Layout(DEFINITION);
   private final Changes changes = new Changes(tables, TABLE, layout);

@@ -1,0 +1,102 @@
+package turntable.engine.standin;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import turntable.engine.run.Compiled;
+import turntable.engine.run.PlannedQuery;
+import turntable.kernel.DataSource;
+import turntable.kernel.Planner;
+import turntable.kernel.PreparedQuery;
+import turntable.kernel.Resources;
+import turntable.kernel.vector.BatchStream;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Plans;
+import turntable.sql.plan.Program;
+import turntable.sql.plan.Source;
+import turntable.sql.type.Environment;
+import turntable.sql.type.SqlType;
+
+/** One query of a statement. It is planned anew for each mix of table sizes that it meets. */
+final class KernelQuery implements PlannedQuery {
+  private static final int MAX_PLANS = 64;
+
+  private final Plan plan;
+  private final List<Source> sources;
+  private final Resources resources;
+  private final List<SqlType> types;
+  private final int[] scannedSlots;
+  private final boolean joins;
+  private final Map<Long, PreparedQuery> bySizes = new ConcurrentHashMap<>(2);
+
+  private KernelQuery(Plan plan, List<Source> sources, Resources resources) {
+    this.plan = plan;
+    this.sources = sources;
+    this.resources = resources;
+    this.types = Plans.types(plan.output());
+    List<Plan> nodes = new ArrayList<>();
+    Plans.forEach(plan, nodes::add);
+    this.joins = nodes.stream().anyMatch(node -> node instanceof Plan.Join);
+    this.scannedSlots =
+        nodes.stream()
+            .filter(node -> node instanceof Plan.Scan)
+            .mapToInt(node -> ((Plan.Scan) node).slot())
+            .distinct()
+            .toArray();
+  }
+
+  static Compiled compile(Program<Plan> program, List<Source> sources, Resources resources) {
+    return new Compiled(program.map(query -> new KernelQuery(query, sources, resources)), sources);
+  }
+
+  @Override
+  public List<SqlType> types() {
+    return types;
+  }
+
+  @Override
+  public boolean joins() {
+    return joins;
+  }
+
+  @Override
+  public BatchStream open(
+      IntFunction<DataSource> slots, List<@Nullable Object> parameters, Environment environment) {
+    return preparedFor(slots).open(slots, parameters, environment);
+  }
+
+  private PreparedQuery preparedFor(IntFunction<DataSource> data) {
+    long sizes = 0;
+    if (scannedSlots.length > 1) {
+      for (int slot : scannedSlots) {
+        sizes = sizes * 31 + sizeClass(data.apply(slot).estimatedRows());
+      }
+    }
+    PreparedQuery prepared = bySizes.get(sizes);
+    if (prepared == null) {
+      prepared =
+          Planner.prepare(
+              plan,
+              sources,
+              slot ->
+                  Arrays.stream(scannedSlots).anyMatch(scanned -> scanned == slot)
+                      ? data.apply(slot).estimatedRows()
+                      : 1,
+              resources);
+      if (bySizes.size() >= MAX_PLANS) {
+        bySizes.clear();
+      }
+      bySizes.put(sizes, prepared);
+    }
+    return prepared;
+  }
+
+  /** Sizes within a factor of eight share a plan. */
+  private static int sizeClass(long rows) {
+    return (Long.SIZE - Long.numberOfLeadingZeros(rows)) / 3;
+  }
+}

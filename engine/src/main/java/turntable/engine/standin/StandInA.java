@@ -1,0 +1,82 @@
+package turntable.engine.standin;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import turntable.engine.run.Compiled;
+import turntable.engine.run.QueryEngine;
+import turntable.engineapi.PlanHash;
+import turntable.engineapi.StatementText;
+import turntable.engineapi.witness.Builds;
+import turntable.kernel.Planner;
+import turntable.kernel.Resources;
+import turntable.sql.bind.Binder;
+import turntable.sql.parse.Parser;
+import turntable.sql.plan.BoundStatement;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.SavedSources;
+import turntable.sql.plan.SessionValues;
+import turntable.sql.schema.Namespace;
+import turntable.sql.schema.Relation;
+import turntable.sql.syntax.Query;
+import turntable.sql.syntax.Statement;
+
+/** Engine A: PostgreSQL's dialect, run by the kernel. */
+public record StandInA(Resources resources) implements QueryEngine {
+  @Override
+  public Compiled compile(PlanHash hash, StatementText text) {
+    if (!(text instanceof StatementText.Postgres postgres)) {
+      throw new IllegalStateException("engine A was sent another dialect");
+    }
+    BoundStatement bound = SavedSources.split(bind(postgres));
+    if (!PlanHash.of(bound).equals(hash)) {
+      throw new IllegalStateException("the statement means something else here than at the proxy");
+    }
+    return KernelQuery.compile(bound.program(), bound.sources(), resources);
+  }
+
+  @Override
+  public long version() {
+    return Builds.of(Planner.class, Plan.class);
+  }
+
+  @Override
+  public void close() {
+    resources.close();
+  }
+
+  private static BoundStatement bind(StatementText.Postgres text) {
+    SessionValues session = SessionValues.of(bindAsWritten(text));
+    return session.asParameters(text.parameters().size() - session.calls().size());
+  }
+
+  private static BoundStatement bindAsWritten(StatementText.Postgres text) {
+    Namespace names = new Names(text.names(), text.searchPath());
+    return switch (text.form()) {
+      case StatementText.Plain(String sql) ->
+          Binder.bind((Statement.Plannable) Parser.parseStatement(sql), names, text.parameters());
+      case StatementText.CopyInto(Relation table, List<String> columns) ->
+          Binder.bindCopy(table, columns, names);
+      case StatementText.InsertInto(Relation table, String query) ->
+          Binder.bindInsertInto(
+              table, (Query) Parser.parseStatement(query), names, text.parameters());
+    };
+  }
+
+  /** Only what the statement named at the proxy, so that each name resolves as it did there. */
+  private record Names(List<Relation> relations, List<String> searchPath) implements Namespace {
+    private static final String TEMPORARY = "pg_temp";
+
+    @Override
+    public @Nullable Relation find(String schema, String name) {
+      for (Relation relation : relations) {
+        boolean inSchema =
+            relation.schema().equals(schema)
+                || (schema.equals(TEMPORARY) && relation.schema().startsWith(TEMPORARY));
+        if (inSchema && relation.name().equals(name)) {
+          return relation;
+        }
+      }
+      return null;
+    }
+  }
+}
