@@ -2,14 +2,17 @@
 # Shared by turntable.sh and peers.sh. Needs Linux and jq.
 #   WORK       where data and reports go
 #   PORT       the first of 100 free ports
-#   TURNTABLE  the launcher of the checkout to measure
+#   TURNTABLE  the launcher of the checkout to measure; the load always comes from this checkout
 #   SIZE       options of `turntable bench` that shrink Ledgerline, such as "--tables 200 --rows 50000"
 #   MEMORY     the cluster's heap in MB; 0 for half of the machine
 WORK=${WORK:-/tmp/turntable-benchmarks}
 PORT=${PORT:-27100}
-TURNTABLE=${TURNTABLE:-$(dirname "${BASH_SOURCE[0]}")/../turntable}
+benchmarks=$(cd "$(dirname "${BASH_SOURCE[0]}")" && pwd)
+TURNTABLE=${TURNTABLE:-$benchmarks/../turntable}
 read -ra size <<<"${SIZE:-}"
 mkdir -p "$WORK"
+# Until a server of ours is chosen, no client may reach a default one.
+export PGHOST=127.0.0.1 PGPORT=$PORT
 
 usage() {
   sed -n '2,/^[^#]/s/^# \{0,1\}//p' "$0" >&2
@@ -28,7 +31,7 @@ stop_cluster() {
 
 # Creates the tables, with next to no traffic.
 load_ledgerline() {
-  "$TURNTABLE" bench "${size[@]}" --move none --connections 20 --rate 20 --warm-up 0 --before 1 \
+  "$benchmarks/../turntable" bench "${size[@]}" --move none --connections 20 --rate 20 --warm-up 0 --before 1 \
     --job-seconds 1
 }
 
@@ -58,18 +61,18 @@ bench() {
   echo "# $1"
   shift
   rm -f "$out".{json,cpu-from,cpu-until}
-  "$TURNTABLE" bench --json "$out.json" --timeline "$out.csv" "$@" 2>&1 | tee "$out.txt" |
+  "$benchmarks/../turntable" bench --json "$out.json" --timeline "$out.csv" "$@" 2>&1 | tee "$out.txt" |
     while read -r line; do
       case $line in
         Before* | Steady*) [ -f "$out.cpu-from" ] || cpu_by_role >"$out.cpu-from" ;;
-        Auditing*) [ -f "$out.cpu-until" ] || cpu_by_role >"$out.cpu-until" ;;
+        Rising* | Auditing*) [ -f "$out.cpu-until" ] || cpu_by_role >"$out.cpu-until" ;;
       esac
     done || status=$?
   if [ ! -f "$out.json" ]; then
     tail -n 2 "$out.txt"
     return "$status"
   fi
-  jq -rf "$(dirname "${BASH_SOURCE[0]}")/summary.jq" "$out.json"
+  jq -rf "$benchmarks/summary.jq" "$out.json"
   awk 'FNR == NR { used[$1] -= $2; next } { used[$1] += $2 }
     END {
       printf "cores"

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Usage: benchmarks/peers.sh STEP...
 # Loads Ledgerline once into PostgreSQL 15 in $WORK/postgres, and runs the steps in order.
-#   postgres:N, pgbouncer:N, pgpool:N   Ledgerline at N statements/s, with no move
+#   postgres:N, pgbouncer:N, pgpool:N   Ledgerline at N statements/s, with no move. With N,N2,N3 the rate
+#             rises until the server falls behind. CONNECTIONS sets the clients, 9,000 by default
 #   commits   pgbench on PostgreSQL and Turntable: inserts into one table, and updates of one row
 #   proxies   CPU time of PgBouncer, Pgpool-II and Turntable's proxies for a repeated statement
 #   bulk      COPY in and a large result out, on PostgreSQL and Turntable
@@ -15,6 +16,7 @@ PATH=/usr/lib/postgresql/15/bin:$PATH:/usr/sbin
 peers=$WORK/postgres
 declare -A ports=([postgres]=$((PORT + 90)) [pgbouncer]=$((PORT + 91)) [pgpool]=$((PORT + 92)))
 clients=${CLIENTS:-200}
+connections=${CONNECTIONS:-9000}
 seconds=${STEP_SECONDS:-8}
 ulimit -n "$(ulimit -Hn)"
 
@@ -31,12 +33,27 @@ stop_postgres() {
   [ ! -f "$peers/data/postmaster.pid" ] || unprivileged pg_ctl -s -w -t 600 -D "$peers/data" -m fast stop
 }
 
-stop_all() {
-  local file
+stop_peers() {
+  local file pid
   for file in "$peers"/{pgbouncer,pgpool}.pid; do
-    [ ! -f "$file" ] || kill "$(tr -d '\0' <"$file")"
+    [ -f "$file" ] || continue
+    pid=$(tr -d '\0' <"$file")
+    if kill "$pid"; then timeout 60 tail --pid "$pid" -s 0.2 -f /dev/null || true; fi
+    rm -f "$file"
   done
   stop_postgres
+}
+
+# restart_peers MOST_CLIENTS POOL_MODE POOL_SIZE: PostgreSQL slows down with max_connections, so it
+# gets no more than a step needs.
+restart_peers() {
+  stop_peers
+  configure_proxies "$@"
+  start_postgres -c max_connections=$(($3 + 100))
+}
+
+stop_all() {
+  stop_peers
   [ ! -d "$WORK/cluster" ] || stop_cluster "$WORK/cluster"
 }
 
@@ -46,8 +63,7 @@ configure() {
   cat >>"$peers/data/postgresql.conf" <<END
 port = ${ports[postgres]}
 unix_socket_directories = '$peers'
-max_connections = $((3 * clients + 100))
-shared_buffers = $((memory_mb / 2))MB
+shared_buffers = $((memory_mb / 3))MB
 effective_cache_size = ${memory_mb}MB
 work_mem = 64MB
 max_wal_size = 32GB
@@ -55,8 +71,11 @@ checkpoint_timeout = 30min
 random_page_cost = 1.1
 jit = off
 END
+}
+
+configure_proxies() {
+  local most=$1 pool_mode=$2 pool_size=$3
   echo '"postgres" ""' >"$peers/users"
-  # Session pooling, because before 1.21 transaction pooling breaks prepared statements.
   cat >"$peers/pgbouncer.ini" <<END
 [databases]
 postgres = host=127.0.0.1 port=${ports[postgres]}
@@ -66,9 +85,12 @@ listen_port = ${ports[pgbouncer]}
 unix_socket_dir =
 auth_type = trust
 auth_file = $peers/users
-pool_mode = session
-max_client_conn = $((clients + 50))
-default_pool_size = $((clients + 50))
+pool_mode = $pool_mode
+max_client_conn = $((connections + clients + 50))
+default_pool_size = $pool_size
+listen_backlog = 4096
+log_connections = 0
+log_disconnections = 0
 ignore_startup_parameters = extra_float_digits
 pidfile = $peers/pgbouncer.pid
 logfile = $peers/pgbouncer.log
@@ -85,7 +107,12 @@ backend_port0 = ${ports[postgres]}
 backend_weight0 = 1
 sr_check_period = 0
 sr_check_user = 'postgres'
-num_init_children = $((clients + 50))
+num_init_children = $((most + 40))
+serialize_accept = on
+child_life_time = 0
+load_balance_mode = off
+check_temp_table = none
+check_unlogged_table = off
 max_pool = 1
 pool_passwd = ''
 pid_file_name = '$peers/pgpool.pid'
@@ -107,7 +134,7 @@ use() {
   elif [ "$1" = pgpool ] && [ ! -f "$peers/pgpool.pid" ]; then
     unprivileged pgpool -n -f "$peers/pgpool.conf" -F /dev/null >"$WORK/pgpool.log" 2>&1 &
   fi
-  for _ in {1..100}; do
+  for _ in {1..600}; do
     if pg_isready -q; then return; fi
     sleep 0.2
   done
@@ -123,6 +150,21 @@ sql() {
 closed_loop() {
   pgbench -n -M prepared -c "$1" -j 8 -T "$seconds" -f <(echo "$2") "${@:3}" 2>"$WORK/pgbench.log" |
     awk '$1 == "tps" { printf "%d", $3 }'
+}
+
+ledgerline() {
+  local server=$1 rates=$2 options=()
+  if [ "$server" = pgbouncer ]; then
+    # Before 1.21, pooling by transaction loses named prepared statements.
+    restart_peers "$connections" transaction "${POOL_SIZE:-$((3 * $(nproc)))}"
+    options=(--unnamed)
+  else
+    restart_peers "$connections" session "$connections"
+  fi
+  [[ $rates != *,* ]] || options+=(--then "${rates#*,}")
+  use "$server"
+  bench "$server-$connections" "${size[@]}" "${options[@]}" --rate "${rates%%,*}" --connections "$connections" \
+    --move none --warm-up "${WARM_UP:-60}" --before "${BEFORE:-15}"
 }
 
 commits() {
@@ -187,7 +229,7 @@ if [ ! -f "$peers/loaded" ]; then
   unprivileged initdb -A trust -U postgres -E UTF8 --locale C "$peers/data" >/dev/null
   configure
   # The loader's ANALYZE uses one core, so keep it short and repeat it in full on all of them.
-  start_postgres -c fsync=off -c default_statistics_target=1 -c autovacuum=off
+  start_postgres -c max_connections=200 -c fsync=off -c default_statistics_target=1 -c autovacuum=off
   use postgres
   load_ledgerline
   PGOPTIONS="-c default_statistics_target=100" vacuumdb -qz -j "$(nproc)"
@@ -195,19 +237,15 @@ if [ ! -f "$peers/loaded" ]; then
   sync
   touch "$peers/loaded"
 fi
-start_postgres
 
 status=0
 for step; do
   case $step in
-    postgres:* | pgbouncer:* | pgpool:*)
-      use "${step%:*}"
-      bench "$step" "${size[@]}" --rate "${step#*:}" --connections "$clients" --move none \
-        --warm-up "${WARM_UP:-60}" --before 15 || status=1
+    postgres:* | pgbouncer:* | pgpool:*) ledgerline "${step%:*}" "${step#*:}" || status=1 ;;
+    commits | proxies | bulk)
+      restart_peers "$clients" session $((2 * clients))
+      $step
       ;;
-    commits) commits ;;
-    proxies) proxies ;;
-    bulk) bulk ;;
     *) usage ;;
   esac
 done

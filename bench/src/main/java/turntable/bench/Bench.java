@@ -32,6 +32,8 @@ import turntable.bench.work.Workload;
 /** One run: load, connect, send traffic before, during and after a move, and audit. */
 public final class Bench {
   private static final long FLIP_WINDOW_MICROS = 1_000_000;
+  private static final int SETTLE_SECONDS = 5;
+  private static final double KEEPING_UP = 0.95;
 
   /** Something that the caller does in the course of a run. */
   public interface Step {
@@ -74,7 +76,7 @@ public final class Bench {
         options.resultCache ? List.of() : List.of("SET turntable.result_cache = off");
     List<Client> clients =
         IntStream.range(0, options.connections)
-            .mapToObj(number -> new Client(endpoint, number, setUp))
+            .mapToObj(number -> new Client(endpoint, number, setUp, !options.unnamed))
             .toList();
     long statements;
     try {
@@ -85,7 +87,7 @@ public final class Bench {
         Workload workload = new Workload(options.mix, tables, options.seed);
         workload
             .jobs(options.jobSeconds)
-            .forEach(job -> traffic.repeat(job, new Client(endpoint, 0, setUp)));
+            .forEach(job -> traffic.repeat(job, new Client(endpoint, 0, setUp, !options.unnamed)));
         traffic.setRate(Math.max(1, options.rate / 20.0));
         traffic.start(workload, options.seed);
         runPhases(traffic, afterMove);
@@ -125,6 +127,17 @@ public final class Bench {
       hold("Overloaded", options.overload, options.rate * 2.0, traffic);
       hold("Recovering", 10, options.rate, traffic);
       hold("Recovered", 10, options.rate, traffic);
+    }
+    for (int rate : options.furtherRates) {
+      traffic.setRate(rate);
+      for (int second = 1; second <= SETTLE_SECONDS; second++) {
+        tick("Rising to " + rate, second, SETTLE_SECONDS, traffic);
+      }
+      long served = traffic.served();
+      hold("At " + rate + "/s", options.before, rate, traffic);
+      if (traffic.served() - served < KEEPING_UP * rate * options.before) {
+        break;
+      }
     }
   }
 

@@ -1,6 +1,7 @@
 package turntable.bench;
 
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,19 @@ public final class BenchOptions {
   @Option(names = "--overload", description = "Seconds at twice the rate, after the move.")
   int overload;
 
+  @Option(
+      names = "--then",
+      split = ",",
+      paramLabel = "RATE",
+      description =
+          "Further rates, each timed for --before seconds, until the server falls behind.")
+  List<Integer> furtherRates = List.of();
+
+  @Option(
+      names = "--unnamed",
+      description = "Prepare no named statements, for a pooler that would lose them.")
+  boolean unnamed;
+
   @Option(names = "--move", description = "a, b, or none for a server that is not Turntable.")
   Destination move = Destination.B;
 
@@ -100,10 +114,11 @@ public final class BenchOptions {
   void validate() {
     if (connections < 1
         || rate < 1
+        || furtherRates.stream().anyMatch(further -> further < 1)
         || IntStream.of(warmUp, before, during, after, overload, jobSeconds)
             .anyMatch(seconds -> seconds < 0)) {
       throw new IllegalArgumentException(
-          "--connections and --rate must be positive, and no time may be negative");
+          "--connections and rates must be positive, and no time may be negative");
     }
   }
 }

@@ -22,9 +22,11 @@ public final class Client implements AutoCloseable {
   private final Endpoint endpoint;
   private final int number;
   private final List<String> setUp;
+  private final boolean namesStatements;
   private @Nullable Connection connection;
 
-  public Client(Endpoint endpoint, int number, List<String> setUp) {
+  public Client(Endpoint endpoint, int number, List<String> setUp, boolean namesStatements) {
+    this.namesStatements = namesStatements;
     this.endpoint = endpoint;
     this.number = number;
     this.setUp = setUp;
@@ -40,7 +42,7 @@ public final class Client implements AutoCloseable {
       Connection opened =
           endpoint.connect(
               number % 2 == 0
-                  ? Map.of("prepareThreshold", "1")
+                  ? Map.of("prepareThreshold", namesStatements ? "1" : "0")
                   : Map.of("preferQueryMode", "simple"));
       try {
         Endpoint.executeRetrying(opened, "SET TIME ZONE '" + zone() + "'");
