@@ -113,6 +113,8 @@ child_life_time = 0
 load_balance_mode = off
 check_temp_table = none
 check_unlogged_table = off
+# Otherwise a look-up that waits behind a long statement holds up every client.
+enable_shared_relcache = off
 max_pool = 1
 pool_passwd = ''
 pid_file_name = '$peers/pgpool.pid'
