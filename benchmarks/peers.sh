@@ -38,7 +38,11 @@ stop_peers() {
   for file in "$peers"/{pgbouncer,pgpool}.pid; do
     [ -f "$file" ] || continue
     pid=$(tr -d '\0' <"$file")
-    if kill "$pid"; then timeout 60 tail --pid "$pid" -s 0.2 -f /dev/null || true; fi
+    # Those of Pgpool-II's children that wait for the accept lock ignore a request to stop.
+    kill "$pid" || true
+    sleep 1
+    pgrep -P "$pid" | xargs -r kill -KILL 2>/dev/null || true
+    timeout 60 tail --pid "$pid" -s 0.2 -f /dev/null || true
     rm -f "$file"
   done
   stop_postgres
@@ -106,6 +110,7 @@ backend_hostname0 = '127.0.0.1'
 backend_port0 = ${ports[postgres]}
 backend_weight0 = 1
 sr_check_period = 0
+failover_on_backend_error = off
 sr_check_user = 'postgres'
 num_init_children = $((most + 40))
 serialize_accept = on
@@ -134,7 +139,7 @@ use() {
   if [ "$1" = pgbouncer ] && [ ! -f "$peers/pgbouncer.pid" ]; then
     unprivileged pgbouncer -d -q "$peers/pgbouncer.ini"
   elif [ "$1" = pgpool ] && [ ! -f "$peers/pgpool.pid" ]; then
-    unprivileged pgpool -n -f "$peers/pgpool.conf" -F /dev/null >"$WORK/pgpool.log" 2>&1 &
+    unprivileged pgpool -n -D -f "$peers/pgpool.conf" -F /dev/null >"$WORK/pgpool.log" 2>&1 &
   fi
   for _ in {1..600}; do
     if pg_isready -q; then return; fi
