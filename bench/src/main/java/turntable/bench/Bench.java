@@ -78,11 +78,10 @@ public final class Bench {
         IntStream.range(0, options.connections)
             .mapToObj(number -> new Client(endpoint, number, setUp, !options.unnamed))
             .toList();
-    long statements;
+    Traffic traffic = new Traffic(clients, samples, findings);
     try {
       endpoint.forEach(
           clients, counting("Connecting", clients.size()), (_, client) -> client.connection());
-      Traffic traffic = new Traffic(clients, samples, findings);
       try (traffic) {
         Workload workload = new Workload(options.mix, tables, options.seed);
         workload
@@ -92,12 +91,12 @@ public final class Bench {
         traffic.start(workload, options.seed);
         runPhases(traffic, afterMove);
       }
-      statements = traffic.served();
+
     } finally {
       clients.forEach(Client::close);
     }
     endpoint.forEach(tables, counting("Auditing tables", tables.size()), this::audit);
-    Report report = report(tables, statements);
+    Report report = report(tables, traffic);
     if (options.json != null) {
       new ObjectMapper().writerWithDefaultPrettyPrinter().writeValue(options.json.toFile(), report);
     }
@@ -203,14 +202,15 @@ public final class Bench {
     }
   }
 
-  private Report report(List<Books> tables, long statements) throws SQLException {
+  private Report report(List<Books> tables, Traffic traffic) throws SQLException {
     return new Report(
         options.seed,
         periods.stream().map(this::phase).toList(),
         nearFlips(tables),
         moveSeconds,
         samples.waits(sample -> sample.kind() == Kind.JOB),
-        statements,
+        traffic.longestWaitMillis(),
+        traffic.served(),
         findings.count(Findings.Kind.WRONG),
         findings.count(Findings.Kind.FAILED),
         findings.count(Findings.Kind.REFUSED),

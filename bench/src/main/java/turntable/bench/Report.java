@@ -15,6 +15,7 @@ public record Report(
     Waits nearFlips,
     List<Double> moveSeconds,
     Waits jobs,
+    double longestWait,
     long statements,
     long wrong,
     long failed,
@@ -82,6 +83,11 @@ public record Report(
               moveSeconds.size(),
               moveSeconds.getFirst()));
     }
+    text.append(
+        String.format(
+            Locale.ROOT,
+            "Longest wait for an answer or a lost connection: %.1f ms%n",
+            longestWait));
     examples.forEach(example -> text.append(example).append('\n'));
     phases.forEach(phase ->
         text.append(

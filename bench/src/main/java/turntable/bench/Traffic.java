@@ -11,6 +11,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,7 @@ final class Traffic implements AutoCloseable {
   private final long originNanos = System.nanoTime();
   private final long originMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
   private final LongAdder served = new LongAdder();
+  private final LongAccumulator longestWaitNanos = new LongAccumulator(Math::max, 0);
   // Both queues are guarded by this object's lock, and at most one of them has anything in it.
   private final Queue<Client> idle;
   private final Queue<Due> waiting = new ArrayDeque<>();
@@ -51,6 +53,11 @@ final class Traffic implements AutoCloseable {
 
   long nowMicros() {
     return wallMicros(System.nanoTime());
+  }
+
+  /** The longest that any statement but a job waited for its answer, or to lose its connection. */
+  double longestWaitMillis() {
+    return longestWaitNanos.get() / 1e6;
   }
 
   long served() {
@@ -139,6 +146,9 @@ final class Traffic implements AutoCloseable {
             operation.otherTable().number(),
             wallMicros(due.nanoTime()),
             waited[0]));
+    if (operation.kind() != Operation.Kind.JOB) {
+      longestWaitNanos.accumulate(System.nanoTime() - due.nanoTime());
+    }
     served.increment();
     return waited[0] != Samples.NEVER_MICROS;
   }

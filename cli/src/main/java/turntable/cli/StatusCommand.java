@@ -84,6 +84,17 @@ final class StatusCommand implements Callable<Integer> {
           System.out.printf(
               "%-14s %-21s %-5s %s%n",
               node.name(), node.address(), node.up() ? "up" : "down", detail(node)));
+      if (where.directory().machine().isPresent()) {
+        catalog
+            .members()
+            .forEach(seat ->
+                System.out.println(
+                    "Catalog member "
+                        + seat.address()
+                        + ": "
+                        + lowerCase(seat.health())
+                        + (seat.address().equals(catalog.leader()) ? ", leader" : "")));
+      }
       System.out.println(
           catalog.leader() == null
               ? "The catalog has no leader."

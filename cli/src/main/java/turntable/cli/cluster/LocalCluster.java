@@ -88,20 +88,29 @@ public final class LocalCluster {
     }
     Map<NodeDescription, Process> started = Map.of(node, launch(node));
     await(started, _ -> process(node).isPresent(), Deadline.after(START_WAIT));
-    boolean othersUp = true;
-    for (NodeDescription member : description.withRole(Role.CATALOG)) {
-      othersUp &= process(member).isPresent();
-    }
-    Deadline patience =
-        Deadline.after(
-            othersUp || catalogStatus().leader() != null
-                ? Duration.ofSeconds(30)
-                : Duration.ofSeconds(2));
+    Deadline patience = Deadline.after(Duration.ofSeconds(canServe(node) ? 30 : 2));
     await(
         started,
         _ -> NodeLock.isReady(directory, node) || patience.passed(),
         Deadline.after(START_WAIT));
     return NodeLock.isReady(directory, node);
+  }
+
+  /** A node cannot serve without a catalog, nor a new catalog node before it has been added. */
+  private boolean canServe(NodeDescription node) throws IOException {
+    boolean allMembersRunHere = true;
+    for (NodeDescription member : description.withRole(Role.CATALOG)) {
+      allMembersRunHere &= process(member).isPresent();
+    }
+    if (allMembersRunHere && node.memberRole() != Role.CATALOG) {
+      return true;
+    }
+    CatalogStatus catalog = catalogStatus();
+    if (catalog.leader() == null) {
+      return allMembersRunHere;
+    }
+    return node.memberRole() != Role.CATALOG
+        || catalog.members().stream().anyMatch(seat -> seat.address().equals(node.address()));
   }
 
   private Process launch(NodeDescription node) throws IOException {
