@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.CatalogStatus;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryUpdates;
@@ -18,6 +19,7 @@ import turntable.catalog.client.CommandStream;
 import turntable.catalog.client.Heartbeats;
 import turntable.catalog.client.LeaderLink;
 import turntable.catalog.client.ReadPoints;
+import turntable.catalog.client.Relay;
 import turntable.catalog.host.Scheduler;
 import turntable.catalog.host.ThreadScheduler;
 import turntable.catalog.protocol.Reply;
@@ -39,12 +41,17 @@ public final class CatalogClient extends CommandCatalog implements AutoCloseable
   private final ReadPoints readPoints;
   private final Heartbeats heartbeats;
   private final Runnable onClose;
+  private volatile @Nullable Relay relay;
 
   private CatalogClient(
-      Transport transport, List<Address> members, Scheduler scheduler, Runnable onClose) {
+      Transport transport,
+      List<Address> members,
+      List<Address> relays,
+      Scheduler scheduler,
+      Runnable onClose) {
     this.scheduler = scheduler;
     this.onClose = onClose;
-    link = new LeaderLink(transport, scheduler, members);
+    link = new LeaderLink(transport, scheduler, members, relays);
     commands = new CommandStream(link);
     readPoints = new ReadPoints(link);
     heartbeats = new Heartbeats(link);
@@ -54,6 +61,15 @@ public final class CatalogClient extends CommandCatalog implements AutoCloseable
 
   /** Returns at once. One of {@code members} is enough to learn the others from. */
   public static CatalogClient connect(Transport transport, List<Address> members) {
+    return connect(transport, members, List.of());
+  }
+
+  /**
+   * A client that goes through the first of {@code relays} that works, and through a member if none
+   * does.
+   */
+  public static CatalogClient connect(
+      Transport transport, List<Address> members, List<Address> relays) {
     if (members.isEmpty()) {
       throw new IllegalArgumentException("no catalog address was given");
     }
@@ -61,6 +77,7 @@ public final class CatalogClient extends CommandCatalog implements AutoCloseable
     return new CatalogClient(
         transport,
         members,
+        relays,
         scheduler,
         () ->
             scheduler.schedule(() -> Thread.startVirtualThread(scheduler::close), LeaderLink.TICK));
@@ -68,8 +85,15 @@ public final class CatalogClient extends CommandCatalog implements AutoCloseable
 
   /** A client that runs on the given thread and clock. */
   public static CatalogClient connect(
-      Transport transport, List<Address> members, Scheduler scheduler) {
-    return new CatalogClient(transport, members, scheduler, () -> {});
+      Transport transport, List<Address> members, List<Address> relays, Scheduler scheduler) {
+    return new CatalogClient(transport, members, relays, scheduler, () -> {});
+  }
+
+  /**
+   * Passes other nodes' requests on. Members do so too, for nodes that are cut off from the leader.
+   */
+  public void serveAsRelay() {
+    relay = new Relay(link, heartbeats);
   }
 
   private void tick() {
@@ -77,8 +101,16 @@ public final class CatalogClient extends CommandCatalog implements AutoCloseable
       scheduler.schedule(this::tick, LeaderLink.TICK);
     }
     link.tick();
+    expire();
+  }
+
+  private void expire() {
     commands.expire();
     readPoints.expire();
+    Relay serving = relay;
+    if (serving != null) {
+      serving.expire();
+    }
   }
 
   @Override
@@ -181,8 +213,7 @@ public final class CatalogClient extends CommandCatalog implements AutoCloseable
   @Override
   public void close() {
     link.close();
-    commands.expire();
-    readPoints.expire();
+    expire();
     onClose.run();
   }
 }

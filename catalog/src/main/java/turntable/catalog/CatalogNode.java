@@ -106,7 +106,8 @@ public final class CatalogNode implements AutoCloseable {
   /** Writes nothing, so it leaves the disk as a crash would. */
   @Override
   public void close() {
-    startup.stop();
+    // On the member's own thread, so that the library is not stopped in the middle of a step.
+    scheduler.execute(startup::stop);
     scheduler.close();
     try (disk) {
       startup.closeFiles();

@@ -26,7 +26,7 @@ final class TestGroup implements AutoCloseable {
   private static final byte[] SECRET = new byte[32];
   private static final Tuning SMALL = new Tuning(Limits.DEFAULT, 64, 1 << 20, 8 << 10);
 
-  private record Running(Network network, CatalogNode node) {}
+  private record Running(Network network, CatalogNode node, CatalogClient client) {}
 
   final List<Address> members = new ArrayList<>();
   private final Path root;
@@ -77,12 +77,12 @@ final class TestGroup implements AutoCloseable {
   void start(Address member) throws IOException {
     Network network = Network.listen(member, SECRET);
     try {
-      running.put(
-          member,
-          new Running(
-              network,
-              new CatalogNode(
-                  network, new CatalogNode.Settings(member, members, directory(member)), SMALL)));
+      CatalogNode node =
+          new CatalogNode(
+              network, new CatalogNode.Settings(member, members, directory(member)), SMALL);
+      CatalogClient client = CatalogClient.connect(network, members);
+      client.serveAsRelay();
+      running.put(member, new Running(network, node, client));
     } catch (IOException e) {
       network.close();
       throw e;
@@ -99,6 +99,7 @@ final class TestGroup implements AutoCloseable {
 
   void stop(Address member) {
     Running stopped = running.remove(member);
+    stopped.client().close();
     stopped.network().close();
     stopped.node().close();
   }

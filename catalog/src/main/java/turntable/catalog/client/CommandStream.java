@@ -23,10 +23,14 @@ public final class CommandStream {
   private final Batcher<Command, Command.Result> batcher;
 
   public CommandStream(LeaderLink link) {
+    this(link, MAX_IN_FLIGHT);
+  }
+
+  CommandStream(LeaderLink link, int maxInFlight) {
     batcher =
         new Batcher<>(
             link,
-            MAX_IN_FLIGHT,
+            maxInFlight,
             new Batcher.Exchange<>() {
               @Override
               public CompletableFuture<Reply> send(List<Command> batch) {

@@ -2,28 +2,48 @@ package turntable.catalog.client;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Fleet;
 import turntable.catalog.api.Member;
+import turntable.catalog.protocol.FleetUpdate;
 import turntable.catalog.protocol.Protocol;
+import turntable.catalog.protocol.RecentFleets;
 import turntable.catalog.protocol.Reply;
 import turntable.catalog.protocol.Request;
+import turntable.net.Deadline;
 
-/** Tells the leader that this node is alive, and keeps the last fleet that any leader gave. */
+/**
+ * Tells the leader that this node is alive, and keeps the last fleet that any leader gave. A
+ * relay's heartbeat also carries those of the nodes behind it.
+ */
 public final class Heartbeats {
   private static final Duration MAX_WAIT = Duration.ofSeconds(1);
+  private static final Duration RELAY_PERIOD = Duration.ofMillis(100);
+
+  /** Shorter than a node's patience, so that none turns to a relay whose leader has just failed. */
+  private static final Duration IN_TOUCH = Probes.PATIENCE.minus(LeaderLink.TICK);
 
   private record Joined(Member self, LongSupplier oldestOpenPosition) {}
 
   private final LeaderLink link;
   private volatile @Nullable Joined joined;
   private volatile Fleet fleet = new Fleet(0, List.of());
+  private volatile boolean relaying;
+  private volatile Deadline inTouchUntil;
+  private volatile int periodMillis = (int) RELAY_PERIOD.toMillis();
+
+  // Guarded by this.
+  private final Map<String, Request.Beat> carried = new TreeMap<>();
+  private final RecentFleets handedOut = new RecentFleets();
 
   public Heartbeats(LeaderLink link) {
     this.link = link;
+    inTouchUntil = link.scheduler().after(Duration.ZERO);
   }
 
   public Fleet fleet() {
@@ -39,6 +59,37 @@ public final class Heartbeats {
     joined = new Joined(self, oldestOpenPosition);
   }
 
+  /** Beats often enough for a relay, however large the fleet. */
+  void keepInTouch() {
+    relaying = true;
+  }
+
+  boolean isInTouch() {
+    return !link.scheduler().passed(inTouchUntil);
+  }
+
+  /** Answers another node's heartbeat at once, and passes it on with this node's next. */
+  synchronized Reply carry(Request.Heartbeat heartbeat) {
+    Stream.concat(Stream.ofNullable(heartbeat.own()), heartbeat.carried().stream())
+        .forEach(beat -> carried.put(beat.member().name(), beat));
+    Fleet known = fleet;
+    if (!isInTouch()) {
+      return new Reply.Unavailable();
+    }
+    // The node may come from a relay that had heard of a newer fleet.
+    boolean ahead =
+        heartbeat.fleetVersion() > known.version()
+            && termOf(heartbeat.fleetVersion()) == termOf(known.version());
+    return new Reply.Alive(
+        ahead ? null : handedOut.since(heartbeat.fleetVersion(), known), periodMillis);
+  }
+
+  private synchronized List<Request.Beat> takeCarried() {
+    List<Request.Beat> beats = List.copyOf(carried.values());
+    carried.clear();
+    return beats;
+  }
+
   /** Beats now, and from then on. */
   public void beat() {
     if (link.isClosed()) {
@@ -49,20 +100,33 @@ public final class Heartbeats {
     LeaderLink.View view = link.view();
     Request heartbeat =
         new Request.Heartbeat(
-            node == null ? null : node.self(),
-            node == null ? Long.MAX_VALUE : node.oldestOpenPosition().getAsLong(),
+            node == null
+                ? null
+                : new Request.Beat(node.self(), node.oldestOpenPosition().getAsLong()),
+            takeCarried(),
             known.version(),
-            known.version() >> Integer.SIZE == view.term() ? List.of() : known.members());
+            view.relay() != null || termOf(known.version()) == view.term()
+                ? List.of()
+                : known.members());
     var _ =
         link.attempt(view, heartbeat, link.scheduler().after(MAX_WAIT))
             .thenAccept(reply -> {
               if (reply instanceof Reply.Alive alive) {
-                fleet = Objects.requireNonNullElse(alive.fleet(), known);
+                FleetUpdate update = alive.update();
+                fleet = update == null ? known : update.appliedTo(known);
+                periodMillis = alive.nextHeartbeatMillis();
+                inTouchUntil = link.scheduler().after(IN_TOUCH);
                 link.scheduler()
-                    .schedule(this::beat, Duration.ofMillis(alive.nextHeartbeatMillis()));
+                    .schedule(
+                        this::beat,
+                        relaying ? RELAY_PERIOD : Duration.ofMillis(alive.nextHeartbeatMillis()));
               } else {
                 link.afterPause(this::beat);
               }
             });
+  }
+
+  private static long termOf(long fleetVersion) {
+    return fleetVersion >> Integer.SIZE;
   }
 }

@@ -1,13 +1,16 @@
 package turntable.catalog.client;
 
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import turntable.catalog.host.Scheduler;
 import turntable.catalog.protocol.Protocol;
 import turntable.catalog.protocol.Reply;
@@ -15,20 +18,26 @@ import turntable.catalog.protocol.Request;
 import turntable.catalog.protocol.Standing;
 import turntable.net.Address;
 import turntable.net.Deadline;
-import turntable.net.Method;
 import turntable.net.RpcException;
 import turntable.net.Transport;
 
 /**
  * Follows the leader. A slow request is never given up for being slow: the members are asked who
- * leads, and it is sent again only if that has changed.
+ * leads, and it is sent again only if that has changed, or the way to the leader has.
  */
 public final class LeaderLink {
   public static final Duration TICK = Duration.ofMillis(50);
 
+  private static final Logger LOG = LoggerFactory.getLogger(LeaderLink.class);
   private static final Duration RETRY_PAUSE = Duration.ofMillis(20);
+
+  /** A relay retries by itself, so its nodes need not. */
+  private static final Duration RELAYED_RETRY_PAUSE = Duration.ofMillis(100);
+
   private static final Duration SLOW = Duration.ofMillis(100);
-  private static final Duration MAX_PROBE_WAIT = Duration.ofSeconds(1);
+
+  /** How long after a slow or failed request the way to the leader is kept under watch. */
+  private static final Duration WATCH = Duration.ofMillis(700);
 
   /**
    * Long enough for the largest reply on a busy machine, and short enough to try twice within a
@@ -38,8 +47,11 @@ public final class LeaderLink {
 
   private static final Reply UNAVAILABLE = new Reply.Unavailable();
 
-  /** The term is 0 until a leader has been found. */
-  record View(int term, Address leader, List<Address> members) {}
+  /**
+   * The term is 0 until a leader has been found. With a relay, requests go there and the rest is
+   * unused.
+   */
+  record View(int term, Address leader, List<Address> members, @Nullable Address relay) {}
 
   private static final class Attempt {
     final CompletableFuture<Reply> reply = new CompletableFuture<>();
@@ -53,19 +65,28 @@ public final class LeaderLink {
   private final Transport transport;
   private final Scheduler scheduler;
   private final List<Address> seeds;
+  private final Probes probes;
+  private final RelayChoice relays;
 
   // Guarded by this.
   private final Set<Attempt> attempts = new LinkedHashSet<>();
-  private final Set<Address> probed = new HashSet<>();
+
   private boolean doubted = true;
   private volatile View view;
+  private volatile Deadline watchedUntil;
   private volatile boolean closed;
 
-  public LeaderLink(Transport transport, Scheduler scheduler, List<Address> seeds) {
+  /** {@code relays} are in order of preference. With none, requests go to the leader itself. */
+  public LeaderLink(
+      Transport transport, Scheduler scheduler, List<Address> seeds, List<Address> relays) {
     this.transport = transport;
     this.scheduler = scheduler;
     this.seeds = List.copyOf(seeds);
-    view = new View(0, seeds.getFirst(), this.seeds);
+    probes = new Probes(transport, scheduler, Duration.ZERO);
+    watchedUntil = scheduler.after(Duration.ZERO);
+    this.relays =
+        new RelayChoice(transport, scheduler, relays, new DirectWay(), this::takeChosenWay);
+    view = new View(0, seeds.getFirst(), this.seeds, this.relays.chosen());
   }
 
   View view() {
@@ -131,13 +152,22 @@ public final class LeaderLink {
 
   /** One try. It never fails; it gives Unavailable instead. */
   CompletableFuture<Reply> attempt(View seen, Request request, Deadline deadline) {
-    if (seen.term() == 0 || closed) {
+    Address relay = seen.relay();
+    if ((relay == null && seen.term() == 0) || closed) {
       return CompletableFuture.completedFuture(UNAVAILABLE);
     }
     CompletableFuture<Reply> call =
-        transport.call(seen.leader(), Protocol.ASK, request, atMost(deadline, MAX_ATTEMPT_WAIT));
+        transport.call(
+            relay == null ? seen.leader() : relay,
+            relay == null ? Protocol.ASK : Protocol.RELAY,
+            request,
+            atMost(deadline, MAX_ATTEMPT_WAIT));
     Attempt attempt = new Attempt(scheduler.after(SLOW));
     synchronized (this) {
+      if (!Objects.equals(relay, view.relay())) {
+        // The way changed meanwhile, and nothing else would abandon this attempt.
+        return CompletableFuture.completedFuture(UNAVAILABLE);
+      }
       attempts.add(attempt);
     }
     var _ =
@@ -160,8 +190,8 @@ public final class LeaderLink {
 
   /** Looks for the leader, and runs the task a moment later. */
   void afterPause(Runnable task) {
-    probe();
-    scheduler.schedule(task, RETRY_PAUSE);
+    troubled();
+    scheduler.schedule(task, view.relay() == null ? RETRY_PAUSE : RELAYED_RETRY_PAUSE);
   }
 
   public void tick() {
@@ -170,33 +200,75 @@ public final class LeaderLink {
       slow = !attempts.isEmpty() && scheduler.passed(attempts.iterator().next().slowAt);
       doubted |= slow;
     }
-    if (slow || view.term() == 0) {
+    if (slow || (view.relay() == null && view.term() == 0)) {
+      troubled();
+    }
+    if (!closed) {
+      relays.tick(!scheduler.passed(watchedUntil));
+    }
+  }
+
+  private void troubled() {
+    watchedUntil = scheduler.after(WATCH);
+    if (view.relay() == null) {
       probe();
     }
   }
 
+  private final class DirectWay implements RelayChoice.Direct {
+    @Override
+    public List<Address> members() {
+      return view.members();
+    }
+
+    @Override
+    public boolean isBlocked() {
+      View seen = view;
+      return probes.isSilent(seen.leader())
+          || seen.members().stream().filter(member -> !probes.isSilent(member)).count()
+              < Protocol.majorityOf(seen.members().size());
+    }
+
+    @Override
+    public void probe() {
+      LeaderLink.this.probe();
+    }
+  }
+
+  private void takeChosenWay() {
+    Address relay;
+    synchronized (this) {
+      relay = relays.chosen();
+      view = new View(view.term(), view.leader(), view.members(), relay);
+    }
+    LOG.info("reaching the catalog {}", relay == null ? "directly" : "through " + relay);
+    abandonAttempts();
+  }
+
   synchronized void membersAre(List<Address> members) {
-    view = new View(view.term(), view.leader(), members);
+    view = new View(view.term(), view.leader(), members, view.relay());
   }
 
   private void probe() {
+    if (closed) {
+      return;
+    }
     for (Address member : knownAddresses()) {
-      synchronized (this) {
-        if (closed || !probed.add(member)) {
-          continue;
-        }
-      }
-      var _ =
-          transport
-              .call(member, Protocol.STANDING, Method.NOTHING, scheduler.after(MAX_PROBE_WAIT))
-              .whenComplete((standing, failure) -> {
-                synchronized (this) {
-                  probed.remove(member);
-                }
-                if (failure == null && follow(standing)) {
-                  abandonAttempts();
-                }
-              });
+      probes.ask(
+          member,
+          Protocol.STANDING,
+          (standing, _) -> {
+            if (standing == null) {
+              return;
+            }
+            probes.heard(member);
+            if (follow(standing)) {
+              abandonAttempts();
+            }
+            if (standing.leads() && standing.term() == view.term()) {
+              relays.leaderHeard();
+            }
+          });
     }
   }
 
@@ -208,7 +280,7 @@ public final class LeaderLink {
             || (doubted && standing.leads() && standing.term() < view.term()))) {
       return false;
     }
-    view = new View(standing.term(), leader, standing.members());
+    view = new View(standing.term(), leader, standing.members(), view.relay());
     doubted = false;
     return true;
   }

@@ -39,11 +39,15 @@ public final class ReadPoints {
   private final Map<Address, Deadline> resting = new ConcurrentHashMap<>();
 
   public ReadPoints(LeaderLink link) {
+    this(link, MAX_IN_FLIGHT);
+  }
+
+  ReadPoints(LeaderLink link, int maxInFlight) {
     this.link = link;
     batcher =
         new Batcher<>(
             link,
-            MAX_IN_FLIGHT,
+            maxInFlight,
             new Batcher.Exchange<>() {
               @Override
               public CompletableFuture<Reply> send(List<long[]> batch) {
@@ -81,6 +85,10 @@ public final class ReadPoints {
   private CompletableFuture<Reply> confirm(Request request, Deadline deadline) {
     LeaderLink.View view = link.view();
     CompletableFuture<Reply> heads = link.attempt(view, request, deadline);
+    if (view.relay() != null) {
+      // The relay confirms it, in a round that begins after this request arrives.
+      return heads;
+    }
     List<Address> witnesses = new ArrayList<>();
     for (Address member : view.members()) {
       Deadline rest = resting.get(member);

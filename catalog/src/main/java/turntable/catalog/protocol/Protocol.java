@@ -17,6 +17,14 @@ public final class Protocol {
   public static final Method<Nothing, Standing> STANDING =
       Method.of("catalog.standing", Nothing.class, Standing.class);
 
+  /** Served by relays and members. A read point in the reply has been confirmed already. */
+  public static final Method<Request, Reply> RELAY =
+      Method.of("catalog.relay", Request.class, Reply.class);
+
+  /** Whether a relay or member has heard from the leader just now. */
+  public static final Method<Nothing, Boolean> REACHES_LEADER =
+      Method.of("catalog.reachesLeader", Nothing.class, Boolean.class);
+
   /** Served by every node in the fleet, so that the leader can tell a dead one from a slow one. */
   public static final Method<Nothing, Nothing> PING =
       Method.of("catalog.ping", Nothing.class, Nothing.class);

@@ -4,7 +4,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryUpdates;
-import turntable.catalog.api.Fleet;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableLog;
 import turntable.catalog.api.Tails;
@@ -26,6 +25,9 @@ public sealed interface Reply {
 
   record Log(@Nullable TableLog log) implements Reply {}
 
+  /** For each pull a Log, or Unavailable if it must be asked for by itself. */
+  record Logs(List<Reply> logs) implements Reply {}
+
   /** {@code chunk} is null if the member does not hold the copy that was asked for. */
   record Exported(int chunks, @Nullable StateChunk chunk) implements Reply {}
 
@@ -35,8 +37,8 @@ public sealed interface Reply {
 
   record Results(List<Command.Result> results) implements Reply {}
 
-  /** {@code fleet} is null if the sender's is current. */
-  record Alive(@Nullable Fleet fleet, int nextHeartbeatMillis) implements Reply {}
+  /** {@code update} is null if the sender's fleet is current. */
+  record Alive(@Nullable FleetUpdate update, int nextHeartbeatMillis) implements Reply {}
 
   record Description(Standing standing, CatalogState.Totals totals) implements Reply {}
 

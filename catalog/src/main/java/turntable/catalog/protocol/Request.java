@@ -22,6 +22,9 @@ public sealed interface Request {
 
   record ReadLog(long tableId, long afterVersion, long minPosition) implements Request {}
 
+  /** Answered by Logs. */
+  record ReadLogs(List<ReadLog> pulls) implements Request {}
+
   /** Answered by Exported, with the first chunk of a copy of the state. */
   record Export(long minPosition) implements Request {}
 
@@ -37,9 +40,14 @@ public sealed interface Request {
    */
   record Submit(int term, Commands commands) implements Request {}
 
-  /** {@code known} is the sender's fleet, which it includes until this leader has answered. */
-  record Heartbeat(
-      @Nullable Member self, long oldestOpenPosition, long fleetVersion, List<Member> known)
+  /** A sign of life from one node. */
+  record Beat(Member member, long oldestOpenPosition) {}
+
+  /**
+   * {@code carried} comes from the nodes behind a relay. {@code known} is the sender's fleet, which
+   * it includes until this leader has answered.
+   */
+  record Heartbeat(@Nullable Beat own, List<Beat> carried, long fleetVersion, List<Member> known)
       implements Request {}
 
   record Describe() implements Request {}

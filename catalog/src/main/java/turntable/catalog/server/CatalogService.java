@@ -2,12 +2,15 @@ package turntable.catalog.server;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import turntable.catalog.api.ReadPoint;
+import turntable.catalog.api.TableLog;
 import turntable.catalog.host.Scheduler;
 import turntable.catalog.protocol.Protocol;
 import turntable.catalog.protocol.Reply;
@@ -20,6 +23,9 @@ import turntable.net.Transport;
 /** Answers clients from a replica. */
 public final class CatalogService {
   private static final Reply UNAVAILABLE = new Reply.Unavailable();
+
+  /** Beyond this, a few long tails would hold up the many short ones in a relay's batch. */
+  private static final long MAX_MERGED_TAIL_BYTES = 1 << 20;
 
   private final Replica replica;
   private final Scheduler scheduler;
@@ -71,9 +77,8 @@ public final class CatalogService {
               from(
                   find.minPosition(),
                   state -> new Reply.Found(state.entry(find.name()).orElse(null))));
-      case Request.ReadLog(long id, long after, long min) ->
-          completedFuture(
-              from(min, state -> new Reply.Log(state.tableLog(id, after).orElse(null))));
+      case Request.ReadLog pull -> completedFuture(log(pull));
+      case Request.ReadLogs(List<Request.ReadLog> pulls) -> completedFuture(logs(pulls));
       case Request.Export(long min) -> slowly(() -> from(min, state -> exports.begin(state, min)));
       case Request.ExportedChunk(long position, int index) ->
           slowly(() -> exports.chunk(position, index));
@@ -102,6 +107,28 @@ public final class CatalogService {
   private Reply confirmable(Function<CatalogState, ReadPoint> read) {
     return asLeader(
         term -> new Reply.Confirmable(term, replica.members(), read.apply(replica.state())));
+  }
+
+  private Reply log(Request.ReadLog pull) {
+    return from(
+        pull.minPosition(),
+        state -> new Reply.Log(state.tableLog(pull.tableId(), pull.afterVersion()).orElse(null)));
+  }
+
+  private Reply logs(List<Request.ReadLog> pulls) {
+    List<Reply> logs = new ArrayList<>(pulls.size());
+    long bytes = 0;
+    for (Request.ReadLog pull : pulls) {
+      Reply reply = log(pull);
+      long size =
+          reply instanceof Reply.Log(TableLog log) && log != null
+              ? log.tail().stream().mapToLong(version -> version.change().length).sum()
+              : 0;
+      boolean fits = bytes + size <= MAX_MERGED_TAIL_BYTES;
+      bytes += fits ? size : 0;
+      logs.add(fits ? reply : UNAVAILABLE);
+    }
+    return new Reply.Logs(logs);
   }
 
   private Reply asLeader(IntFunction<Reply> answer) {

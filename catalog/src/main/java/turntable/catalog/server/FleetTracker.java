@@ -13,6 +13,7 @@ import turntable.catalog.api.Fleet;
 import turntable.catalog.api.Member;
 import turntable.catalog.host.Scheduler;
 import turntable.catalog.protocol.Protocol;
+import turntable.catalog.protocol.RecentFleets;
 import turntable.catalog.protocol.Reply;
 import turntable.catalog.protocol.Request;
 import turntable.net.Method;
@@ -30,6 +31,18 @@ final class FleetTracker {
   /** Longer than a cut-off leader takes to step down, so that it evicts nobody first. */
   private static final int SILENCE_TICKS = 26;
 
+  /**
+   * A node behind a relay must also have time to notice that the relay has failed, and find
+   * another.
+   */
+  private static final int RELAYED_SILENCE_TICKS = 50;
+
+  /** How long a relay may hold a heartbeat, and some slack. */
+  private static final int RELAY_TICKS = 4;
+
+  /** A late node is asked this often whether it is still listening. */
+  private static final int RELAYED_PING_TICKS = 4;
+
   /** Heartbeats slow down by a tick for each this many nodes, to bound the leader's work. */
   private static final int NODES_PER_TICK = 250;
 
@@ -39,12 +52,13 @@ final class FleetTracker {
   /** How long a silent node still holds clean-up back, since it may only be paused: 30 s. */
   private static final int READER_TICKS = 600;
 
-  private record Heard(Member member, long tick, long oldestOpenPosition) {}
+  private record Heard(Member member, long tick, long oldestOpenPosition, boolean relayed) {}
 
   private final Transport transport;
   private final Scheduler scheduler;
   private final Map<String, Heard> alive = new TreeMap<>();
   private final Map<String, Heard> silent = new HashMap<>();
+  private final RecentFleets handedOut = new RecentFleets();
   private int term;
   private long ticks;
   private long changes;
@@ -59,21 +73,20 @@ final class FleetTracker {
     enter(leaderTerm);
     // A new leader starts from the fleet that its clients know, before it tells them of any other.
     if (ticks < SILENCE_TICKS) {
+      boolean relayed =
+          heartbeat.known().stream().anyMatch(member -> member.role() == Member.Role.RELAY);
       for (Member member : heartbeat.known()) {
         if (!silent.containsKey(member.name())
-            && alive.putIfAbsent(member.name(), new Heard(member, ticks, 0)) == null) {
+            && alive.putIfAbsent(member.name(), new Heard(member, ticks, 0, relayed)) == null) {
           published = null;
         }
       }
     }
-    Member self = heartbeat.self();
-    if (self != null) {
-      Heard before = alive.put(self.name(), new Heard(self, ticks, heartbeat.oldestOpenPosition()));
-      silent.remove(self.name());
-      if (before == null || !before.member().equals(self)) {
-        published = null;
-      }
+    Request.Beat own = heartbeat.own();
+    if (own != null) {
+      note(own, false);
     }
+    heartbeat.carried().forEach(beat -> note(beat, true));
     if (published == null) {
       published =
           new Fleet(
@@ -81,8 +94,18 @@ final class FleetTracker {
               alive.values().stream().map(Heard::member).toList());
     }
     return new Reply.Alive(
-        published.version() == heartbeat.fleetVersion() ? null : published,
+        handedOut.since(heartbeat.fleetVersion(), published),
         (int) TICK.multipliedBy(heartbeatTicks()).toMillis());
+  }
+
+  private void note(Request.Beat beat, boolean relayed) {
+    Member member = beat.member();
+    Heard before =
+        alive.put(member.name(), new Heard(member, ticks, beat.oldestOpenPosition(), relayed));
+    silent.remove(member.name());
+    if (before == null || !before.member().equals(member)) {
+      published = null;
+    }
   }
 
   /** Zero until a new leader has had time to hear from everyone. */
@@ -102,9 +125,9 @@ final class FleetTracker {
     silent.values().removeIf(heard -> ticks - heard.tick() > READER_TICKS);
     for (Heard heard : List.copyOf(alive.values())) {
       long quiet = ticks - heard.tick();
-      if (quiet >= SILENCE_TICKS) {
+      if (quiet >= (heard.relayed() ? RELAYED_SILENCE_TICKS : SILENCE_TICKS)) {
         evict(heard, heard, "is silent");
-      } else if (quiet >= heartbeatTicks() + 2) {
+      } else if (isPingDue(heard, quiet - heartbeatTicks())) {
         var _ =
             transport
                 .call(
@@ -116,12 +139,18 @@ final class FleetTracker {
                   if (failure != null && Protocol.isGone(failure)) {
                     evict(
                         heard,
-                        new Heard(heard.member(), heard.tick(), Long.MAX_VALUE),
+                        new Heard(heard.member(), heard.tick(), Long.MAX_VALUE, heard.relayed()),
                         "is not listening");
                   }
                 });
       }
     }
+  }
+
+  private static boolean isPingDue(Heard heard, long lateTicks) {
+    return heard.relayed()
+        ? lateTicks >= RELAY_TICKS && lateTicks % RELAYED_PING_TICKS == 0
+        : lateTicks >= 2;
   }
 
   /** Does nothing if the node has been heard from since. */

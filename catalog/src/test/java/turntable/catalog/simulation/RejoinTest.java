@@ -53,7 +53,7 @@ class RejoinTest {
 
   private CatalogClient client(Address address) {
     SimulatedProcess process = new SimulatedProcess(world);
-    return CatalogClient.connect(network.attach(address, process), seeds, process);
+    return CatalogClient.connect(network.attach(address, process), seeds, List.of(), process);
   }
 
   @BeforeEach

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import turntable.catalog.CatalogClient;
 import turntable.catalog.raft.Machine;
 import turntable.catalog.raft.Replica;
 import turntable.catalog.raft.Startup;
@@ -69,6 +70,7 @@ final class SimulatedMember {
               running -> {
                 replica = running;
                 CatalogService.serve(running, transport, started);
+                CatalogClient.connect(transport, seeds, List.of(), started).serveAsRelay();
               });
       var _ = startup.ready().thenRun(() -> lostData = false);
       var _ =

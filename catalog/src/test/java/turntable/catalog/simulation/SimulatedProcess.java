@@ -2,14 +2,14 @@ package turntable.catalog.simulation;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.Deque;
 import turntable.catalog.host.Scheduler;
 
 /** One run of a program: it can be frozen and killed, and its timers run fast or slow. */
 final class SimulatedProcess implements Scheduler {
   private final World world;
   private final double timerRate;
-  private final Queue<Runnable> held = new ArrayDeque<>();
+  private final Deque<Runnable> held = new ArrayDeque<>();
   private boolean frozen;
   private boolean dead;
 
@@ -34,6 +34,14 @@ final class SimulatedProcess implements Scheduler {
     frozen = false;
     while (!held.isEmpty()) {
       run(held.remove());
+    }
+  }
+
+  /** What arrived over different connections may be read in any order. */
+  void thawNewestFirst() {
+    frozen = false;
+    while (!held.isEmpty()) {
+      run(held.removeLast());
     }
   }
 

@@ -76,6 +76,7 @@ final class Simulation {
           CatalogClient.connect(
               network.attach(address, process),
               members.stream().map(member -> member.address).toList(),
+              List.of(),
               process);
       workers.add(new Worker(world, client, process, history, () -> ++ids));
     }

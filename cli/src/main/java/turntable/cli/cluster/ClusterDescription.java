@@ -1,6 +1,11 @@
 package turntable.cli.cluster;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Member;
 import turntable.net.Address;
@@ -21,6 +26,9 @@ public record ClusterDescription(
     int consolePort,
     List<NodeDescription> nodes) {
   static final int FORMAT = 1;
+
+  /** A node's own relay and two to fall back on. */
+  private static final int RELAYS_PER_NODE = 3;
 
   public ClusterDescription {
     if (format != FORMAT) {
@@ -74,6 +82,24 @@ public record ClusterDescription(
                     + name
                     + "; the nodes are "
                     + nodes.stream().map(NodeDescription::name).toList()));
+  }
+
+  /**
+   * The relays that a node uses, in order. Nodes are dealt out in turn, and those of one relay fall
+   * back on different ones.
+   */
+  List<Address> relaysOf(NodeDescription node) {
+    List<Address> relays =
+        new ArrayList<>(
+            withRole(Member.Role.RELAY).stream().map(NodeDescription::address).toList());
+    if (relays.isEmpty() || node.reachesCatalogItself()) {
+      return List.of();
+    }
+    int place =
+        nodes.stream().sorted(Comparator.comparing(NodeDescription::role)).toList().indexOf(node);
+    Address own = relays.remove(place % relays.size());
+    Collections.shuffle(relays, new SplittableRandom(place));
+    return Stream.concat(Stream.of(own), relays.stream()).limit(RELAYS_PER_NODE).toList();
   }
 
   public List<Address> catalogAddresses() {

@@ -32,6 +32,9 @@ public final class LocalSize {
   @Option(names = "--catalogs", description = "Catalog members in a new cluster: 1, 3 or 5.")
   int catalogs = 3;
 
+  @Option(names = "--relays", description = "Relays in a new cluster, which only large ones need.")
+  int relays;
+
   @Option(
       names = "--memory",
       paramLabel = "MB",
@@ -45,6 +48,7 @@ public final class LocalSize {
   public ClusterDescription describe(int port) {
     if (proxies < 1
         || blobs < 1
+        || relays < 0
         || enginesA < 0
         || enginesB < 0
         || enginesA + enginesB < 1
@@ -59,7 +63,8 @@ public final class LocalSize {
             new Group(Role.ENGINE_A, enginesA, 16),
             new Group(Role.ENGINE_B, enginesB, 16),
             new Group(Role.PROXY, proxies, 8),
-            new Group(Role.CONTROLLER, 1, 4));
+            new Group(Role.CONTROLLER, 1, 4),
+            new Group(Role.RELAY, relays, 1));
     double totalMb =
         memoryMb > 0
             ? memoryMb

@@ -147,8 +147,7 @@ public final class Node implements AutoCloseable {
                         .at(proxies)
                         .connect()));
       }
-      case RELAY ->
-          throw new IllegalArgumentException(self.name() + ": this release has no relays");
+      case RELAY -> catalog.join(member, () -> Long.MAX_VALUE);
     }
     awaitFleet(catalog, member);
     monitor.serving(catalog, member);
@@ -183,7 +182,11 @@ public final class Node implements AutoCloseable {
   }
 
   private CatalogClient awaitCatalog() {
-    CatalogClient catalog = own(CatalogClient.connect(transport, cluster.catalogAddresses()));
+    CatalogClient catalog =
+        own(CatalogClient.connect(transport, cluster.catalogAddresses(), cluster.relaysOf(self)));
+    if (self.reachesCatalogItself()) {
+      catalog.serveAsRelay();
+    }
     while (true) {
       try {
         Transport.await(catalog.readPoint(new long[0], Deadline.after(Duration.ofSeconds(10))));

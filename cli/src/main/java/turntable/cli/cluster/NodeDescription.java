@@ -79,6 +79,11 @@ public record NodeDescription(
     return Member.Role.valueOf(role.toUpperCase(Locale.ROOT).replace('-', '_'));
   }
 
+  /** Members and relays never go through a relay, and pass other nodes' requests on. */
+  boolean reachesCatalogItself() {
+    return memberRole() == Member.Role.CATALOG || memberRole() == Member.Role.RELAY;
+  }
+
   public Address listenAddress() {
     return new Address(host, port);
   }

@@ -1,0 +1,141 @@
+package turntable.catalog.client;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.host.Scheduler;
+import turntable.catalog.protocol.Protocol;
+import turntable.net.Address;
+import turntable.net.Deadline;
+import turntable.net.Transport;
+
+/**
+ * Decides which relay a node's requests go through, if any. Its home is the first of its relays, or
+ * the direct way if it has none. When the way in use is blocked it takes the first other relay or
+ * member that reaches the leader, and it goes home as soon as it can. Only progress depends on it.
+ */
+final class RelayChoice {
+  /** A relay's nodes all ask at once when the leader fails, so each must ask seldom. */
+  private static final Duration SPACING = Duration.ofMillis(150);
+
+  private static final Duration HOME_CHECK = Duration.ofSeconds(1);
+
+  /** Longer than an election, which a thousand nodes dialling the members would only delay. */
+  private static final Duration MEMBERS_SPARED = Duration.ofMillis(2_500);
+
+  /** The way without a relay. */
+  interface Direct {
+    List<Address> members();
+
+    /** Whether the leader, or too many of the others, have been silent. */
+    boolean isBlocked();
+
+    /** Asks the members where they stand. */
+    void probe();
+  }
+
+  private final Scheduler scheduler;
+  private final List<Address> relays;
+  private final @Nullable Address home;
+  private final Direct direct;
+  private final Probes probes;
+  private final Runnable onChange;
+  private volatile @Nullable Address chosen;
+  private volatile Deadline relaysSilentAt;
+  // Only the client's thread uses these two.
+  private Deadline nextHomeCheck;
+  private Deadline membersSparedUntil;
+
+  RelayChoice(
+      Transport transport,
+      Scheduler scheduler,
+      List<Address> relays,
+      Direct direct,
+      Runnable onChange) {
+    this.scheduler = scheduler;
+    this.relays = List.copyOf(relays);
+    this.direct = direct;
+    this.onChange = onChange;
+    probes = new Probes(transport, scheduler, SPACING);
+    home = relays.isEmpty() ? null : relays.getFirst();
+    chosen = home;
+    relaysSilentAt = scheduler.after(MEMBERS_SPARED);
+    nextHomeCheck = scheduler.after(HOME_CHECK);
+    membersSparedUntil = scheduler.after(MEMBERS_SPARED);
+  }
+
+  /** {@code troubled} says that a request was slow or failed a moment ago. */
+  void tick(boolean troubled) {
+    Address relay = chosen;
+    if (troubled && relay != null) {
+      ask(relay);
+    }
+    if (troubled && isBlocked()) {
+      relays.forEach(this::ask);
+      if (home == null
+          || scheduler.passed(relaysSilentAt)
+          || scheduler.passed(membersSparedUntil)) {
+        direct.members().forEach(this::ask);
+      }
+    } else {
+      membersSparedUntil = scheduler.after(MEMBERS_SPARED);
+      relaysSilentAt = scheduler.after(Probes.PATIENCE);
+    }
+    if (relay != null && !relay.equals(home) && scheduler.passed(nextHomeCheck)) {
+      nextHomeCheck = scheduler.after(HOME_CHECK);
+      if (home == null) {
+        direct.probe();
+      } else {
+        ask(home);
+      }
+    }
+  }
+
+  /** The leader has answered this node itself. */
+  void leaderHeard() {
+    if (home == null && !direct.isBlocked()) {
+      choose(null);
+    }
+  }
+
+  private boolean isBlocked() {
+    Address relay = chosen;
+    return relay == null ? direct.isBlocked() : probes.isSilent(relay);
+  }
+
+  private void ask(Address relay) {
+    probes.ask(
+        relay,
+        Protocol.REACHES_LEADER,
+        (reaches, failure) -> {
+          if (failure != null) {
+            if (Protocol.isGone(failure)) {
+              probes.gone(relay);
+            }
+            return;
+          }
+          relaysSilentAt = scheduler.after(Probes.PATIENCE);
+          if (Boolean.TRUE.equals(reaches)) {
+            probes.heard(relay);
+            if (relay.equals(home) || isBlocked()) {
+              choose(relay);
+            }
+          }
+        });
+  }
+
+  private void choose(@Nullable Address relay) {
+    synchronized (this) {
+      if (Objects.equals(chosen, relay)) {
+        return;
+      }
+      chosen = relay;
+    }
+    onChange.run();
+  }
+
+  @Nullable Address chosen() {
+    return chosen;
+  }
+}

@@ -1,0 +1,40 @@
+package turntable.catalog.protocol;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Fleet;
+import turntable.catalog.api.Member;
+
+/**
+ * What turns the fleet that a node knows into a newer one. If {@code complete}, {@code joined} is
+ * all of it.
+ */
+public record FleetUpdate(long version, boolean complete, List<Member> joined, List<String> left) {
+  static FleetUpdate between(@Nullable Fleet known, Fleet current) {
+    if (known == null) {
+      return new FleetUpdate(current.version(), true, current.members(), List.of());
+    }
+    Map<String, Member> gone = new TreeMap<>();
+    known.members().forEach(member -> gone.put(member.name(), member));
+    List<Member> joined = new ArrayList<>();
+    for (Member member : current.members()) {
+      if (!member.equals(gone.remove(member.name()))) {
+        joined.add(member);
+      }
+    }
+    return new FleetUpdate(current.version(), false, joined, List.copyOf(gone.keySet()));
+  }
+
+  public Fleet appliedTo(Fleet known) {
+    Map<String, Member> members = new TreeMap<>();
+    if (!complete) {
+      known.members().forEach(member -> members.put(member.name(), member));
+    }
+    left.forEach(members::remove);
+    joined.forEach(member -> members.put(member.name(), member));
+    return new Fleet(version, List.copyOf(members.values()));
+  }
+}
