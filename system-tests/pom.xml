@@ -15,6 +15,13 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <groupId>turntable</groupId>
+      <artifactId>catalog</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>com.tngtech.archunit</groupId>
       <artifactId>archunit</artifactId>
       <scope>test</scope>

@@ -51,7 +51,7 @@ public final class SimulatedDisk implements Disk {
     files.put(name, new File(bytes, bytes.length));
   }
 
-  void damage(RandomGenerator random) {
+  public void damage(RandomGenerator random) {
     List<String> names = list("").stream().filter(name -> length(name) > 0).toList();
     if (!names.isEmpty()) {
       String name = names.get(random.nextInt(names.size()));

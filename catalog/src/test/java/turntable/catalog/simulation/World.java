@@ -6,7 +6,7 @@ import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 
 /** Simulated time. Everything happens on one thread, in an order that the seed fixes. */
-final class World {
+public final class World {
   private record Event(long time, long number, Runnable task) implements Comparable<Event> {
     @Override
     public int compareTo(Event other) {
@@ -16,40 +16,40 @@ final class World {
     }
   }
 
-  final SplittableRandom random;
+  public final SplittableRandom random;
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private long now;
   private long scheduled;
 
-  World(long seed) {
+  public World(long seed) {
     random = new SplittableRandom(seed);
   }
 
-  long now() {
+  public long now() {
     return now;
   }
 
-  long eventCount() {
+  public long eventCount() {
     return scheduled;
   }
 
-  void at(long time, Runnable task) {
+  public void at(long time, Runnable task) {
     events.add(new Event(Math.max(time, now), scheduled++, task));
   }
 
-  void within(Duration longest, Runnable task) {
+  public void within(Duration longest, Runnable task) {
     at(now + random.nextLong(longest.toNanos()), task);
   }
 
-  boolean oneIn(int count) {
+  public boolean oneIn(int count) {
     return random.nextInt(count) == 0;
   }
 
-  <T> T anyOf(List<T> choices) {
+  public <T> T anyOf(List<T> choices) {
     return choices.get(random.nextInt(choices.size()));
   }
 
-  void runFor(Duration duration) {
+  public void runFor(Duration duration) {
     long end = now + duration.toNanos();
     while (!events.isEmpty() && events.peek().time() <= end) {
       Event event = events.remove();

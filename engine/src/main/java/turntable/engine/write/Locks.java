@@ -312,12 +312,30 @@ final class Locks {
   private void passOn(Lock lock) {
     for (Waiter next = lock.waiters.poll(); next != null; next = lock.waiters.poll()) {
       if (!next.holder().ended) {
-        grant(lock, next.holder(), next.step());
-        next.granted().complete(null);
+        grantToAllOf(next, lock);
         return;
       }
       next.granted().completeExceptionally(AgainException.overtaken());
     }
     rows.remove(lock.key);
+  }
+
+  /**
+   * A request that was sent again after a broken connection may be queued behind its first copy,
+   * and would then wait for itself.
+   */
+  private static void grantToAllOf(Waiter first, Lock lock) {
+    List<Waiter> repeats =
+        lock.waiters.isEmpty()
+            ? List.of()
+            : lock.waiters.stream().filter(each -> each.holder() == first.holder()).toList();
+    int step = first.step();
+    for (Waiter repeat : repeats) {
+      step = Math.max(step, repeat.step());
+      lock.waiters.remove(repeat);
+    }
+    grant(lock, first.holder(), step);
+    first.granted().complete(null);
+    repeats.forEach(repeat -> repeat.granted().complete(null));
   }
 }

@@ -1,0 +1,157 @@
+package turntable.system.simulation;
+
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.ClassTransform;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.lang.instrument.ClassFileTransformer;
+import java.lang.instrument.Instrumentation;
+import java.lang.instrument.UnmodifiableClassException;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Method;
+import java.security.ProtectionDomain;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Rewrites classes as they load so that they call {@link Hooks}. The product then runs as it is,
+ * blocking code and all, on one real thread.
+ */
+public final class Agent implements ClassFileTransformer {
+  private static final List<String> REWRITTEN =
+      List.of(
+          "turntable/",
+          "com/github/benmanes/caffeine/",
+          "io/microraft/",
+          "java/util/concurrent/",
+          "java/lang/VirtualThread",
+          "java/util/ImmutableCollections");
+
+  /**
+   * A thread here may lose its turn before any use of a concurrent class, which brings out races
+   * between steps that never block.
+   */
+  private static final List<String> PREEMPTED =
+      List.of("turntable/engine/write/", "turntable/proxy/dispatch/", "turntable/catalog/client/");
+
+  private final ClassDesc hooks = ClassDesc.of(Hooks.class.getName());
+  private final Map<String, MethodTypeDesc> replacements = new HashMap<>();
+
+  private Agent() {
+    for (Method method : Hooks.class.getMethods()) {
+      Hooks.Replaces replaces = method.getAnnotation(Hooks.Replaces.class);
+      if (replaces != null) {
+        replacements.put(
+            key(replaces.value(), method.getName(), method.getParameterCount()),
+            MethodType.methodType(method.getReturnType(), method.getParameterTypes())
+                .describeConstable()
+                .orElseThrow());
+      }
+    }
+  }
+
+  public static void premain(String options, Instrumentation jvm)
+      throws UnmodifiableClassException {
+    Agent agent = new Agent();
+    // Twice, since the first pass loads classes that the transformer itself needs, and those pass
+    // it by.
+    jvm.addTransformer(agent, true);
+    for (int pass = 0; pass < 2; pass++) {
+      jvm.retransformClasses(
+          Arrays.stream(jvm.getAllLoadedClasses())
+              .filter(type ->
+                  jvm.isModifiableClass(type) && isRewritten(type.getName().replace('.', '/')))
+              .toArray(Class<?>[]::new));
+    }
+  }
+
+  private static String key(String owner, String method, int arguments) {
+    return String.join(" ", owner, method, String.valueOf(arguments));
+  }
+
+  private static boolean isRewritten(String name) {
+    return startsWithAny(name, REWRITTEN) && !name.startsWith("turntable/system/simulation/");
+  }
+
+  private static boolean startsWithAny(String name, List<String> prefixes) {
+    for (String prefix : prefixes) {
+      if (name.startsWith(prefix)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
+  public byte[] transform(
+      ClassLoader loader, String name, Class<?> redefined, ProtectionDomain domain, byte[] bytes) {
+    // The JDK's classes come by again once they are loaded. Rewriting one that this code needs, as
+    // it loads, would be circular.
+    if (name == null || !isRewritten(name)) {
+      return null;
+    }
+    boolean preempted = startsWithAny(name, PREEMPTED);
+    ClassFile files = ClassFile.of();
+    ClassModel model = files.parse(bytes);
+    return files.transformClass(
+        model,
+        ClassTransform.transformingMethodBodies(
+            method -> !method.methodName().equalsString("<clinit>"),
+            (code, element) -> rewrite(code, element, preempted)));
+  }
+
+  private void rewrite(CodeBuilder code, CodeElement element, boolean preempted) {
+    switch (element) {
+      case InvokeInstruction call -> {
+        String owner = call.owner().asInternalName();
+        MethodTypeDesc replacement =
+            replacements.get(
+                key(
+                    owner,
+                    call.name().stringValue(),
+                    call.typeSymbol().parameterCount()
+                        + (call.opcode() == Opcode.INVOKESTATIC ? 0 : 1)));
+        if (preempted && owner.startsWith("java/util/concurrent/")) {
+          code.invokestatic(hooks, "mayPreempt", MethodTypeDesc.ofDescriptor("()V"));
+        }
+        if (replacement == null) {
+          code.with(call);
+        } else {
+          code.invokestatic(hooks, call.name().stringValue(), replacement);
+        }
+      }
+      case FieldInstruction field
+          when is(field, Opcode.PUTFIELD, "java/lang/VirtualThread", "scheduler") ->
+          code.pop()
+              .dup()
+              .invokestatic(
+                  hooks,
+                  "schedulerOf",
+                  MethodTypeDesc.ofDescriptor(
+                      "(Ljava/lang/Thread;)Ljava/util/concurrent/Executor;"))
+              .with(field);
+      // These two shuffle Set.of and Map.of differently in each JVM.
+      case FieldInstruction field
+          when is(field, Opcode.GETSTATIC, "java/util/ImmutableCollections", "SALT32L") ->
+          code.lconst_0();
+      case FieldInstruction field
+          when is(field, Opcode.GETSTATIC, "java/util/ImmutableCollections", "REVERSE") ->
+          code.iconst_0();
+      default -> code.with(element);
+    }
+  }
+
+  private static boolean is(FieldInstruction field, Opcode opcode, String owner, String name) {
+    return field.opcode() == opcode
+        && field.name().equalsString(name)
+        && field.owner().name().equalsString(owner);
+  }
+}

@@ -1,0 +1,100 @@
+package turntable.system.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.jar.Attributes;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Runs fixed seeds. {@code -Dsimulation.first=N -Dsimulation.count=M} runs others, or replays one.
+ */
+class ClusterSimulationTest {
+  @TempDir Path directory;
+
+  @Test
+  void promisesHoldUnderFaultsAndASeedReplaysExactly() throws Exception {
+    long first = Long.getLong("simulation.first", 0);
+    long count = Long.getLong("simulation.count", 100);
+    List<String> report = simulate(first, count);
+    report.forEach(System.out::println);
+    assertThat(report.getFirst()).startsWith("0 of " + count + " seeds failed");
+    if (count >= 100) {
+      assertThat(report.getFirst())
+          .contains(
+              "files deleted",
+              "commits handed over",
+              "error 40P01",
+              "UNKNOWN",
+              "SWEEP=",
+              "LOSE_DATA")
+          .doesNotContain("deleted=0", "over=0");
+    }
+    assertThat(simulate(first + count - 1, 1).getLast())
+        .as("the last seed alone, in a new JVM")
+        .isEqualTo(report.getLast());
+  }
+
+  private List<String> simulate(long first, long count) throws IOException, InterruptedException {
+    Path agent = agentJar();
+    Path output = directory.resolve("output");
+    Process jvm =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-javaagent:" + agent,
+                "-Xbootclasspath/a:" + agent,
+                "--add-opens=java.base/java.lang=ALL-UNNAMED",
+                "--enable-native-access=ALL-UNNAMED",
+                // The product sizes itself by these two, and hash tables are ordered by the third.
+                "-Xmx1g",
+                "-Xmn500m",
+                "-XX:ActiveProcessorCount=1",
+                "-XX:+UnlockExperimentalVMOptions",
+                "-XX:hashCode=2",
+                "-Djdk.trackAllThreads=false",
+                "-Dorg.slf4j.simpleLogger.defaultLogLevel=off",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Seeds.class.getName(),
+                String.valueOf(first),
+                String.valueOf(count))
+            .redirectOutput(output.toFile())
+            .redirectError(directory.resolve("errors").toFile())
+            .start();
+    try {
+      assertThat(jvm.waitFor(300 + 5 * count, TimeUnit.SECONDS) && jvm.exitValue() == 0)
+          .as(Files.readString(directory.resolve("errors")))
+          .isTrue();
+    } finally {
+      jvm.destroyForcibly();
+    }
+    return Files.readAllLines(output);
+  }
+
+  private Path agentJar() throws IOException {
+    Manifest manifest = new Manifest();
+    manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
+    manifest.getMainAttributes().putValue("Premain-Class", Agent.class.getName());
+    manifest.getMainAttributes().putValue("Can-Retransform-Classes", "true");
+    Path jar = directory.resolve("agent.jar");
+    try (JarOutputStream out = new JarOutputStream(Files.newOutputStream(jar), manifest)) {
+      for (Class<?> type : Hooks.class.getNestMembers()) {
+        String name = type.getName().replace('.', '/') + ".class";
+        out.putNextEntry(new JarEntry(name));
+        try (InputStream bytes = type.getResourceAsStream("/" + name)) {
+          bytes.transferTo(out);
+        }
+      }
+    }
+    return jar;
+  }
+}

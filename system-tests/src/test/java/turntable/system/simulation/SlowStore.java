@@ -1,0 +1,56 @@
+package turntable.system.simulation;
+
+import java.util.List;
+import turntable.blob.BlobException;
+import turntable.blob.MemoryStore;
+import turntable.catalog.simulation.World;
+
+/**
+ * A blob store that takes time, now and then so much that clean-up overtakes a writer, and that can
+ * be out of reach.
+ */
+final class SlowStore extends MemoryStore {
+  private static final int SLOW_ONE_IN = 30;
+  private final World world;
+  private boolean down;
+
+  SlowStore(World world) {
+    this.world = world;
+  }
+
+  void setDown(boolean down) {
+    this.down = down;
+  }
+
+  private void travel() {
+    Pause.upTo(world, world.oneIn(SLOW_ONE_IN) ? 400 : 2);
+    if (down) {
+      throw new BlobException(BlobException.Reason.UNAVAILABLE, "no blob node answers");
+    }
+  }
+
+  @Override
+  public void put(String name, byte[] contents) {
+    travel();
+    super.put(name, contents);
+    travel();
+  }
+
+  @Override
+  public byte[] get(String name, int[] offsets, int[] lengths) {
+    travel();
+    return super.get(name, offsets, lengths);
+  }
+
+  @Override
+  public List<String> list(String after, int limit) {
+    travel();
+    return super.list(after, limit);
+  }
+
+  @Override
+  public void delete(String name) {
+    travel();
+    super.delete(name);
+  }
+}

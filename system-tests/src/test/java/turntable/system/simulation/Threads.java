@@ -1,0 +1,154 @@
+package turntable.system.simulation;
+
+import java.lang.reflect.Method;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import turntable.catalog.simulation.World;
+
+/**
+ * Gives every virtual thread its turns as events of a simulated world, and groups threads into
+ * processes.
+ */
+final class Threads implements Hooks.Host {
+  private static final long WAKE_UP_NANOS = 60_000;
+  private static final long STALL_NANOS = 20_000_000;
+  private static final long MONITOR_RETRY_NANOS = 500_000;
+  private static final Method UNBLOCK;
+
+  static {
+    try {
+      UNBLOCK = Class.forName("java.lang.VirtualThread").getDeclaredMethod("unblock");
+      UNBLOCK.setAccessible(true);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private final World world;
+  private final int stallOneIn;
+  private final int preemptOneIn;
+  private Group current;
+  private long drawnAt;
+  private long draws;
+
+  Threads(World world) {
+    this.world = world;
+    stallOneIn = world.anyOf(List.of(100, 2_000, Integer.MAX_VALUE));
+    preemptOneIn = world.anyOf(List.of(5, 50, Integer.MAX_VALUE));
+  }
+
+  /** The threads of one process. Each belongs to the process that started it. */
+  final class Group {
+    private final List<Runnable> held = new ArrayList<>();
+    private final List<Thread> started = new ArrayList<>();
+    private boolean frozen;
+    private boolean dead;
+
+    boolean isDead() {
+      return dead;
+    }
+
+    void kill() {
+      dead = true;
+    }
+
+    void freeze() {
+      frozen = true;
+    }
+
+    void thaw() {
+      frozen = false;
+      held.forEach(this::soon);
+      held.clear();
+    }
+
+    /** Where each thread that is at work stands. */
+    List<String> stacks() {
+      return started.stream()
+          .map(thread ->
+              Stream.of(thread.getStackTrace())
+                  .filter(
+                      frame -> frame.getClassName().matches("turntable\\.(engine|proxy|table).*"))
+                  .map(frame -> frame.getFileName() + ":" + frame.getLineNumber())
+                  .limit(8)
+                  .collect(Collectors.joining(" ")))
+          .filter(stack -> !stack.isEmpty())
+          .toList();
+    }
+
+    /** Starts a thread, from outside any. */
+    void start(Runnable task) {
+      soon(() -> Thread.startVirtualThread(task));
+    }
+
+    private void soon(Runnable turn) {
+      world.at(
+          world.now()
+              + world.random.nextLong(world.oneIn(stallOneIn) ? STALL_NANOS : WAKE_UP_NANOS),
+          () -> {
+            if (frozen) {
+              held.add(turn);
+            } else if (!dead) {
+              current = this;
+              turn.run();
+              current = null;
+            }
+          });
+    }
+  }
+
+  @Override
+  public long now() {
+    return world.now();
+  }
+
+  /**
+   * Apart from the world's own numbers, since a library may draw some once in a JVM, as it loads.
+   */
+  @Override
+  public long random() {
+    draws = drawnAt == world.now() ? draws + 1 : 0;
+    drawnAt = world.now();
+    return new SplittableRandom(drawnAt * 1_000_003 + draws).nextLong();
+  }
+
+  @Override
+  public Executor schedulerOf(Thread thread) {
+    Group process = Objects.requireNonNull(current, "a thread was made outside the simulation");
+    process.started.add(thread);
+    return turn ->
+        process.soon(() -> {
+          turn.run();
+          if (thread.getState() == Thread.State.BLOCKED) {
+            world.at(world.now() + MONITOR_RETRY_NANOS, () -> unblock(thread));
+          }
+        });
+  }
+
+  private static void unblock(Thread thread) {
+    try {
+      UNBLOCK.invoke(thread);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  @Override
+  public Future<?> schedule(Runnable task, long nanos) {
+    FutureTask<?> timer = new FutureTask<>(task, null);
+    world.at(world.now() + Math.min(nanos, Long.MAX_VALUE / 2), timer);
+    return timer;
+  }
+
+  @Override
+  public boolean preempts() {
+    return world.oneIn(preemptOneIn);
+  }
+}
