@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
@@ -27,6 +29,7 @@ import turntable.bench.client.Endpoint;
 import turntable.bench.data.Dataset;
 import turntable.bench.data.Loader;
 import turntable.bench.work.Operation.Kind;
+import turntable.bench.work.Share;
 import turntable.bench.work.Workload;
 
 /** One run: load, connect, send traffic before, during and after a move, and audit. */
@@ -69,8 +72,14 @@ public final class Bench {
             new Dataset(options.schema, options.tables, options.rows, options.seed),
             counting("Loading tables", options.tables));
     List<Books> tables = loaded.dataset().tables().stream().map(Books::new).toList();
+    Share share = Share.parse(options.share);
+    // Generators must agree on which tables are popular, and so on who owns each.
+    Workload workload =
+        new Workload(
+            options.mix, tables, share.of() > 1 ? loaded.dataset().seed() : options.seed, share);
+    List<Books> own = tables.stream().filter(workload::owns).toList();
     if (loaded.reused()) {
-      endpoint.forEach(tables, counting("Reading tables", tables.size()), Audit::adopt);
+      endpoint.forEach(own, counting("Reading tables", own.size()), Audit::adopt);
     }
     List<String> setUp =
         options.resultCache ? List.of() : List.of("SET turntable.result_cache = off");
@@ -83,27 +92,37 @@ public final class Bench {
       endpoint.forEach(
           clients, counting("Connecting", clients.size()), (_, client) -> client.connection());
       try (traffic) {
-        Workload workload = new Workload(options.mix, tables, options.seed);
+        awaitStart();
         workload
             .jobs(options.jobSeconds)
             .forEach(job -> traffic.repeat(job, new Client(endpoint, 0, setUp, !options.unnamed)));
         traffic.setRate(Math.max(1, options.rate / 20.0));
-        traffic.start(workload, options.seed);
+        traffic.start(workload, options.seed + share.number() - 1);
         runPhases(traffic, afterMove);
       }
 
     } finally {
       clients.forEach(Client::close);
     }
-    endpoint.forEach(tables, counting("Auditing tables", tables.size()), this::audit);
-    Report report = report(tables, traffic);
+    endpoint.forEach(own, counting("Auditing tables", own.size()), this::audit);
+    Predicate<Samples.Sample> nearFlip = nearFlip(tables, !moveSeconds.isEmpty() || share.of() > 1);
+    Report report = report(nearFlip, traffic);
     if (options.json != null) {
       new ObjectMapper().writerWithDefaultPrettyPrinter().writeValue(options.json.toFile(), report);
     }
     if (options.timeline != null) {
       Files.write(options.timeline, timeline());
     }
+    if (options.histograms != null) {
+      Files.write(options.histograms, Histograms.of(samples, nearFlip));
+    }
     return report;
+  }
+
+  private void awaitStart() {
+    while (options.startAt != null && Instant.now().isBefore(options.startAt)) {
+      LockSupport.parkNanos(Duration.between(Instant.now(), options.startAt).toNanos());
+    }
   }
 
   private IntConsumer counting(String step, int total) {
@@ -133,8 +152,9 @@ public final class Bench {
         tick("Rising to " + rate, second, SETTLE_SECONDS, traffic);
       }
       long served = traffic.served();
+      long arrived = traffic.arrived();
       hold("At " + rate + "/s", options.before, rate, traffic);
-      if (traffic.served() - served < KEEPING_UP * rate * options.before) {
+      if (traffic.served() - served < KEEPING_UP * (traffic.arrived() - arrived)) {
         break;
       }
     }
@@ -202,11 +222,11 @@ public final class Bench {
     }
   }
 
-  private Report report(List<Books> tables, Traffic traffic) throws SQLException {
+  private Report report(Predicate<Samples.Sample> nearFlip, Traffic traffic) {
     return new Report(
         options.seed,
         periods.stream().map(this::phase).toList(),
-        nearFlips(tables),
+        samples.waits(nearFlip),
         moveSeconds,
         samples.waits(sample -> sample.kind() == Kind.JOB),
         traffic.longestWaitMillis(),
@@ -234,9 +254,10 @@ public final class Bench {
         ofKind.apply(Kind.CATALOG));
   }
 
-  private Report.Waits nearFlips(List<Books> tables) throws SQLException {
-    if (moveSeconds.isEmpty()) {
-      return samples.waits(_ -> false);
+  private Predicate<Samples.Sample> nearFlip(List<Books> tables, boolean mayHaveMoved)
+      throws SQLException {
+    if (!mayHaveMoved) {
+      return _ -> false;
     }
     try (Connection connection = endpoint.connect()) {
       Map<String, List<Long>> byName = Move.flipTimes(connection, options.schema);
@@ -244,12 +265,12 @@ public final class Bench {
           tables.stream()
               .map(books -> byName.getOrDefault(books.table().name(), List.of()))
               .toList();
-      return samples.waits(sample ->
+      return sample ->
           sample.isShort()
               && Stream.concat(
                       flips.get(sample.table() - 1).stream(),
                       flips.get(sample.otherTable() - 1).stream())
-                  .anyMatch(flip -> Math.abs(flip - sample.dueMicros()) <= FLIP_WINDOW_MICROS));
+                  .anyMatch(flip -> Math.abs(flip - sample.dueMicros()) <= FLIP_WINDOW_MICROS);
     }
   }
 

@@ -1,12 +1,14 @@
 package turntable.bench;
 
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
+import turntable.bench.work.Share;
 import turntable.bench.work.Workload;
 
 /** The size and course of a run. The defaults are Ledgerline's. */
@@ -97,6 +99,25 @@ public final class BenchOptions {
       description = "Write each second's p50, p99 and worst short wait to this CSV file.")
   @Nullable Path timeline;
 
+  @Option(
+      names = "--share",
+      paramLabel = "K/N",
+      description =
+          "Be generator K of N, on tables that are loaded already. Rates are for all N together; connections are this one's.")
+  String share = "1/1";
+
+  @Option(
+      names = "--start-at",
+      paramLabel = "INSTANT",
+      description = "Send no traffic before this time, such as 2030-01-01T12:00:00Z.")
+  @Nullable Instant startAt;
+
+  @Option(
+      names = "--histograms",
+      description =
+          "Write each second's waits to this file, in a form that adds up over generators.")
+  @Nullable Path histograms;
+
   /**
    * Ledgerline's size on 32 cores, and less on fewer, where the nodes themselves take a larger
    * share.
@@ -112,6 +133,10 @@ public final class BenchOptions {
   }
 
   void validate() {
+    if (Share.parse(share).number() > 1 && move != Destination.NONE) {
+      throw new IllegalArgumentException(
+          "only the first share moves the tables; give the others --move none");
+    }
     if (connections < 1
         || rate < 1
         || furtherRates.stream().anyMatch(further -> further < 1)

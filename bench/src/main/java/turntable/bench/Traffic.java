@@ -37,6 +37,7 @@ final class Traffic implements AutoCloseable {
   private final long originNanos = System.nanoTime();
   private final long originMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
   private final LongAdder served = new LongAdder();
+  private final LongAdder arrived = new LongAdder();
   private final LongAccumulator longestWaitNanos = new LongAccumulator(Math::max, 0);
   // Both queues are guarded by this object's lock, and at most one of them has anything in it.
   private final Queue<Client> idle;
@@ -64,6 +65,10 @@ final class Traffic implements AutoCloseable {
     return served.sum();
   }
 
+  long arrived() {
+    return arrived.sum();
+  }
+
   void setRate(double perSecond) {
     rate = perSecond;
   }
@@ -79,6 +84,9 @@ final class Traffic implements AutoCloseable {
           !arrivals.isShutdown();
           due += (long) (random.nextExponential() * 1e9 / rate)) {
         Operation operation = workload.next();
+        if (operation == null) {
+          continue;
+        }
         for (long early = due - System.nanoTime(); early > 0; early = due - System.nanoTime()) {
           LockSupport.parkNanos(early);
         }
@@ -101,6 +109,7 @@ final class Traffic implements AutoCloseable {
   }
 
   private void arrive(Due due) {
+    arrived.increment();
     Client client;
     synchronized (this) {
       client = idle.poll();

@@ -90,7 +90,9 @@ public record Endpoint(
     AtomicInteger finished = new AtomicInteger();
     Queue<SQLException> failures = new ConcurrentLinkedQueue<>();
     try (ExecutorService workers = Executors.newVirtualThreadPerTaskExecutor()) {
-      for (int worker = 0; worker < Math.min(WORKERS, items.size()); worker++) {
+      for (int worker = 0;
+          worker < Math.min(Math.max(WORKERS, hosts.size()), items.size());
+          worker++) {
         workers.execute(() -> {
           try (Connection connection = connect()) {
             for (int i = next.getAndIncrement();

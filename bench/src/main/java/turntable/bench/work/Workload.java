@@ -3,10 +3,13 @@ package turntable.bench.work;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import turntable.bench.check.Books;
 import turntable.bench.data.Layout;
 import turntable.bench.data.LedgerTable;
@@ -40,8 +43,13 @@ public final class Workload {
   private final List<Books> largeByPopularity;
   private final List<Dashboard.Shape> shapes;
   private final Random random;
+  private final Set<Books> own;
 
-  public Workload(Mix mix, List<Books> bySize, long seed) {
+  public Workload(Mix mix, List<Books> bySize, long seed, Share share) {
+    if (share.of() > 1 && (mix != Mix.LEDGERLINE || bySize.size() < 100 * share.of())) {
+      throw new IllegalArgumentException(
+          "--share needs the ledgerline mix, and 100 tables for each share");
+    }
     this.mix = mix;
     this.bySize = bySize;
     random = new Random(seed);
@@ -54,25 +62,34 @@ public final class Workload {
         IntStream.range(0, Layout.COUNT * DASHBOARDS_PER_LAYOUT)
             .mapToObj(i -> Dashboard.Shape.random(random, i % 4 == 0))
             .toList();
+    own = new HashSet<>(share.take(byPopularity));
+    if (share.of() > 1) {
+      random.setSeed(seed + share.number());
+    }
+  }
+
+  /** Whether this generator sends the table's statements. */
+  public boolean owns(Books table) {
+    return own.contains(table);
   }
 
   public List<Operation> jobs(int seconds) {
     Books swept = bySize.get(mix == Mix.LONG_JOBS ? 0 : Math.min(SWEPT_TABLE, bySize.size()) - 1);
     return seconds > 0 && (mix == Mix.LEDGERLINE || mix == Mix.LONG_JOBS)
-        ? List.of(
-            new LongJobs.Report(bySize.getFirst(), seconds), new LongJobs.Sweep(swept, seconds))
+        ? Stream.<Operation>of(
+                new LongJobs.Report(bySize.getFirst(), seconds), new LongJobs.Sweep(swept, seconds))
+            .filter(job -> owns(bySize.get(job.table().number() - 1)))
+            .toList()
         : List.of();
   }
 
-  public Operation next() {
+  /** Null if the statement falls to another generator. */
+  public @Nullable Operation next() {
     int percent = random.nextInt(100);
     Books one = byPopularity.getFirst();
     Books largest = bySize.getFirst();
     return switch (mix) {
-      case LEDGERLINE ->
-          percent < 55
-              ? read(popular(byPopularity))
-              : percent < 85 ? dashboard() : percent < 97 ? write() : catalogQuery();
+      case LEDGERLINE -> ledgerline(percent);
       case ONE_TABLE ->
           percent < 10
               ? read(one)
@@ -84,6 +101,16 @@ public final class Workload {
                   List.of(Step.update(largest, Zipf.id(random, largest.table()), amount())));
       case HOT_ROW -> new ShortWrite(List.of(Step.update(one, 1, amount())));
     };
+  }
+
+  private @Nullable Operation ledgerline(int percent) {
+    Books books = popular(percent >= 55 && percent < 85 ? largeByPopularity : byPopularity);
+    if (!owns(books)) {
+      return null;
+    }
+    return percent < 55
+        ? read(books)
+        : percent < 85 ? dashboard(books) : percent < 97 ? write(books) : catalogQuery(books);
   }
 
   private Books popular(List<Books> tables) {
@@ -104,8 +131,7 @@ public final class Workload {
     return new RowRead(books, first, first + rows - 1);
   }
 
-  private Operation dashboard() {
-    Books books = popular(largeByPopularity);
+  private Operation dashboard(Books books) {
     LedgerTable table = books.table();
     double most = Math.min(DASHBOARD_MOST_ROWS, table.rows());
     double fewest = Math.min(DASHBOARD_FEWEST_ROWS, most);
@@ -122,8 +148,7 @@ public final class Workload {
         first + rows - 1);
   }
 
-  private Operation write() {
-    Books books = popular(byPopularity);
+  private Operation write(Books books) {
     long id = Zipf.id(random, books.table());
     int tenth = random.nextInt(10);
     if (tenth < 2) {
@@ -144,7 +169,7 @@ public final class Workload {
   /** Takes its two rows in table order, as careful applications do to avoid deadlocks. */
   private Operation transfer(Books from, long id) {
     Books to = popular(byPopularity);
-    while (to.equals(from)) {
+    while (to.equals(from) || !owns(to)) {
       to = popular(byPopularity);
     }
     long amount = amount();
@@ -156,9 +181,9 @@ public final class Workload {
             .toList());
   }
 
-  private Operation catalogQuery() {
+  private Operation catalogQuery(Books books) {
     return new CatalogQuery(
-        popular(byPopularity).table(),
+        books.table(),
         CatalogQuery.Question.values()[random.nextInt(CatalogQuery.Question.values().length)]);
   }
 }

@@ -2,6 +2,7 @@ package turntable.catalog.api;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes that the catalog leader holds to be alive. It guides progress only. */
@@ -15,12 +16,20 @@ public record Fleet(long version, List<Member> members) {
    * comes or goes.
    */
   public @Nullable Member writer(Engine engine, long tableId) {
+    return writer(engine, tableId, _ -> true);
+  }
+
+  /** The writer that the table would have if only the usable nodes were alive. */
+  public @Nullable Member writer(Engine engine, long tableId, Predicate<Member> usable) {
     Member.Role role = engine == Engine.A ? Member.Role.ENGINE_A : Member.Role.ENGINE_B;
     Member best = null;
     long bestScore = Long.MIN_VALUE;
     for (Member member : members) {
+      if (member.role() != role) {
+        continue;
+      }
       long score = HashCommon.murmurHash3(tableId * 0x9E3779B97F4A7C15L + member.name().hashCode());
-      if (member.role() == role && score >= bestScore) {
+      if (score >= bestScore && usable.test(member)) {
         best = member;
         bestScore = score;
       }

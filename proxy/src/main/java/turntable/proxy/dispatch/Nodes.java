@@ -26,6 +26,18 @@ final class Nodes {
   /** Below this many requests at once, a node keeps its tables' reads, and its caches stay hot. */
   private static final int BUSY_REQUESTS = 16;
 
+  /** Many proxies share the mark, since each sees only its own requests. */
+  private static final int LEAST_BUSY_REQUESTS = 2;
+
+  /** In a smaller engine no table can crowd a node much more than the others do. */
+  private static final int LEAST_NODES_TO_SPREAD = 6;
+
+  /** From this many readers on, the writer is left to its writes. */
+  private static final int READERS_WITHOUT_WRITER = 4;
+
+  /** Gives a table's further readers keys of their own, the same on every proxy. */
+  private static final long READER_STRIDE = 0x2545F4914F6CDD1DL;
+
   private static final Duration RECHECK_WAIT = Duration.ofMillis(250);
 
   /** An outage that no statement has run into for this long counts as over. */
@@ -53,6 +65,18 @@ final class Nodes {
     }
   }
 
+  /** What is counted once for each fleet. */
+  private record Census(Fleet fleet, int nodesOfA, int nodesOfB, int busyRequests) {
+    static Census of(Fleet fleet) {
+      int proxies = Math.max(2, fleet.withRole(Member.Role.PROXY).size());
+      return new Census(
+          fleet,
+          fleet.withRole(Member.Role.ENGINE_A).size(),
+          fleet.withRole(Member.Role.ENGINE_B).size(),
+          Math.max(LEAST_BUSY_REQUESTS, 2 * BUSY_REQUESTS / proxies));
+    }
+  }
+
   private record Outage(Deadline tooLong, Deadline over) {}
 
   private final Map<Engine, Outage> outages = new EnumMap<>(Engine.class);
@@ -65,6 +89,9 @@ final class Nodes {
    * Silent for a shorter while. Reads go elsewhere, but writes stay, as moving them loses locks.
    */
   private final Set<Member> laggards = ConcurrentHashMap.newKeySet();
+
+  private final HotTables hot = new HotTables();
+  private volatile Census census = Census.of(new Fleet(-1, List.of()));
 
   Nodes(Transport transport, Catalog catalog) {
     this.transport = transport;
@@ -109,20 +136,50 @@ final class Nodes {
   }
 
   private @Nullable Member writer(Engine engine, long tableId, List<Member> avoided) {
-    Fleet fleet = catalog.fleet();
-    if (!suspects.isEmpty() || !avoided.isEmpty()) {
-      fleet =
-          new Fleet(
-              fleet.version(),
-              fleet.members().stream()
-                  .filter(node -> !suspects.contains(node) && !avoided.contains(node))
-                  .toList());
-    }
-    return fleet.writer(engine, tableId);
+    return catalog
+        .fleet()
+        .writer(
+            engine,
+            tableId,
+            node -> (suspects.isEmpty() || !suspects.contains(node)) && !avoided.contains(node));
   }
 
-  /** The table's writer, which has it cached, or a much idler node if that one is busy. */
+  private Census census() {
+    Fleet fleet = catalog.fleet();
+    Census known = census;
+    if (known.fleet().version() != fleet.version()) {
+      known = Census.of(fleet);
+      census = known;
+    }
+    return known;
+  }
+
+  /**
+   * The table's writer, which has it cached, or one of a hot table's readers. A busy one gives way
+   * to a much idler node.
+   */
   @Nullable Member reader(Engine engine, long tableId, List<Member> avoided) {
+    Census counted = census();
+    int nodes = engine == Engine.A ? counted.nodesOfA() : counted.nodesOfB();
+    int readers = nodes < LEAST_NODES_TO_SPREAD ? 1 : hot.spreadOf(tableId, nodes);
+    if (readers == 1) {
+      return nearest(engine, tableId, avoided, counted.busyRequests());
+    }
+    long key = tableId + READER_STRIDE * ThreadLocalRandom.current().nextInt(readers);
+    Member writer = readers < READERS_WITHOUT_WRITER ? null : writer(engine, tableId);
+    Member other =
+        writer == null
+            ? null
+            : nearest(
+                engine,
+                key,
+                Stream.concat(avoided.stream(), Stream.of(writer)).toList(),
+                counted.busyRequests());
+    return other != null ? other : nearest(engine, key, avoided, counted.busyRequests());
+  }
+
+  private @Nullable Member nearest(
+      Engine engine, long tableId, List<Member> avoided, int busyRequests) {
     Member preferred = writer(engine, tableId, avoided);
     if (preferred != null && laggards.contains(preferred)) {
       Member prompt =
@@ -130,7 +187,7 @@ final class Nodes {
       return prompt != null ? prompt : preferred;
     }
     int load = preferred == null ? 0 : health(preferred).inFlight.get();
-    if (preferred == null || load < BUSY_REQUESTS) {
+    if (preferred == null || load < busyRequests) {
       return preferred;
     }
     // The further the load is over the mark, the more nodes the table may spill to.

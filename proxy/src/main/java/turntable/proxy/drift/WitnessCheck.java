@@ -1,12 +1,20 @@
 package turntable.proxy.drift;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Engine;
+import turntable.catalog.api.Fleet;
 import turntable.catalog.api.Member;
 import turntable.controlapi.DriftReport;
 import turntable.controlapi.KnownShape.Verdict;
@@ -34,13 +42,19 @@ final class WitnessCheck {
 
   private static final Duration FLEET_POLL = Duration.ofMillis(20);
 
+  /**
+   * Each needs a new connection, and hundreds at once would stall a proxy that has just started.
+   */
+  private static final int NODES_ASKED_AT_ONCE = 4;
+
   private final Transport transport;
   private final Catalog catalog;
   private final Shapes shapes;
   private final Findings findings;
   private final long rulesBuild = Builds.of(Rewriter.class, Plan.class);
   private volatile long builds;
-  private List<Member> buildsFrom = List.of();
+  private final Map<Member, Long> buildOf = new HashMap<>();
+  private long buildsFromFleet = -1;
 
   WitnessCheck(Transport transport, Catalog catalog, Shapes shapes, Findings findings) {
     this.transport = transport;
@@ -57,25 +71,38 @@ final class WitnessCheck {
     return builds;
   }
 
-  /** Called by one thread, often; it asks the nodes only when they have changed. */
+  /** Called by one thread, often; it asks only nodes that are new, a few at a time. */
   void refreshBuilds() {
-    List<Member> nodes = catalog.fleet().withRole(Member.Role.ENGINE_B);
-    if (!nodes.isEmpty() && !nodes.equals(buildsFrom)) {
+    Fleet fleet = catalog.fleet();
+    if (fleet.version() == buildsFromFleet) {
+      return;
+    }
+    Set<Member> nodes = new HashSet<>(fleet.withRole(Member.Role.ENGINE_B));
+    buildOf.keySet().retainAll(nodes);
+    List<Member> unknown = new ArrayList<>(nodes);
+    unknown.removeIf(buildOf::containsKey);
+    Collections.shuffle(unknown);
+    Map<Member, CompletableFuture<Long>> asked = new HashMap<>();
+    unknown.stream()
+        .limit(NODES_ASKED_AT_ONCE)
+        .forEach(node ->
+            asked.put(
+                node,
+                transport.call(
+                    node.address(),
+                    Trial.BUILD,
+                    Method.NOTHING,
+                    Deadline.after(WAIT_FOR_ONE_NODE))));
+    asked.forEach((node, build) -> buildOf.put(node, Transport.await(build)));
+    if (!buildOf.isEmpty()) {
       builds =
-          nodes.stream()
-              .map(node ->
-                  transport.call(
-                      node.address(),
-                      Trial.BUILD,
-                      Method.NOTHING,
-                      Deadline.after(WAIT_FOR_ONE_NODE)))
-              .toList()
-              .stream()
-              .map(Transport::await)
+          buildOf.values().stream()
               .distinct()
               .sorted()
               .reduce(rulesBuild, (all, build) -> all * 1_000_003 + build);
-      buildsFrom = nodes;
+    }
+    if (buildOf.size() == nodes.size()) {
+      buildsFromFleet = fleet.version();
     }
   }
 

@@ -1,0 +1,45 @@
+package turntable.bench.work;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One generator's part of the load, when several machines make it. Each owns some of the tables and
+ * sends all their statements, so it knows every write that its answers must show.
+ *
+ * @param number counted from one
+ */
+public record Share(int number, int of) {
+  public static final Share WHOLE = new Share(1, 1);
+
+  public Share {
+    if (number < 1 || number > of) {
+      throw new IllegalArgumentException("a share is K/N, with K from 1 to N");
+    }
+  }
+
+  public static Share parse(String text) {
+    String[] numbers = text.split("/", -1);
+    if (numbers.length != 2) {
+      throw new IllegalArgumentException("a share is K/N, such as 2/8");
+    }
+    return new Share(Integer.parseInt(numbers[0]), Integer.parseInt(numbers[1]));
+  }
+
+  /** Deals out items of Zipf popularity, each to the share that has the least so far. */
+  <T> List<T> take(List<T> byPopularity) {
+    double[] weights = new double[of];
+    List<T> own = new ArrayList<>();
+    for (int rank = 0; rank < byPopularity.size(); rank++) {
+      int lightest = 0;
+      for (int share = 1; share < of; share++) {
+        lightest = weights[share] < weights[lightest] ? share : lightest;
+      }
+      weights[lightest] += 1.0 / (rank + 1);
+      if (lightest == number - 1) {
+        own.add(byPopularity.get(rank));
+      }
+    }
+    return own;
+  }
+}
