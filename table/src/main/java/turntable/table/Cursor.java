@@ -3,7 +3,7 @@ package turntable.table;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Chunks in key order, with no key twice. */
+/** Chunks in key order, with no key twice. The reader owns each, and may write over it. */
 interface Cursor {
   Cursor EMPTY = () -> null;
 

@@ -1,32 +1,80 @@
 package turntable.table;
 
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import turntable.table.SharedCache.Place;
 
-/** A data file whose index has been read. {@code contents} holds the pages of a small one. */
-record DataFile(FileStore store, FileName name, FileIndex index, byte @Nullable [] contents)
-    implements Weighed {
+/** A data file whose index has been read, with places for its pages in the cache. */
+final class DataFile implements Weighed {
+  private static final int PLACE_BYTES = 56;
+
+  private final FileStore store;
+  private final FileName name;
+  private final FileIndex index;
+  private final List<Place<byte[]>> pages;
+  private final Place<byte[]> contents = new Place<>();
+
+  DataFile(FileStore store, FileName name, FileIndex index) {
+    this.store = store;
+    this.name = name;
+    this.index = index;
+    pages = Stream.generate(Place<byte[]>::new).limit(index.pages()).toList();
+  }
+
+  /** Keeps the stored bytes at hand while there is room, so that pages need no request. */
+  DataFile holding(byte[] stored) {
+    store.cache().fill(contents, stored, stored.length);
+    return this;
+  }
+
+  FileStore store() {
+    return store;
+  }
+
+  FileName name() {
+    return name;
+  }
+
+  FileIndex index() {
+    return index;
+  }
+
+  byte @Nullable [] contents() {
+    return contents.use();
+  }
+
+  /** Where the bytes of a {@link PackedPage} are kept. */
+  Place<byte[]> page(int page) {
+    return pages.get(page);
+  }
+
   @Override
   public long weight() {
-    return index.weight() + (contents == null ? 0 : contents.length);
+    return index.weight() + (long) PLACE_BYTES * pages.size();
   }
 
   /** The page that would hold a key. */
   int pageOf(Object[] key, KeyOrder order) {
     return KeyOrder.countWhile(
-            1, index.pages(), page -> order.compare(index.firstKey(page, order), key) <= 0)
+            1, pages.size(), page -> index.compareFirstKey(page, key, order) <= 0)
         - 1;
   }
 
   /** The first page from {@code start} that may hold keys of a range. */
   int firstPage(KeyRange range, int start) {
     return KeyOrder.countWhileNear(
-            start + 1, index.pages(), page -> range.isBelow(index.firstKey(page, range.order())))
+            start + 1,
+            pages.size(),
+            page -> range.isBelow(index.compareFirstKey(page, range.low(), range.order())))
         - 1;
   }
 
   /** The first page past a range. */
   int endPage(KeyRange range) {
     return KeyOrder.countWhile(
-        0, index.pages(), page -> !range.isAbove(index.firstKey(page, range.order())));
+        0,
+        pages.size(),
+        page -> !range.isAbove(index.compareFirstKey(page, range.high(), range.order())));
   }
 }

@@ -51,7 +51,15 @@ record FileIndex(
     return Values.readKey(firstKeys, keyStarts[page], order.width());
   }
 
+  int compareFirstKey(int page, Object[] key, KeyOrder order) {
+    return order.compare(firstKeys, keyStarts[page], key);
+  }
+
   int columnOf(int columnId) {
+    // Until a column is dropped, the ids count up from one.
+    if (columnId <= columnIds.length && columnId > 0 && columnIds[columnId - 1] == columnId) {
+      return columnId - 1;
+    }
     for (int i = 0; i < columnIds.length; i++) {
       if (columnIds[i] == columnId) {
         return i;

@@ -21,6 +21,7 @@ final class FileStore {
 
   private final BlobStore blobs;
   private final SharedCache cache;
+  private final Decompressors decompressors = new Decompressors();
   private final SecureRandom random = new SecureRandom();
 
   FileStore(BlobStore blobs, SharedCache cache) {
@@ -30,6 +31,10 @@ final class FileStore {
 
   SharedCache cache() {
     return cache;
+  }
+
+  Decompressors decompressors() {
+    return decompressors;
   }
 
   FileName newName(long tableId, long position, FileName.Kind kind) {
@@ -44,13 +49,9 @@ final class FileStore {
   void put(ParquetWriter.Written file) {
     Segment segment = file.segment();
     put(segment.file(), file.contents());
+    DataFile open = new DataFile(this, segment.file(), file.index());
     cache.put(
-        segment.file(),
-        new DataFile(
-            this,
-            segment.file(),
-            file.index(),
-            segment.bytes() <= SMALL_FILE_BYTES ? file.contents() : null));
+        segment.file(), segment.bytes() <= SMALL_FILE_BYTES ? open.holding(file.contents()) : open);
   }
 
   byte[] get(FileName file, int offset, int length) {
@@ -83,15 +84,14 @@ final class FileStore {
             return new DataFile(
                 this,
                 data.file(),
-                FileIndex.STORED.unwrap(get(data.file(), data.indexAt(), data.indexBytes())),
-                null);
+                FileIndex.STORED.unwrap(get(data.file(), data.indexAt(), data.indexBytes())));
           }
           byte[] contents = get(data.file(), 0, data.indexAt() + data.indexBytes());
           return new DataFile(
-              this,
-              data.file(),
-              FileIndex.STORED.unwrap(contents, data.indexAt(), data.indexBytes()),
-              contents);
+                  this,
+                  data.file(),
+                  FileIndex.STORED.unwrap(contents, data.indexAt(), data.indexBytes()))
+              .holding(contents);
         });
   }
 

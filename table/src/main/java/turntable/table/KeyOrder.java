@@ -2,6 +2,7 @@ package turntable.table;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import turntable.kernel.vector.Vector;
@@ -33,6 +34,30 @@ final class KeyOrder {
       order = compare(i, left[i], right[i]);
     }
     return order;
+  }
+
+  /** Compares a stored key with another, or with a prefix of one. */
+  int compare(byte[] stored, int start, Object[] key) {
+    return key.length == 1 && key[0] instanceof Long number
+        ? Long.compare(Values.longAt(stored, start), number)
+        : compare(Values.readKey(stored, start, key.length), key);
+  }
+
+  /** The first row from {@code start} on whose key is not below that of a row of another chunk. */
+  int seek(Chunk chunk, int start, Chunk other, int otherRow) {
+    if (codecs.length == 1
+        && start < chunk.size()
+        && chunk.column(0) instanceof Vector.Longs keys) {
+      long key = ((Vector.Longs) other.column(0)).values()[otherRow];
+      // Right whenever the keys between have no gaps.
+      long guess = start + key - keys.values()[start];
+      if (guess >= start && guess < chunk.size() && keys.values()[(int) guess] == key) {
+        return (int) guess;
+      }
+      int found = Arrays.binarySearch(keys.values(), start, chunk.size(), key);
+      return found < 0 ? ~found : found;
+    }
+    return countWhileNear(start, chunk.size(), row -> compare(chunk, row, other, otherRow) < 0);
   }
 
   int compare(Chunk left, int leftRow, Chunk right, int rightRow) {

@@ -97,13 +97,29 @@ record KeyRange(
   }
 
   boolean isBelow(Object[] key) {
-    int side = order.compare(key, low);
+    return isBelow(order.compare(key, low));
+  }
+
+  /** Given how a key compares with the low end. */
+  boolean isBelow(int side) {
     return side < 0 || (side == 0 && !lowIncluded);
   }
 
   boolean isAbove(Object[] key) {
-    int side = order.compare(key, high);
+    return isAbove(order.compare(key, high));
+  }
+
+  /** Given how a key compares with the high end. */
+  boolean isAbove(int side) {
     return side > 0 || (side == 0 && !highIncluded);
+  }
+
+  private boolean startsAfter(Segment segment) {
+    return isBelow(order.compare(segment.lastKey(), 0, low));
+  }
+
+  private boolean endsBefore(Segment segment) {
+    return isAbove(order.compare(segment.firstKey(), 0, high));
   }
 
   boolean isOneKey() {
@@ -115,16 +131,13 @@ record KeyRange(
   }
 
   boolean overlaps(Segment segment) {
-    return !isBelow(order.key(segment.lastKey())) && !isAbove(order.key(segment.firstKey()));
+    return !startsAfter(segment) && !endsBefore(segment);
   }
 
   /** Those of these consecutive segments that reach into the range. */
   List<Segment> overlapping(List<Segment> segments) {
-    int start =
-        KeyOrder.countWhile(0, segments.size(), i -> isBelow(order.key(segments.get(i).lastKey())));
+    int start = KeyOrder.countWhile(0, segments.size(), i -> startsAfter(segments.get(i)));
     return segments.subList(
-        start,
-        KeyOrder.countWhile(
-            start, segments.size(), i -> !isAbove(order.key(segments.get(i).firstKey()))));
+        start, KeyOrder.countWhile(start, segments.size(), i -> !endsBefore(segments.get(i))));
   }
 }

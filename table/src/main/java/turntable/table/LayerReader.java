@@ -27,10 +27,15 @@ record LayerReader(FileStore store, Projection projection, boolean keep) {
 
   private @Nullable Chunk find(Run run, Object[] key, boolean likely) {
     KeyRange point = new KeyRange(projection.order(), key, true, key, true);
-    Segment file = store.dataFiles(run.root(), point, Pruner.none(projection.schema())).get();
+    Segment file =
+        !point.overlaps(run.root())
+            ? null
+            : run.root().isData()
+                ? run.root()
+                : store.dataFiles(run.root(), point, Pruner.none(projection.schema())).get();
     return file == null
         ? null
-        : new PageReader(store.open(file), projection, keep).find(key, projection.order(), likely);
+        : new PageReader(store.open(file), projection, keep).find(key, likely);
   }
 
   /** Each key's newest row, deletes included. */

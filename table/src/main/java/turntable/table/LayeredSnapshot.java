@@ -85,7 +85,7 @@ final class LayeredSnapshot implements Snapshot {
   @Override
   public List<BatchStream> scan(int[] fields, List<Restriction> restrictions, int maxStreams) {
     LayerReader reader = new LayerReader(store, new Projection(schema, fields), true);
-    Pruner pruner = new Pruner(schema, restrictions);
+    Pruner pruner = Pruner.besideKeyRanges(schema, restrictions);
     KeyRanges ranges = KeyRanges.of(KeyRange.covering(schema, restrictions));
     if (ranges == null) {
       return List.of(() -> null);

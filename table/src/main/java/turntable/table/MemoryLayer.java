@@ -1,6 +1,5 @@
 package turntable.table;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -90,14 +89,9 @@ record MemoryLayer(RowLayout layout, KeyOrder order, RowTree tree) implements La
       }
     }
     for (byte[] row : rows) {
-      ByteBuffer in = RowLayout.values(row);
-      for (int i = 0; i < needed; i++) {
+      for (int i = 0, at = RowLayout.VALUES_START; i < needed; i++) {
         VectorBuilder target = targets[i];
-        if (target == null) {
-          Values.skip(in);
-        } else {
-          Values.readInto(in, target);
-        }
+        at = target == null ? Values.after(row, at) : Values.readInto(row, at, target);
       }
       out.endRows(1, RowLayout.isDelete(row));
     }

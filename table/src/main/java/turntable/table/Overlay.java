@@ -62,17 +62,42 @@ final class Overlay implements Cursor {
 
   @Override
   public @Nullable Chunk next() {
-    Chunk under = older.current();
-    Chunk over = newer.current();
-    if (under == null) {
-      return over == null ? null : newer.takeRest();
+    while (true) {
+      Chunk under = older.current();
+      Chunk over = newer.current();
+      if (under == null) {
+        return over == null ? null : newer.takeRest();
+      }
+      if (over == null || order.compare(under, under.size() - 1, over, newer.row) < 0) {
+        return older.takeRest();
+      }
+      if (order.compare(over, over.size() - 1, under, older.row) < 0) {
+        return newer.takeRest();
+      }
+      if (!overwrite(under, over)) {
+        return interleave(under, over);
+      }
     }
-    if (over == null || order.compare(under, under.size() - 1, over, newer.row) < 0) {
-      return older.takeRest();
+  }
+
+  /**
+   * Takes the newer rows up to the first whose key the older chunk lacks, and says whether there
+   * were any. Updates then copy no other row.
+   */
+  private boolean overwrite(Chunk under, Chunk over) {
+    int first = newer.row;
+    Patch patch = new Patch(Math.min(over.size() - first, under.size()));
+    for (int row = older.row; newer.row < over.size(); newer.row++, row++) {
+      row = order.seek(under, row, over, newer.row);
+      if (row == under.size() || order.compare(under, row, over, newer.row) != 0) {
+        break;
+      }
+      if (tie.newerWins(under, row, over, newer.row)) {
+        patch.add(newer.row, row);
+      }
     }
-    return order.compare(over, over.size() - 1, under, older.row) < 0
-        ? newer.takeRest()
-        : interleave(under, over);
+    older.chunk = patch.apply(under, over, order.width());
+    return newer.row > first;
   }
 
   /** Merges until one chunk ends, a stretch at a time, so a few newer rows cost few comparisons. */

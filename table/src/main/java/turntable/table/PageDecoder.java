@@ -1,21 +1,11 @@
 package turntable.table;
 
-import com.github.luben.zstd.Zstd;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
-import turntable.kernel.vector.Vector;
-import turntable.sql.SqlException;
-import turntable.sql.SqlState;
 
-/** Decodes the pages that ColumnEncoder writes, straight into vectors. */
+/** Decodes the pages that ColumnEncoder writes. */
 final class PageDecoder {
-  private static final VarHandle INTS =
-      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final VarHandle LONGS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   /** One unaligned read of a long yields at least this many bits. */
   private static final int BITS_PER_READ = Long.SIZE - 7;
@@ -30,27 +20,19 @@ final class PageDecoder {
     this.rows = rows;
     in = ByteBuffer.wrap(bytes).position(start + Integer.BYTES);
     nulls = (Values.readUnsigned(in) & 1) == 0 ? null : readNulls(bytes, in.position(), rows);
-    in.position(start + Integer.BYTES + intAt(bytes, start));
+    in.position(start + Integer.BYTES + Bytes.intAt(bytes, start));
   }
 
   /** The page's stored body is at {@code start} in {@code source}. */
-  static Page decode(FileIndex index, int column, int page, byte[] source, int start) {
+  static PackedColumn decode(
+      FileIndex index, int column, int page, byte[] source, int start, Decompressors zstd) {
     Encoding encoding = index.encoding(column);
-    int scale = index.scales()[column];
     if (!encoding.isCompressed()) {
-      return new PageDecoder(source, start, index.rowsIn(page)).values(encoding, scale);
+      return new PageDecoder(source, start, index.rowsIn(page)).values(encoding);
     }
     int slot = index.slot(column, page);
-    byte[] raw = new byte[index.rawLengths()[slot]];
-    if (Zstd.decompressByteArray(raw, 0, raw.length, source, start, index.lengths()[slot])
-        != raw.length) {
-      throw new SqlException(SqlState.DATA_CORRUPTED, "a data page is shorter than its index says");
-    }
-    return new PageDecoder(raw, 0, index.rowsIn(page)).values(encoding, scale);
-  }
-
-  static int intAt(byte[] bytes, int at) {
-    return (int) INTS.get(bytes, at);
+    byte[] raw = zstd.decompress(source, start, index.lengths()[slot], index.rawLengths()[slot]);
+    return new PageDecoder(raw, 0, index.rowsIn(page)).values(encoding);
   }
 
   private static boolean bit(byte[] bytes, int start, int index) {
@@ -71,33 +53,31 @@ final class PageDecoder {
     return nulls != null && nulls[row];
   }
 
-  private Page values(Encoding encoding, int scale) {
+  private PackedColumn values(Encoding encoding) {
     return switch (encoding) {
-      case BOOLEAN -> new Page.Plain(new Vector.Booleans(booleans(), nulls, rows));
-      case INT32, DATE ->
-          new Page.Plain(new Vector.Longs(widen(deltas(), encoding == Encoding.DATE), nulls, rows));
-      case INT64 -> new Page.Plain(new Vector.Longs(deltas(), nulls, rows));
-      case DECIMAL -> new Page.Plain(new Vector.Decimals(deltas(), scale, nulls, rows));
-      case DOUBLE -> new Page.Plain(new Vector.Doubles(doubles(), nulls, rows));
+      case BOOLEAN -> PackedColumn.ofNumbers(booleans(), nulls);
+      case INT32, DATE -> PackedColumn.ofNumbers(widen(deltas(), encoding == Encoding.DATE), nulls);
+      case INT64, DECIMAL -> PackedColumn.ofNumbers(deltas(), nulls);
+      case DOUBLE -> PackedColumn.ofNumbers(doubleBits(), nulls);
       case TEXT, BYTES, WIDE_DECIMAL, NUMERIC_TEXT, UUID_TEXT, TAGGED ->
-          new PackedPage(bytes, starts(), encoding, scale);
+          PackedColumn.ofEntries(bytes, starts(), nulls != null);
     };
   }
 
-  private boolean[] booleans() {
-    boolean[] values = new boolean[rows];
+  private long[] booleans() {
+    long[] values = new long[rows];
     int next = 0;
     for (int row = 0; row < rows; row++) {
-      values[row] = !isNull(row) && bit(bytes, in.position(), next++);
+      values[row] = !isNull(row) && bit(bytes, in.position(), next++) ? 1 : 0;
     }
     return values;
   }
 
-  private double[] doubles() {
-    double[] values = new double[rows];
+  private long[] doubleBits() {
+    long[] values = new long[rows];
     in.order(ByteOrder.LITTLE_ENDIAN);
     for (int row = 0; row < rows; row++) {
-      values[row] = isNull(row) ? 0 : in.getDouble();
+      values[row] = isNull(row) ? 0 : in.getLong();
     }
     return values;
   }
@@ -107,10 +87,10 @@ final class PageDecoder {
     int at = in.position();
     for (int row = 0; row < rows; row++) {
       if (isNull(row)) {
-        starts[row] = PackedPage.NULL;
+        starts[row] = PackedColumn.NULL;
       } else {
         starts[row] = at + Integer.BYTES;
-        at = starts[row] + intAt(bytes, at);
+        at = starts[row] + Bytes.intAt(bytes, at);
       }
     }
     return starts;
@@ -169,7 +149,7 @@ final class PageDecoder {
       value +=
           leastDelta
               + (wholeLongs
-                  ? ((long) LONGS.get(bytes, at + (bit >> 3)) >>> (bit & 7)) & mask
+                  ? (Bytes.longAt(bytes, at + (bit >> 3)) >>> (bit & 7)) & mask
                   : bitsByByte(at, bit, width));
       values[i] = value;
     }

@@ -4,57 +4,46 @@ import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
-import java.util.function.Function;
+import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.Vector;
+import turntable.kernel.vector.Vectors;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.table.SharedCache.Place;
 
 /** Reads some columns of one data file, page by page, for one thread. */
 final class PageReader {
   /** Reading ahead stops at this many bytes a request. */
   private static final int MAX_FETCH_BYTES = 2 << 20;
 
-  /** Holds the name's numbers itself, which saves each look-up a miss in the processor's cache. */
-  private record PageKey(long tableId, long position, long unique, int page) {
-    PageKey(FileName file, int page) {
-      this(file.tableId(), file.position(), file.unique(), page);
-    }
-  }
-
   /**
-   * The columns of one page that have been decoded so far. One entry holds them all, so a row costs
-   * one look-up.
+   * Stored bytes: for each of the reader's columns that has a start, its pages from {@code first}
+   * to {@code end}.
    */
-  private record Decoded(@Nullable Page[] columns, long weight) implements Weighed {}
+  private record Fetched(byte[] bytes, int[] starts, int first, int end) {}
 
   private final DataFile file;
   private final FileIndex index;
-  private final SharedCache cache;
   private final Schema.Field[] fields;
-  private final int keyWidth;
+  private final KeyOrder order;
   private final boolean keep;
 
   /** The file's column for each field, then the one that marks deletes; -1 where it has none. */
   private final int[] columns;
 
-  // The bytes last fetched: for each column that has a start, its pages from fetchedFrom to
-  // fetchedEnd.
-  private byte[] fetched = {};
-  private int[] fetchedStarts = {};
-  private int fetchedFrom;
-  private int fetchedEnd;
+  private @Nullable Fetched fetched;
 
   /** Unless {@code keep}, decoded pages stay out of the cache. */
   PageReader(DataFile file, Projection projection, boolean keep) {
     this.file = file;
     this.keep = keep;
     index = file.index();
-    cache = file.store().cache();
     fields = projection.columns();
-    keyWidth = projection.order().width();
+    order = projection.order();
     columns = new int[fields.length + 1];
     for (int i = 0; i < fields.length; i++) {
       columns[i] = index.columnOf(fields[i].id());
@@ -67,19 +56,26 @@ final class PageReader {
     columns[fields.length] = index.columnOf(Schema.DELETED);
   }
 
+  /** Reads from a whole file's bytes, and never from the store. */
+  PageReader over(byte[] contents) {
+    int[] starts = new int[columns.length];
+    Arrays.setAll(starts, i -> columns[i] < 0 ? -1 : start(columns[i], 0));
+    fetched = new Fetched(contents, starts, 0, index.pages());
+    return this;
+  }
+
   /**
    * The row with this key, which may be a delete. With {@code likely}, one request brings the key
    * and the rest.
    */
-  @Nullable Chunk find(Object[] key, KeyOrder order, boolean likely) {
+  @Nullable Chunk find(Object[] key, boolean likely) {
     int page = file.pageOf(key, order);
-    @Nullable Page[] pages = new Page[columns.length];
-    load(pages, keyWidth, likely ? columns.length : keyWidth, page, page + 1);
-    int rows = index.rowsIn(page);
-    int row = KeyOrder.countWhile(0, rows, i -> order.compare(keyAt(pages, i), key) < 0);
-    return row == rows || order.compare(keyAt(pages, row), key) != 0
-        ? null
-        : chunk(pages, page, page + 1, 1, column -> column.slice(row, 1));
+    PackedPage keys = load(cached(page), likely ? columns.length : order.width(), page, page + 1);
+    int row = KeyOrder.countWhile(0, keys.rows(), i -> compare(keys, i, key) < 0);
+    if (row == keys.rows() || compare(keys, row, key) != 0) {
+      return null;
+    }
+    return chunk(likely ? keys : load(keys, columns.length, page, page + 1), row, null, 1);
   }
 
   /**
@@ -87,135 +83,131 @@ final class PageReader {
    * aheadTo}.
    */
   @Nullable Chunk read(int page, @Nullable KeyRanges ranges, int aheadTo) {
-    @Nullable Page[] pages = new Page[columns.length];
-    int rows = index.rowsIn(page);
+    PackedPage packed = load(cached(page), columns.length, page, aheadTo);
     if (ranges == null) {
-      return chunk(pages, page, aheadTo, rows, column -> column.slice(0, rows));
+      return chunk(packed, 0, null, packed.rows());
     }
-    load(pages, keyWidth, columns.length, page, aheadTo);
     IntArrayList picks = new IntArrayList();
     int end = 0;
-    for (KeyRanges left = ranges; left != null && end < rows; left = left.afterFirst()) {
+    for (KeyRanges left = ranges; left != null && end < packed.rows(); left = left.afterFirst()) {
       KeyRange range = left.first();
-      int start = KeyOrder.countWhileNear(end, rows, row -> range.isBelow(keyAt(pages, row)));
-      end = KeyOrder.countWhileNear(start, rows, row -> !range.isAbove(keyAt(pages, row)));
+      int start =
+          KeyOrder.countWhileNear(
+              end, packed.rows(), row -> range.isBelow(compare(packed, row, range.low())));
+      end =
+          KeyOrder.countWhileNear(
+              start, packed.rows(), row -> !range.isAbove(compare(packed, row, range.high())));
+      if (picks.isEmpty() && end > start && (left.isOneRange() || end == packed.rows())) {
+        return chunk(packed, start, null, end - start);
+      }
       for (int row = start; row < end; row++) {
         picks.add(row);
       }
     }
-    int count = picks.size();
-    if (count == 0) {
-      return null;
-    }
-    int first = picks.getInt(0);
-    boolean unbroken = picks.getInt(count - 1) - first < count;
-    return chunk(
-        pages,
-        page,
-        aheadTo,
-        count,
-        column -> unbroken ? column.slice(first, count) : column.gather(picks.elements(), count));
+    return picks.isEmpty() ? null : chunk(packed, 0, picks.elements(), picks.size());
   }
 
-  private Object[] keyAt(@Nullable Page[] pages, int row) {
-    Object[] key = new Object[keyWidth];
-    for (int i = 0; i < key.length; i++) {
-      key[i] = requireNonNull(requireNonNull(pages[i]).get(row));
+  private int compare(PackedPage page, int row, Object[] key) {
+    int side = 0;
+    for (int i = 0; side == 0 && i < key.length; i++) {
+      side =
+          key[i] instanceof Long number
+              ? Long.compare(page.number(columns[i], row), number)
+              : order.compare(i, requireNonNull(page.slice(columns[i], row, 1).get(0)), key[i]);
     }
-    return key;
+    return side;
   }
 
-  private Chunk chunk(
-      @Nullable Page[] pages, int page, int aheadTo, int count, Function<Page, Vector> rowsOf) {
-    load(pages, columns.length, columns.length, page, aheadTo);
+  /** The listed rows, or without a list those from {@code first} on. */
+  private Chunk chunk(PackedPage page, int first, int @Nullable [] picks, int count) {
     Vector[] vectors = new Vector[fields.length];
     for (int i = 0; i < vectors.length; i++) {
-      vectors[i] = rowsOf.apply(requireNonNull(pages[i]));
+      vectors[i] =
+          columns[i] < 0
+              ? Vectors.constant(fields[i].type(), fields[i].missingValue(), count)
+              : vector(page, columns[i], first, picks, count);
     }
-    boolean[] deletes =
-        columns[fields.length] < 0
+    int deleted = columns[fields.length];
+    return new Chunk(
+        new Batch(vectors, count),
+        deleted < 0
             ? null
-            : ((Vector.Booleans) rowsOf.apply(requireNonNull(pages[fields.length]))).values();
-    return new Chunk(new Batch(vectors, count), deletes);
+            : ((Vector.Booleans) vector(page, deleted, first, picks, count)).values());
   }
 
-  /**
-   * Fills in the first {@code needed} pages. If that takes a request, it brings the first {@code
-   * wanted}.
-   */
-  private void load(@Nullable Page[] pages, int needed, int wanted, int page, int aheadTo) {
-    int held = 0;
-    while (held < needed && pages[held] != null) {
-      held++;
+  private static Vector vector(
+      PackedPage page, int column, int first, int @Nullable [] picks, int count) {
+    return picks == null ? page.slice(column, first, count) : page.gather(column, picks, count);
+  }
+
+  private PackedPage cached(int page) {
+    Place<byte[]> place = file.page(page);
+    return PackedPage.of(index, page, keep ? place.use() : place.glance());
+  }
+
+  private boolean lacks(PackedPage packed, int i) {
+    return columns[i] >= 0 && !packed.has(columns[i]);
+  }
+
+  private boolean isComplete(PackedPage packed, int count) {
+    for (int i = 0; i < count; i++) {
+      if (lacks(packed, i)) {
+        return false;
+      }
     }
-    if (held == needed || fillLocally(pages, needed, page)) {
-      return;
+    return true;
+  }
+
+  /** The page with the first {@code count} of the reader's columns. */
+  private PackedPage load(PackedPage known, int count, int page, int aheadTo) {
+    if (isComplete(known, count)) {
+      return known;
     }
-    cache.loadUnless(
-        new PageKey(file.name(), page),
-        () -> fillLocally(pages, wanted, page),
+    Place<byte[]> place = file.page(page);
+    SharedCache cache = file.store().cache();
+    Supplier<PackedPage> latest = () -> PackedPage.of(index, page, place.glance());
+    return cache.inTurn(
+        place,
+        () -> Optional.of(latest.get()).filter(packed -> isComplete(packed, count)),
         () -> {
-          fetch(pages, wanted, page, aheadTo);
-          fillLocally(pages, wanted, page);
+          PackedPage grown = decode(latest.get(), count, page, aheadTo);
+          if (keep) {
+            cache.fill(place, grown.bytes(), grown.bytes().length);
+          }
+          return grown;
         });
   }
 
-  /** Fills in what needs no request, and says whether that was all. */
-  private boolean fillLocally(@Nullable Page[] pages, int count, int page) {
-    PageKey key = new PageKey(file.name(), page);
-    Decoded cached = keep ? cache.peek(key, Decoded.class) : null;
-    @Nullable Page[] grown = null;
-    long weight = cached == null ? 0 : cached.weight();
-    boolean complete = true;
-    for (int i = 0; i < pages.length; i++) {
-      int column = columns[i];
-      if (pages[i] != null) {
-        continue;
-      }
-      Page found =
-          column < 0
-              ? new Page.Constant(i < fields.length ? fields[i] : Schema.DELETED_FIELD)
-              : cached == null ? null : cached.columns()[column];
-      if (found == null && i < count) {
-        found = decode(i, page);
-        complete &= found != null;
-        if (found != null && keep) {
-          if (grown == null) {
-            grown = cached == null ? new Page[index.columnIds().length] : cached.columns().clone();
-          }
-          grown[column] = found;
-          weight += found.weight();
-        }
-      }
-      pages[i] = found;
+  private PackedPage decode(PackedPage packed, int count, int page, int aheadTo) {
+    int[] missing = IntStream.range(0, count).filter(i -> lacks(packed, i)).toArray();
+    Fetched source = source(missing, page, aheadTo);
+    @Nullable PackedColumn[] added = new PackedColumn[index.columnIds().length];
+    for (int i : missing) {
+      int at = source.starts[i] + start(columns[i], page) - start(columns[i], source.first);
+      added[columns[i]] =
+          PageDecoder.decode(
+              index, columns[i], page, source.bytes, at, file.store().decompressors());
     }
-    // Of two threads that add columns at once, one's are lost from the cache, and decoded again
-    // later.
-    if (grown != null) {
-      cache.put(key, new Decoded(grown, weight));
-    }
-    return complete;
+    return packed.with(added);
   }
 
-  private @Nullable Page decode(int i, int page) {
-    int column = columns[i];
-    byte[] whole = file.contents();
-    if (whole != null) {
-      return PageDecoder.decode(index, column, page, whole, start(column, page));
+  private Fetched source(int[] missing, int page, int aheadTo) {
+    Fetched held = fetched;
+    if (held == null
+        || page < held.first
+        || page >= held.end
+        || Arrays.stream(missing).anyMatch(i -> held.starts[i] < 0)) {
+      byte[] whole = file.contents();
+      if (whole != null) {
+        over(whole);
+      } else {
+        fetch(missing, page, aheadTo);
+      }
     }
-    if (page < fetchedFrom || page >= fetchedEnd || fetchedStarts[i] < 0) {
-      return null;
-    }
-    return PageDecoder.decode(
-        index,
-        column,
-        page,
-        fetched,
-        fetchedStarts[i] + start(column, page) - start(column, fetchedFrom));
+    return requireNonNull(fetched);
   }
 
-  private void fetch(@Nullable Page[] pages, int count, int page, int aheadTo) {
-    int[] missing = IntStream.range(0, count).filter(i -> pages[i] == null).toArray();
+  private void fetch(int[] missing, int page, int aheadTo) {
     int end =
         KeyOrder.countWhile(
             page + 1,
@@ -232,10 +224,7 @@ final class PageReader {
       lengths[k] = span(columns[missing[k]], page, end - 1);
       starts[missing[k]] = at;
     }
-    fetched = file.store().get(file.name(), offsets, lengths);
-    fetchedStarts = starts;
-    fetchedFrom = page;
-    fetchedEnd = end;
+    fetched = new Fetched(file.store().get(file.name(), offsets, lengths), starts, page, end);
   }
 
   private int start(int column, int page) {

@@ -1,5 +1,6 @@
 package turntable.table;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,17 @@ import turntable.sql.type.Types;
 record Pruner(Schema schema, List<Restriction> restrictions) {
   static Pruner none(Schema schema) {
     return new Pruner(schema, List.of());
+  }
+
+  /** For a scan that seeks by the first key column, which needs no pruning then. */
+  static Pruner besideKeyRanges(Schema schema, List<Restriction> restrictions) {
+    List<Restriction> others = new ArrayList<>();
+    for (Restriction restriction : restrictions) {
+      if (restriction.field() != schema.keyFields()[0]) {
+        others.add(restriction);
+      }
+    }
+    return new Pruner(schema, others);
   }
 
   boolean mayMatch(Segment segment) {

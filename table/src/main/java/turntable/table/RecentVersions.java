@@ -57,11 +57,11 @@ final class RecentVersions implements Weighed {
 
   @SuppressWarnings(
       "ReferenceEquality") // The same object is the usual case, and saves a deep comparison.
-  Schema schema(Definition.Table definition) {
+  Schema schema(Definition.Table definition, Schemas schemas) {
     Schema known = schema;
     if (known == null
         || (known.definition() != definition && !known.definition().equals(definition))) {
-      known = new Schema(definition);
+      known = schemas.make(definition);
       schema = known;
     }
     return known;

@@ -15,6 +15,8 @@ import turntable.sql.type.SqlType;
  * each: a flag that marks a delete, the values, the row id and the stamp.
  */
 record RowLayout(List<Integer> columnIds, List<Integer> keyIds, List<SqlType> keyTypes) {
+  static final int VALUES_START = 1;
+
   static byte[] encode(Row row) {
     ByteBuf out = Unpooled.buffer(128).writeBoolean(row.deleted());
     for (Object value : row.values()) {
@@ -29,8 +31,8 @@ record RowLayout(List<Integer> columnIds, List<Integer> keyIds, List<SqlType> ke
     return row[0] != 0;
   }
 
-  static ByteBuffer values(byte[] row) {
-    return ByteBuffer.wrap(row).position(1);
+  private static ByteBuffer values(byte[] row) {
+    return ByteBuffer.wrap(row).position(VALUES_START);
   }
 
   /** Where a column is among a row's values, or -1 if it was added later. */
@@ -38,7 +40,11 @@ record RowLayout(List<Integer> columnIds, List<Integer> keyIds, List<SqlType> ke
     return switch (columnId) {
       case Schema.ROW_ID -> columnIds.size();
       case Schema.STAMP -> columnIds.size() + 1;
-      default -> columnIds.indexOf(columnId);
+      // Until a column is dropped, the ids count up from one.
+      default ->
+          columnId <= columnIds.size() && columnId > 0 && columnIds.get(columnId - 1) == columnId
+              ? columnId - 1
+              : columnIds.indexOf(columnId);
     };
   }
 

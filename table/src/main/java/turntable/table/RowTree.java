@@ -3,7 +3,6 @@ package turntable.table;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,14 +16,14 @@ final class RowTree {
 
   /** A leaf holds rows. An inner node holds nodes, and its first key is never consulted. */
   private static final class Node {
-    private final Object[][] keys;
+    private final NodeKeys keys;
     private final Object[] entries;
     private final boolean leaf;
 
     /** Filled in at first use. Threads that race do the same work twice. */
     private volatile @Nullable Hashes hashes;
 
-    Node(Object[][] keys, Object[] entries, boolean leaf) {
+    Node(NodeKeys keys, Object[] entries, boolean leaf) {
       this.keys = keys;
       this.entries = entries;
       this.leaf = leaf;
@@ -49,9 +48,20 @@ final class RowTree {
       return (Node) entries[index];
     }
 
-    /** The child that holds the first key that fails the test, or the last key that passes. */
-    int lastPassing(Predicate<Object[]> test) {
-      return KeyOrder.countWhile(1, keys.length, i -> test.test(keys[i])) - 1;
+    /** The place of a key in a leaf, or the complement of where it belongs. */
+    int search(KeyOrder order, Object[] key) {
+      int index = KeyOrder.countWhile(0, entries.length, i -> keys.compare(i, key, order) < 0);
+      return index < entries.length && keys.compare(index, key, order) == 0 ? index : ~index;
+    }
+
+    int childFor(KeyOrder order, Object[] key) {
+      return KeyOrder.countWhile(1, entries.length, i -> keys.compare(i, key, order) <= 0) - 1;
+    }
+
+    /** The first key from {@code start} on that is not below a range. */
+    int firstIn(KeyRange range, int start) {
+      return KeyOrder.countWhile(
+          start, entries.length, i -> range.isBelow(keys.compare(i, range.low(), range.order())));
     }
 
     Node replace(int index, Object entry) {
@@ -61,18 +71,21 @@ final class RowTree {
     }
 
     Node insert(int index, Object[] key, Object entry) {
-      return new Node(inserted(keys, index, key), inserted(entries, index, entry), leaf);
+      return new Node(
+          entries.length == 0 ? NodeKeys.of(key) : keys.insert(index, key),
+          inserted(entries, index, entry),
+          leaf);
     }
 
     Node part(int start, int end) {
-      return new Node(
-          Arrays.copyOfRange(keys, start, end), Arrays.copyOfRange(entries, start, end), leaf);
+      return new Node(keys.part(start, end), Arrays.copyOfRange(entries, start, end), leaf);
     }
 
     Node splitChild(int index) {
       Node full = child(index);
-      Node right = full.part(MAX_ENTRIES / 2, full.keys.length);
-      return replace(index, full.part(0, MAX_ENTRIES / 2)).insert(index + 1, right.keys[0], right);
+      Node right = full.part(MAX_ENTRIES / 2, full.entries.length);
+      return replace(index, full.part(0, MAX_ENTRIES / 2))
+          .insert(index + 1, right.keys.get(0), right);
     }
   }
 
@@ -81,7 +94,7 @@ final class RowTree {
   private final long bytes;
 
   RowTree() {
-    this(new Node(new Object[0][], new Object[0], true), 0, 0);
+    this(new Node(new NodeKeys.General(new Object[0][]), new Object[0], true), 0, 0);
   }
 
   private RowTree(Node root, int size, long bytes) {
@@ -101,17 +114,17 @@ final class RowTree {
   byte @Nullable [] get(KeyOrder order, Object[] key) {
     Node node = root;
     while (!node.leaf) {
-      node = node.child(childFor(node, order, key));
+      node = node.child(node.childFor(order, key));
     }
-    int index = Arrays.binarySearch(node.keys, key, order::compare);
+    int index = node.search(order, key);
     return index < 0 ? null : (byte[]) node.entries[index];
   }
 
   RowTree put(KeyOrder order, Object[] key, byte[] row) {
     byte[] replaced = get(order, key);
     Node top = put(root, order, key, row);
-    if (top.keys.length > MAX_ENTRIES) {
-      top = new Node(new Object[][] {top.keys[0]}, new Object[] {top}, false).splitChild(0);
+    if (top.entries.length > MAX_ENTRIES) {
+      top = new Node(top.keys.part(0, 1), new Object[] {top}, false).splitChild(0);
     }
     return replaced == null
         ? new RowTree(top, size + 1, bytes + row.length)
@@ -120,18 +133,13 @@ final class RowTree {
 
   private static Node put(Node node, KeyOrder order, Object[] key, byte[] row) {
     if (node.leaf) {
-      int index = Arrays.binarySearch(node.keys, key, order::compare);
+      int index = node.search(order, key);
       return index < 0 ? node.insert(~index, key, row) : node.replace(index, row);
     }
-    int index = childFor(node, order, key);
+    int index = node.childFor(order, key);
     Node child = put(node.child(index), order, key, row);
     Node changed = node.replace(index, child);
-    return child.keys.length > MAX_ENTRIES ? changed.splitChild(index) : changed;
-  }
-
-  private static int childFor(Node node, KeyOrder order, Object[] key) {
-    int index = Arrays.binarySearch(node.keys, 1, node.keys.length, key, order::compare);
-    return index < 0 ? ~index - 1 : index;
+    return child.entries.length > MAX_ENTRIES ? changed.splitChild(index) : changed;
   }
 
   /**
@@ -153,7 +161,7 @@ final class RowTree {
       int[] hashes = node.hashes(uniqueKey, hasher);
       for (int i = 0; i < hashes.length; i++) {
         if (hashes[i] == hash) {
-          out.add(node.keys[i]);
+          out.add(node.keys.get(i));
         }
       }
     } else {
@@ -170,15 +178,17 @@ final class RowTree {
 
   private static boolean collect(Node node, KeyRange range, int limit, List<byte[]> out) {
     if (node.leaf) {
-      int count = node.keys.length;
-      int start = KeyOrder.countWhile(0, count, i -> range.isBelow(node.keys[i]));
-      int end = KeyOrder.countWhile(start, count, i -> !range.isAbove(node.keys[i]));
+      int count = node.entries.length;
+      int start = node.firstIn(range, 0);
+      int end =
+          KeyOrder.countWhile(
+              start, count, i -> !range.isAbove(node.keys.compare(i, range.high(), range.order())));
       for (int i = start; i < end && out.size() < limit; i++) {
         out.add((byte[]) node.entries[i]);
       }
       return end == count && out.size() < limit;
     }
-    for (int i = node.lastPassing(range::isBelow); i < node.keys.length; i++) {
+    for (int i = node.firstIn(range, 1) - 1; i < node.entries.length; i++) {
       if (!collect(node.child(i), range, limit, out)) {
         return false;
       }
@@ -186,7 +196,7 @@ final class RowTree {
     return true;
   }
 
-  private static <T> T[] inserted(T[] array, int index, T element) {
+  static <T> T[] inserted(T[] array, int index, T element) {
     T[] longer = Arrays.copyOf(array, array.length + 1);
     System.arraycopy(array, index, longer, index + 1, array.length - index);
     longer[index] = element;

@@ -31,6 +31,7 @@ final class Schema {
   private final int[] keyFields;
   private final RowLayout layout;
   private final KeyOrder order;
+  private final int[] allFields;
 
   Schema(Definition.Table definition) {
     this.definition = definition;
@@ -47,6 +48,26 @@ final class Schema {
             keyIds,
             Arrays.stream(keyFields).mapToObj(index -> fields[index].type()).toList());
     order = new KeyOrder(layout.keyTypes());
+    allFields = IntStream.range(0, fields.length).toArray();
+  }
+
+  private Schema(Definition.Table definition, Schema like) {
+    this.definition = definition;
+    fields = like.fields;
+    keyFields = like.keyFields;
+    layout = like.layout;
+    order = like.order;
+    allFields = like.allFields;
+  }
+
+  /** Equal for schemas that differ only in what storage ignores. */
+  Object likeness() {
+    return List.of(List.of(fields), layout);
+  }
+
+  /** The schema of a definition with the same likeness. */
+  Schema sharedWith(Definition.Table other) {
+    return new Schema(other, this);
   }
 
   private static Field field(Definition.TableColumn column) {
@@ -94,7 +115,7 @@ final class Schema {
   }
 
   int[] allFields() {
-    return IntStream.range(0, fields.length).toArray();
+    return allFields;
   }
 
   int[] indexesOf(List<Integer> columnIds) {

@@ -1,7 +1,5 @@
 package turntable.table;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.util.List;
 import java.util.Optional;
 import turntable.blob.BlobStore;
@@ -41,13 +39,7 @@ public final class StoredTables implements Tables, AutoCloseable {
    */
   private static final int MAX_LAYERS = 10;
 
-  /** By the definition's identity. A busy writer asks for its table's with every statement. */
-  private final LoadingCache<Definition.Table, Schema> schemas =
-      Caffeine.newBuilder()
-          .weakKeys()
-          .maximumSize(1_000)
-          .executor(Runnable::run)
-          .build(Schema::new);
+  private final Schemas schemas = new Schemas();
 
   private final Settings settings;
   private final FileStore store;
@@ -71,7 +63,7 @@ public final class StoredTables implements Tables, AutoCloseable {
     Contents contents = Failures.translate(() -> versions.at(tableId, recent, version, position));
     Base base =
         new Base(tableId, version, contents, () -> versions.reload(tableId, version, position));
-    return new LayeredSnapshot(store, base, recent.schema(definition), Contents.EMPTY);
+    return new LayeredSnapshot(store, base, recent.schema(definition, schemas), Contents.EMPTY);
   }
 
   @Override
@@ -88,7 +80,7 @@ public final class StoredTables implements Tables, AutoCloseable {
     return new LayeredSnapshot(
         store,
         new Base(tableId, 0, Contents.EMPTY, () -> Contents.EMPTY),
-        schemas.get(definition),
+        schemas.of(definition),
         Contents.EMPTY);
   }
 
@@ -100,7 +92,7 @@ public final class StoredTables implements Tables, AutoCloseable {
       return;
     }
     if (recent.head() < version) {
-      recent.append(version, Edits.of(change, recent.schema(definition)));
+      recent.append(version, Edits.of(change, recent.schema(definition, schemas)));
       versions.reweigh(tableId, recent);
     }
     Contents contents = recent.find(version);
@@ -140,7 +132,7 @@ public final class StoredTables implements Tables, AutoCloseable {
               .map(commit -> Edits.fromBytes(commit.change()))
               .toList();
     }
-    Schema schema = recent.schema(definition);
+    Schema schema = recent.schema(definition, schemas);
     return changes.stream().map(edits -> edits.toChange(schema)).toList();
   }
 
@@ -151,7 +143,7 @@ public final class StoredTables implements Tables, AutoCloseable {
 
   @Override
   public ChangeWriter writer(long tableId, long position, Definition.Table definition) {
-    return new SortingWriter(store, tableId, position, schemas.get(definition), settings);
+    return new SortingWriter(store, tableId, position, schemas.of(definition), settings);
   }
 
   @Override
@@ -161,17 +153,17 @@ public final class StoredTables implements Tables, AutoCloseable {
 
   @Override
   public byte[] encode(Change change, Definition.Table definition) {
-    return Edits.of(change, schemas.get(definition)).toBytes();
+    return Edits.of(change, schemas.of(definition)).toBytes();
   }
 
   @Override
   public Change decode(byte[] change, Definition.Table definition) {
-    return Edits.fromBytes(change).toChange(schemas.get(definition));
+    return Edits.fromBytes(change).toChange(schemas.of(definition));
   }
 
   @Override
   public BatchStream read(Change change, Definition.Table definition) {
-    Schema schema = schemas.get(definition);
+    Schema schema = schemas.of(definition);
     Projection projection = Projection.all(schema);
     Cursor rows =
         new LayerReader(store, projection, false)
@@ -191,7 +183,7 @@ public final class StoredTables implements Tables, AutoCloseable {
   /** One request to the catalog, and one to the blob store for each run that is not cached. */
   @Override
   public void warm(long tableId, long position, Definition.Table definition) {
-    versions.recent(tableId).schema(definition);
+    versions.recent(tableId).schema(definition, schemas);
     Failures.run(() -> {
       for (Layer layer : versions.refresh(tableId, position).layers()) {
         if (layer instanceof Run run) {

@@ -129,19 +129,18 @@ public final class TableCheck {
                 new DataFile(
                     store,
                     segment.file(),
-                    FileIndex.STORED.unwrap(contents, segment.indexAt(), segment.indexBytes()),
-                    contents);
+                    FileIndex.STORED.unwrap(contents, segment.indexAt(), segment.indexBytes()));
             expect(file.index().rows() == segment.rows(), "its row count is not its manifest's");
             rows += segment.rows();
             if (schema != null) {
-              checkRows(file, segment, schema);
+              checkRows(file, contents, segment, schema);
             }
           });
     }
 
-    private static void checkRows(DataFile file, Segment segment, Schema schema) {
+    private static void checkRows(DataFile file, byte[] contents, Segment segment, Schema schema) {
       KeyOrder order = schema.order();
-      PageReader reader = new PageReader(file, Projection.all(schema), false);
+      PageReader reader = new PageReader(file, Projection.all(schema), false).over(contents);
       Object[] last = null;
       for (int page = 0; page < file.index().pages(); page++) {
         Chunk chunk = requireNonNull(reader.read(page, null, 0));

@@ -39,6 +39,8 @@ final class Values {
   /** Any number of this many digits fits a long. */
   static final int LONG_DIGITS = 18;
 
+  private static final long TOP_BITS = 0x8080808080808080L;
+
   private Values() {}
 
   static byte[] toBytes(@Nullable Object[] values) {
@@ -132,37 +134,81 @@ final class Values {
     };
   }
 
-  /** As read, without boxing the common forms. */
-  static void readInto(ByteBuffer in, VectorBuilder out) {
-    switch (in.get()) {
-      case LONG -> out.appendLong(readSigned(in));
-      case DECIMAL -> {
-        int scale = readCount(in);
-        out.appendDecimal(readSigned(in), scale);
-      }
-      default -> out.append(read(in.position(in.position() - 1)));
+  /** As read, without boxing the common forms. Returns where the next value starts. */
+  static int readInto(byte[] bytes, int at, VectorBuilder out) {
+    switch (bytes[at]) {
+      case NULL -> out.appendNull();
+      case LONG -> out.appendLong(longAt(bytes, at));
+      case DECIMAL ->
+          out.appendDecimal(
+              signedAt(bytes, afterNumber(bytes, at + 1)), (int) signedAt(bytes, at + 1));
+      case TEXT ->
+          out.append(
+              new String(bytes, afterNumber(bytes, at + 1), (int) signedAt(bytes, at + 1), UTF_8));
+      default -> out.append(read(ByteBuffer.wrap(bytes).position(at)));
     }
+    return after(bytes, at);
+  }
+
+  /** The value at a place that is known to hold a Long. */
+  static long longAt(byte[] bytes, int at) {
+    return signedAt(bytes, at + 1);
   }
 
   static void skip(ByteBuffer in) {
-    switch (in.get()) {
-      case LONG -> readSigned(in);
-      case DECIMAL -> {
-        readSigned(in);
-        readSigned(in);
+    in.position(after(in.array(), in.arrayOffset() + in.position()) - in.arrayOffset());
+  }
+
+  /** Where the value after this one starts. */
+  static int after(byte[] bytes, int at) {
+    return switch (bytes[at]) {
+      case NULL, FALSE, TRUE -> at + 1;
+      case LONG -> afterNumber(bytes, at + 1);
+      case DOUBLE -> at + 1 + Double.BYTES;
+      case DECIMAL -> afterNumber(bytes, afterNumber(bytes, at + 1));
+      case TEXT, BYTES -> afterNumber(bytes, at + 1) + (int) signedAt(bytes, at + 1);
+      default -> {
+        ByteBuffer in = ByteBuffer.wrap(bytes).position(at);
+        read(in);
+        yield in.position();
       }
-      case TEXT, BYTES -> {
-        int length = readCount(in);
-        in.position(in.position() + length);
-      }
-      default -> read(in.position(in.position() - 1));
+    };
+  }
+
+  /**
+   * The top bit of each of the next eight bytes that ends a number; none if fewer are left. Numbers
+   * vary in length, so a loop would mispredict.
+   */
+  private static long numberEnds(byte[] bytes, int at) {
+    return at + Long.BYTES <= bytes.length ? ~Bytes.longAt(bytes, at) & TOP_BITS : 0;
+  }
+
+  private static int afterNumber(byte[] bytes, int at) {
+    long ends = numberEnds(bytes, at);
+    if (ends != 0) {
+      return at + Long.numberOfTrailingZeros(ends) / Byte.SIZE + 1;
     }
+    int last = at;
+    while (bytes[last] < 0) {
+      last++;
+    }
+    return last + 1;
+  }
+
+  private static long signedAt(byte[] bytes, int at) {
+    long ends = numberEnds(bytes, at);
+    return ends == 0
+        ? readSigned(ByteBuffer.wrap(bytes).position(at))
+        : unzigzag(Long.compress(Bytes.longAt(bytes, at) & (ends ^ (ends - 1)), ~TOP_BITS));
+  }
+
+  private static long unzigzag(long bits) {
+    return (bits >>> 1) ^ -(bits & 1);
   }
 
   /** Zigzag, then seven bits a byte, as Parquet's delta encoding also has it. */
   static long readSigned(ByteBuffer in) {
-    long bits = readUnsigned(in);
-    return (bits >>> 1) ^ -(bits & 1);
+    return unzigzag(readUnsigned(in));
   }
 
   static long readUnsigned(ByteBuffer in) {

@@ -62,7 +62,7 @@ public record Layout(int number) {
     return fields;
   }
 
-  String type(Field field) {
+  public String type(Field field) {
     return switch (field) {
       case ID, BATCH -> "bigint";
       case REF -> number % 2 == 0 ? "bigint" : "integer";

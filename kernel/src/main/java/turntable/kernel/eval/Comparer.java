@@ -90,7 +90,7 @@ public record Comparer(Comparison comparison, TypeCodec codec, boolean plainEqua
         && right instanceof Vector.Boxed b) {
       boolean wanted = holds(0);
       for (int row = 0; row < size; row++) {
-        results[row] = Objects.equals(a.values()[row], b.values()[row]) == wanted;
+        results[row] = Objects.equals(a.get(row), b.get(row)) == wanted;
       }
       return results;
     }

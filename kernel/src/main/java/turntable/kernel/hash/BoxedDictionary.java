@@ -17,6 +17,7 @@ import turntable.sql.type.Types;
 /** A dictionary of values of any type, equal as the type says. */
 final class BoxedDictionary extends Dictionary {
   private static final int ENTRY_BYTES = 24;
+  private static final int UNASKED = ABSENT - 1;
   private static final int RECENT_BITS = 8;
   private static final int RECENT_VALUES = 1 << RECENT_BITS;
   private static final int SPREAD = 0x9E3779B9;
@@ -67,7 +68,9 @@ final class BoxedDictionary extends Dictionary {
       return byCode(vector, new Vector.Longs(bits, booleans.nulls(), bits.length), add);
     }
     int[] ids = new int[vector.size()];
-    if (plain && ids.length >= RECENT_VALUES && vector instanceof Vector.Boxed boxed) {
+    if (vector instanceof Vector.Boxed boxed && boxed.codes() != null) {
+      byDictionary(boxed.codes(), boxed.dictionary(), ids, add);
+    } else if (plain && ids.length >= RECENT_VALUES && vector instanceof Vector.Boxed boxed) {
       byInstance(boxed.values(), ids, add);
     } else {
       Arrays.setAll(ids, row -> idOf(vector.get(row), add));
@@ -106,6 +109,18 @@ final class BoxedDictionary extends Dictionary {
         recentIds[place] = idOf(value, add);
       }
       ids[row] = recentIds[place];
+    }
+  }
+
+  private void byDictionary(byte[] codes, @Nullable Object[] dictionary, int[] ids, boolean add) {
+    int[] translated = new int[dictionary.length];
+    Arrays.fill(translated, UNASKED);
+    for (int row = 0; row < ids.length; row++) {
+      int code = codes[row];
+      if (translated[code] == UNASKED) {
+        translated[code] = idOf(dictionary[code], add);
+      }
+      ids[row] = translated[code];
     }
   }
 

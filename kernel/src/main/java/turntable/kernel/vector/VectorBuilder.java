@@ -65,7 +65,7 @@ public final class VectorBuilder {
       case Vector.Longs v -> appendLong(v.values()[row]);
       case Vector.Doubles v -> appendDouble(v.values()[row]);
       case Vector.Decimals v -> appendDecimal(v.unscaled()[row], v.scale());
-      case Vector.Boxed v -> append(v.values()[row]);
+      case Vector.Boxed v -> append(v.get(row));
     }
   }
 
@@ -81,7 +81,8 @@ public final class VectorBuilder {
           copy(v.values(), doubles, v.nulls(), start, count);
       case Vector.Decimals v when takesScale(v.scale()) ->
           copy(v.unscaled(), longs, v.nulls(), start, count);
-      case Vector.Boxed v when form == Form.BOXED -> copy(v.values(), objects, null, start, count);
+      case Vector.Boxed v when form == Form.BOXED && v.codes() == null ->
+          copy(v.values(), objects, null, start, count);
       default -> {
         for (int i = 0; i < count; i++) {
           append(from, start + i);

@@ -27,9 +27,15 @@ public final class Vectors {
 
   /** One row's value, {@code count} times. */
   public static Vector repeat(Vector vector, int row, int count) {
-    int[] rows = new int[count];
-    Arrays.fill(rows, row);
-    return gather(vector, rows, count);
+    return vector instanceof Vector.Boxed
+        ? Vector.Boxed.coded(new byte[count], new @Nullable Object[] {vector.get(row)}, count)
+        : gather(vector, filled(row, count), count);
+  }
+
+  private static int[] filled(int value, int count) {
+    int[] values = new int[count];
+    Arrays.fill(values, value);
+    return values;
   }
 
   /** The first {@code count} of the listed rows. */
@@ -55,15 +61,24 @@ public final class Vectors {
         }
         yield new Vector.Doubles(values, gatherNulls(v.nulls(), rows, count), count);
       }
-      case Vector.Boxed v -> {
-        @Nullable Object[] from = v.values();
-        @Nullable Object[] values = new Object[count];
-        for (int i = 0; i < count; i++) {
-          values[i] = from[rows[i]];
-        }
-        yield new Vector.Boxed(values, count);
-      }
+      case Vector.Boxed v -> gather(v, rows, count);
     };
+  }
+
+  private static Vector gather(Vector.Boxed vector, int[] rows, int count) {
+    byte[] codes = vector.codes();
+    if (codes != null && count >= vector.dictionary().length) {
+      byte[] picked = new byte[count];
+      for (int i = 0; i < count; i++) {
+        picked[i] = codes[rows[i]];
+      }
+      return Vector.Boxed.coded(picked, vector.dictionary(), count);
+    }
+    @Nullable Object[] values = new Object[count];
+    for (int i = 0; i < count; i++) {
+      values[i] = vector.get(rows[i]);
+    }
+    return new Vector.Boxed(values, count);
   }
 
   private static long[] gather(long[] from, int[] rows, int count) {
@@ -102,6 +117,10 @@ public final class Vectors {
 
   /** Consecutive rows. A slice from row 0 shares the vector's arrays. */
   public static Vector slice(Vector vector, int start, int count) {
+    if (start > 0 && vector instanceof Vector.Boxed boxed && boxed.codes() != null) {
+      return Vector.Boxed.coded(
+          Arrays.copyOfRange(boxed.codes(), start, start + count), boxed.dictionary(), count);
+    }
     if (start > 0) {
       VectorBuilder builder = new VectorBuilder(Form.of(vector), count);
       builder.append(vector, start, count);
@@ -114,7 +133,7 @@ public final class Vectors {
           case Vector.Longs v -> new Vector.Longs(v.values(), v.nulls(), count);
           case Vector.Doubles v -> new Vector.Doubles(v.values(), v.nulls(), count);
           case Vector.Decimals v -> new Vector.Decimals(v.unscaled(), v.scale(), v.nulls(), count);
-          case Vector.Boxed v -> new Vector.Boxed(v.values(), count);
+          case Vector.Boxed v -> v.first(count);
         };
   }
 
@@ -141,14 +160,15 @@ public final class Vectors {
       case Vector.Longs v -> v.nulls();
       case Vector.Doubles v -> v.nulls();
       case Vector.Decimals v -> v.nulls();
-      case Vector.Boxed v -> findNulls(v.values(), v.size());
+      case Vector.Boxed v -> findNulls(v);
     };
   }
 
-  private static boolean @Nullable [] findNulls(@Nullable Object[] values, int size) {
+  private static boolean @Nullable [] findNulls(Vector.Boxed vector) {
+    int size = vector.size();
     boolean[] nulls = null;
     for (int row = 0; row < size; row++) {
-      if (values[row] == null) {
+      if (vector.isNull(row)) {
         if (nulls == null) {
           nulls = new boolean[size];
         }
@@ -172,7 +192,7 @@ public final class Vectors {
             int step = v.size() / SIZE_SAMPLES + 1;
             long sampled = 0;
             for (int row = 0; row < size; row += step) {
-              sampled += valueBytes(v.values()[row]);
+              sampled += valueBytes(v.get(row));
             }
             yield REFERENCE_BYTES * size + sampled * step;
           }
