@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import turntable.kernel.eval.ColumnValue;
 import turntable.kernel.eval.Compiler;
 import turntable.kernel.eval.Evaluator;
 import turntable.kernel.eval.Piece;
@@ -67,7 +68,11 @@ public record Aggregation(
     if (rows.size() == 0) {
       return;
     }
-    if (states instanceof ExactSums) {
+    if (states instanceof ExactSums sums) {
+      if (arguments.getFirst() instanceof ColumnValue(int column)) {
+        sums.add(groups, groupCount, rows.source(column), rows.places(column), rows.size());
+        return;
+      }
       for (Piece piece : arguments.getFirst().pieces(rows, run)) {
         states.add(
             piece.sameRowsOf(groups),

@@ -18,7 +18,7 @@ final class Counts implements States.Mergeable {
     }
     if (nulls != null) {
       for (int row = 0; row < size; row++) {
-        totals[groups[row]] += nulls[row] ? 0 : 1;
+        totals[groups[row]] += (nulls[row] ? 1 : 0) ^ 1;
       }
     } else if (groupCount == 1) {
       totals[0] += size;

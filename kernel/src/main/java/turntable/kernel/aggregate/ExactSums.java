@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.kernel.eval.LongLoops;
 import turntable.kernel.vector.Vector;
 import turntable.kernel.vector.VectorBuilder;
+import turntable.kernel.vector.Vectors;
 import turntable.sql.function.AggregateFunction;
 import turntable.sql.type.Environment;
 import turntable.sql.type.NonFinite;
@@ -28,6 +29,41 @@ final class ExactSums implements States.Mergeable {
 
     Lane(int scale) {
       this.scale = scale;
+    }
+
+    /** Stops before a row that would overflow its total, and returns where it stopped. */
+    int addAll(int[] groups, long[] values, int @Nullable [] places, int start, int end) {
+      long[] sums = totals;
+      long[] rows = counts;
+      for (int row = start; row < end; row++) {
+        int group = groups[row];
+        long value = values[places == null ? row : places[row]];
+        if (overflows(sums[group], value)) {
+          return row;
+        }
+        sums[group] += value;
+        rows[group]++;
+      }
+      return end;
+    }
+
+    /** As addAll. A NULL adds zero, since a branch would be mispredicted. */
+    int addPresent(
+        int[] groups, long[] values, boolean[] nulls, int @Nullable [] places, int start, int end) {
+      long[] sums = totals;
+      long[] rows = counts;
+      for (int row = start; row < end; row++) {
+        int group = groups[row];
+        int place = places == null ? row : places[row];
+        long present = (nulls[place] ? 1 : 0) ^ 1;
+        long value = values[place] & -present;
+        if (overflows(sums[group], value)) {
+          return row;
+        }
+        sums[group] += value;
+        rows[group] += present;
+      }
+      return end;
     }
 
     Lane sized(int groupCount) {
@@ -56,45 +92,46 @@ final class ExactSums implements States.Mergeable {
 
   @Override
   public void add(int[] groups, int groupCount, Vector[] arguments, int size) {
-    switch (arguments[0]) {
-      case Vector.Longs longs ->
-          addAll(lane(0, groupCount), groups, longs.values(), longs.nulls(), size);
-      case Vector.Decimals decimals ->
-          addAll(
-              lane(decimals.scale(), groupCount),
-              groups,
-              decimals.unscaled(),
-              decimals.nulls(),
-              size);
-      default -> {
-        for (int row = 0; row < size; row++) {
-          addBoxed(groups[row], arguments[0].get(row));
-        }
-      }
-    }
+    add(groups, groupCount, arguments[0], null, size);
   }
 
-  private void addAll(
-      Lane lane, int[] groups, long[] values, boolean @Nullable [] nulls, int size) {
-    long[] counts = lane.counts;
-    for (int row = 0; row < size; row++) {
-      if (nulls == null || !nulls[row]) {
-        addTo(lane, groups[row], values[row]);
-        counts[groups[row]]++;
+  /** Adds the values at some places, or without a list the first ones. */
+  void add(int[] groups, int groupCount, Vector vector, int @Nullable [] places, int size) {
+    long[] values = Vectors.longs(vector);
+    if (values == null) {
+      for (int row = 0; row < size; row++) {
+        addBoxed(groups[row], vector.get(places == null ? row : places[row]));
+      }
+      return;
+    }
+    Lane lane = lane(vector instanceof Vector.Decimals decimals ? decimals.scale() : 0, groupCount);
+    boolean[] nulls = Vectors.nulls(vector);
+    for (int row = 0; row < size; ) {
+      row =
+          nulls == null
+              ? lane.addAll(groups, values, places, row, size)
+              : lane.addPresent(groups, values, nulls, places, row, size);
+      if (row < size) {
+        setAside(lane, groups[row]);
       }
     }
   }
 
   private void addTo(Lane lane, int group, long value) {
-    long before = lane.totals[group];
-    long after = before + value;
-    if (((before ^ after) & (value ^ after)) >= 0) {
-      lane.totals[group] = after;
-      return;
+    if (overflows(lane.totals[group], value)) {
+      setAside(lane, group);
     }
+    lane.totals[group] += value;
+  }
+
+  private static boolean overflows(long total, long value) {
+    return ((total ^ (total + value)) & (value ^ (total + value))) < 0;
+  }
+
+  private void setAside(Lane lane, int group) {
     Rest rest = rest(group);
-    rest.total = rest.total.add(BigDecimal.valueOf(before, lane.scale));
-    lane.totals[group] = value;
+    rest.total = rest.total.add(BigDecimal.valueOf(lane.totals[group], lane.scale));
+    lane.totals[group] = 0;
   }
 
   private void addBoxed(int group, @Nullable Object value) {

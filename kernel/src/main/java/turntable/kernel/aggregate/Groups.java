@@ -99,7 +99,7 @@ final class Groups {
     int before = table.size();
     int[] groups = table.ids(rows, true);
     if (table.size() > before) {
-      keys.add(KeyTable.firstRows(rows.select(keyColumns), groups, before).toBatch());
+      keys.add(KeyTable.firstRows(rows.select(keyColumns), groups, before, table.size()).toBatch());
       keyBytes += Batches.bytes(keys.getLast());
     }
     return groups;

@@ -69,7 +69,7 @@ final class BoxedCall implements Evaluator {
     Rows column = new Rows(new Vector[] {vectors[varying]}, size);
     int[] ids = distinct.ids(column, true);
     Vector[] shared = vectors.clone();
-    shared[varying] = KeyTable.firstRows(column, ids, 0).column(0);
+    shared[varying] = KeyTable.firstRows(column, ids, 0, distinct.size()).column(0);
     return Vectors.gather(applyToEach(shared, distinct.size(), run), ids, size);
   }
 

@@ -78,10 +78,10 @@ public final class Compiler {
       case Expr.Reference(var column) -> reference(column);
       case Expr.Constant(var value, var type) -> {
         Vector vector = Vectors.constant(type, value, 1);
-        yield at(0, (_, _) -> vector);
+        yield given((_, _) -> vector);
       }
       case Expr.Parameter(int index, var type) ->
-          at(0, (_, run) -> Vectors.constant(type, run.parameter(index), 1));
+          given((_, run) -> Vectors.constant(type, run.parameter(index), 1));
       case Expr.Call call -> at(level, call(call.function(), operands));
       case Expr.Compare compare ->
           at(
@@ -91,7 +91,7 @@ public final class Compiler {
       case Expr.And _ -> at(level, new Logic(true, operands));
       case Expr.Or _ -> at(level, new Logic(false, operands));
       case Expr.Not _ -> at(level, Logic.not(operands.getFirst()));
-      case Expr.IsNull _ -> at(level, Logic.isNull(operands.getFirst()));
+      case Expr.IsNull _ -> at(level, new NullTest(operands.getFirst(), true));
       case Expr.InList in ->
           at(
               level,
@@ -113,13 +113,19 @@ public final class Compiler {
   }
 
   private Evaluator at(int level, Evaluator evaluator) {
-    return level == ROW ? evaluator : new Invariant(evaluator, scope.at(level).newSlot());
+    return level == ROW
+        ? evaluator
+        : new Invariant(evaluator, scope.at(level).newSlot(), evaluator.cannotFail());
+  }
+
+  private Evaluator given(Evaluator value) {
+    return new Invariant(value, scope.at(0).newSlot(), true);
   }
 
   private Evaluator reference(Column column) {
     int index = Scope.indexOf(layout, column);
     if (index >= 0) {
-      return (rows, _) -> rows.column(index);
+      return new ColumnValue(index);
     }
     Slot outer = scope.find(column);
     if (outer == null) {
@@ -140,6 +146,14 @@ public final class Compiler {
   private static Evaluator compare(
       Comparison comparison, SqlType type, Evaluator left, Evaluator right) {
     Comparer comparer = Comparer.of(comparison, type);
+    if (comparison != Comparison.DISTINCT && comparison != Comparison.NOT_DISTINCT) {
+      if (right instanceof Invariant fixed) {
+        return new FixedComparison(comparer, left, fixed);
+      }
+      if (left instanceof Invariant fixed && right.cannotFail()) {
+        return new FixedComparison(Comparer.of(Comparer.mirror(comparison), type), right, fixed);
+      }
+    }
     return (rows, run) -> comparer.compare(left.evaluate(rows, run), right.evaluate(rows, run));
   }
 

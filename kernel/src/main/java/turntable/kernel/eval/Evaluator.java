@@ -28,6 +28,14 @@ public interface Evaluator {
     return List.of(new Piece(evaluate(rows, run), null));
   }
 
+  /**
+   * Whether it is cheap and raises no error, so that it may be evaluated over rows that do not need
+   * it.
+   */
+  default boolean cannotFail() {
+    return false;
+  }
+
   /** The value of an expression that reads no row. */
   default @Nullable Object value(Run run) {
     return evaluate(Rows.ONE, run).get(0);

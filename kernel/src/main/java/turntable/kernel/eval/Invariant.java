@@ -8,15 +8,19 @@ import turntable.kernel.vector.Vector;
 import turntable.kernel.vector.Vectors;
 
 /** An expression that reads no row. It is computed once in a run, when the first row needs it. */
-record Invariant(Evaluator expression, Slot slot) implements Evaluator {
+record Invariant(Evaluator expression, Slot slot, boolean cannotFail) implements Evaluator {
   @Override
   public Vector evaluate(Rows rows, Run run) {
+    return repeated(rows.size(), run);
+  }
+
+  Vector repeated(int count, Run run) {
     Vector known = known(run);
-    if (known.size() < rows.size()) {
-      known = Vectors.repeat(known, 0, rows.size());
+    if (known.size() < count) {
+      known = Vectors.repeat(known, 0, count);
       run.put(slot, known);
     }
-    return Vectors.slice(known, 0, rows.size());
+    return Vectors.slice(known, 0, count);
   }
 
   @Override

@@ -37,6 +37,14 @@ record Logic(boolean isAnd, List<Evaluator> terms) implements Evaluator {
 
   @Override
   public Rows filter(Rows rows, Run run) {
+    if (!isAnd && cannotFail()) {
+      boolean[] passed = null;
+      for (Evaluator term : terms) {
+        passed = Flags.either(passed, Selection.isTrue(term.evaluate(rows, run)), rows.size());
+      }
+      return Selection.where(passed == null ? new boolean[rows.size()] : passed, true, rows.size())
+          .of(rows);
+    }
     if (!isAnd) {
       return Evaluator.super.filter(rows, run);
     }
@@ -47,16 +55,24 @@ record Logic(boolean isAnd, List<Evaluator> terms) implements Evaluator {
     return left;
   }
 
+  @Override
+  public boolean cannotFail() {
+    for (Evaluator term : terms) {
+      if (!term.cannotFail()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   static Evaluator not(Evaluator operand) {
+    if (operand instanceof NullTest test) {
+      return new NullTest(test.operand(), !test.wantsNull());
+    }
     return (rows, run) -> {
       var result = (Vector.Booleans) operand.evaluate(rows, run);
       return new Vector.Booleans(
           Flags.not(result.values(), rows.size()), result.nulls(), rows.size());
     };
-  }
-
-  static Evaluator isNull(Evaluator operand) {
-    return (rows, run) ->
-        new Vector.Booleans(Flags.ofNulls(operand.evaluate(rows, run)), null, rows.size());
   }
 }

@@ -12,10 +12,11 @@ public record Selection(int[] rows, int count) {
   /** The rows whose flag is as wanted. The loop has no branch to mispredict. */
   public static Selection where(boolean[] flags, boolean wanted, int size) {
     int[] rows = new int[size];
+    int unwanted = wanted ? 0 : 1;
     int count = 0;
     for (int row = 0; row < size; row++) {
       rows[count] = row;
-      count += flags[row] == wanted ? 1 : 0;
+      count += (flags[row] ? 1 : 0) ^ unwanted;
     }
     return new Selection(rows, count);
   }

@@ -60,12 +60,16 @@ final class BoxedDictionary extends Dictionary {
       return byCode(
           vector, new Vector.Longs(decimals.unscaled(), decimals.nulls(), vector.size()), add);
     }
-    if (vector instanceof Vector.Booleans booleans && vector.size() >= RECENT_VALUES) {
-      long[] bits = new long[vector.size()];
-      for (int row = 0; row < bits.length; row++) {
-        bits[row] = booleans.values()[row] ? 1 : 0;
+    if (vector instanceof Vector.Booleans booleans) {
+      byte[] codes = new byte[vector.size()];
+      boolean[] values = booleans.values();
+      boolean[] nulls = booleans.nulls();
+      for (int row = 0; row < codes.length; row++) {
+        codes[row] = (byte) ((values[row] ? 1 : 0) | (nulls != null && nulls[row] ? 2 : 0));
       }
-      return byCode(vector, new Vector.Longs(bits, booleans.nulls(), bits.length), add);
+      return ids(
+          Vector.Boxed.coded(codes, new @Nullable Object[] {false, true, null, null}, codes.length),
+          add);
     }
     int[] ids = new int[vector.size()];
     if (vector instanceof Vector.Boxed boxed && boxed.codes() != null) {
@@ -80,8 +84,9 @@ final class BoxedDictionary extends Dictionary {
 
   /** Boxes each distinct value once, given a long that stands for each. */
   private int[] byCode(Vector vector, Vector.Longs codes, boolean add) {
-    int[] ids = new LongDictionary(true).ids(codes, true);
-    int[] translated = new int[ids.length];
+    LongDictionary distinct = new LongDictionary(true);
+    int[] ids = distinct.ids(codes, true);
+    int[] translated = new int[distinct.size()];
     for (int row = 0, known = 0; row < ids.length; row++) {
       if (ids[row] == known) {
         translated[known++] = idOf(vector.get(row), add);

@@ -65,6 +65,19 @@ public final class KeyTable {
     };
   }
 
+  /** Whether every row's key is here, which one with a NULL never is. */
+  public boolean containsAll(Rows rows) {
+    return allFound(ids(rows, false));
+  }
+
+  public static boolean allFound(int[] ids) {
+    int all = 0;
+    for (int id : ids) {
+      all |= id;
+    }
+    return all >= 0;
+  }
+
   public Dictionary column(int index) {
     return columns[index];
   }
@@ -72,14 +85,14 @@ public final class KeyTable {
   /** Adds the rows' keys, and returns the rows that were first to have theirs. */
   public Rows addNew(Rows rows) {
     int before = size();
-    return firstRows(rows, ids(rows, true), before);
+    return firstRows(rows, ids(rows, true), before, size());
   }
 
-  /** The first row with each id from {@code firstNewId} on. */
-  public static Rows firstRows(Rows rows, int[] ids, int firstNewId) {
-    int[] firsts = new int[ids.length];
+  /** The first row with each id from {@code firstNewId} up to {@code endId}. */
+  public static Rows firstRows(Rows rows, int[] ids, int firstNewId, int endId) {
+    int[] firsts = new int[endId - firstNewId];
     int count = 0;
-    for (int row = 0; row < ids.length; row++) {
+    for (int row = 0; row < ids.length && count < firsts.length; row++) {
       if (ids[row] == firstNewId + count) {
         firsts[count++] = row;
       }

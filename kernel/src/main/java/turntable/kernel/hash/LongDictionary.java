@@ -45,6 +45,12 @@ public final class LongDictionary extends Dictionary {
     return max;
   }
 
+  /** Adds every value from the least to the greatest. */
+  public void fillGaps() {
+    int[] _ =
+        ids(new Vector.Longs(LongStream.rangeClosed(min, max).toArray(), null, (int) span()), true);
+  }
+
   /** How many values lie from the least to the greatest. */
   public double span() {
     return min > max ? 0 : max - min < 0 ? Double.MAX_VALUE : (double) (max - min) + 1;
@@ -70,20 +76,37 @@ public final class LongDictionary extends Dictionary {
       }
       return ids;
     }
+    for (int row = find(values, nulls, ids, 0, add);
+        row < ids.length;
+        row = find(values, nulls, ids, row + 1, add)) {
+      if (nulls != null && nulls[row]) {
+        ids[row] = idOfNull(true);
+      } else {
+        ids[row] = seen(size());
+        direct[(int) (values[row] - base)] = ids[row] + 1;
+      }
+    }
+    return ids;
+  }
+
+  /** Looks rows up in the array. With {@code stopIfAbsent}, it returns the first row that is. */
+  private int find(
+      long[] values, boolean @Nullable [] nulls, int[] ids, int start, boolean stopIfAbsent) {
     int[] cells = direct;
-    for (int row = 0; row < ids.length; row++) {
-      long cell = values[row] - base;
-      int id =
-          (nulls != null && nulls[row])
-              ? idOfNull(add)
-              : (cell >= 0 && cell < cells.length) ? cells[(int) cell] - 1 : ABSENT;
-      if (add && id == ABSENT && (nulls == null || !nulls[row])) {
-        id = seen(size());
-        cells[(int) cell] = id + 1;
+    long first = base;
+    int nullId = idOfNull(false);
+    for (int row = start; row < ids.length; row++) {
+      long cell = values[row] - first;
+      int id = Long.compareUnsigned(cell, cells.length) < 0 ? cells[(int) cell] - 1 : ABSENT;
+      if (nulls != null) {
+        id ^= (id ^ nullId) & -(nulls[row] ? 1 : 0);
+      }
+      if (id == ABSENT && stopIfAbsent) {
+        return row;
       }
       ids[row] = id;
     }
-    return ids;
+    return ids.length;
   }
 
   /** A bitmap stays in the processor's cache, and a miss in it costs no mispredicted branch. */
@@ -112,10 +135,18 @@ public final class LongDictionary extends Dictionary {
     long high = max;
     long[] values = added.values();
     boolean[] nulls = added.nulls();
-    for (int row = 0; row < added.size(); row++) {
-      if (nulls == null || !nulls[row]) {
+    int size = added.size();
+    if (nulls == null) {
+      for (int row = 0; row < size; row++) {
         low = Math.min(low, values[row]);
         high = Math.max(high, values[row]);
+      }
+    } else {
+      for (int row = 0; row < size; row++) {
+        if ((values[row] < low || values[row] > high) && !nulls[row]) {
+          low = Math.min(low, values[row]);
+          high = Math.max(high, values[row]);
+        }
       }
     }
     min = low;

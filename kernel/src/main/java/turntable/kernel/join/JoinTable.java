@@ -90,6 +90,9 @@ final class JoinTable {
   }
 
   RowStream probe(Rows probes, Run run) {
+    if (keys.size() == size && spec.mode() == JoinMode.INNER && spec.residual() == null) {
+      return pairOnce(probes, run);
+    }
     return new Probe(this, probes, run);
   }
 
@@ -109,6 +112,17 @@ final class JoinTable {
                         running.decrementAndGet() == 0
                             ? leftovers().then(this::release)
                             : RowStream.EMPTY))));
+  }
+
+  /** When every row has a key of its own, that key's id is the row's number. */
+  private RowStream pairOnce(Rows probes, Run run) {
+    run.environment().checkCancelled();
+    int[] ids = keys.ids(probes, false);
+    if (KeyTable.allFound(ids)) {
+      return RowStream.of(probes.beside(Rows.of(rows).pick(ids, ids.length)));
+    }
+    Selection found = Selection.whereFound(ids, true);
+    return RowStream.of(found.of(probes).beside(Rows.of(rows).pick(found.of(ids), found.count())));
   }
 
   void release() {

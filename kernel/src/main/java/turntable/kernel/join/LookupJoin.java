@@ -4,9 +4,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.eval.Selection;
 import turntable.kernel.hash.KeyTable;
+import turntable.kernel.hash.LongDictionary;
 import turntable.kernel.runtime.Gathering;
 import turntable.kernel.runtime.KeyHint;
 import turntable.kernel.runtime.Lazy;
@@ -40,7 +42,13 @@ public record LookupJoin(
     double expectedProbes)
     implements Operator {
   /** The more keys are sought together, the more of them share a page. */
-  private static final int MAX_SEEKS_AT_ONCE = 32_768;
+  public static final int MAX_SEEKS_AT_ONCE = 32_768;
+
+  /**
+   * Keys that lie this close together, on average, are fetched with those between them, which later
+   * rows are likely to want.
+   */
+  private static final int FILLED_GAP = 4;
 
   @Override
   public List<RowStream> open(Run run, List<KeyHint> hints, int maxStreams) {
@@ -51,8 +59,39 @@ public record LookupJoin(
       return table.probeAll(HashJoin.openProbe(probe, table, run, probeHints, maxStreams), run);
     }
     return Operator.each(
-        probe.open(run, probeHints, maxStreams),
-        stream -> new Gathering(stream, MAX_SEEKS_AT_ONCE).flatMap(lookups::join));
+        probe.open(run, probeHints, maxStreams), stream -> new Prober(lookups, run).join(stream));
+  }
+
+  /** The rows that were fetched for some keys. */
+  private record Fetched(KeyTable keys, JoinTable table) {}
+
+  /** Joins one stream. It gathers rows into larger batches only while they need seeks. */
+  private static final class Prober {
+    private final Lookups lookups;
+    private final Run run;
+    private @Nullable Fetched last;
+
+    Prober(Lookups lookups, Run run) {
+      this.lookups = lookups;
+      this.run = run;
+    }
+
+    RowStream join(RowStream probes) {
+      Gathering gathering = new Gathering(probes, MAX_SEEKS_AT_ONCE);
+      return probes.flatMap(rows -> {
+        JoinTable table = tableFor(rows);
+        return table != null
+            ? table.probe(rows, run)
+            : lookups.join(gathering.withMore(rows), fetched -> last = fetched);
+      });
+    }
+
+    private @Nullable JoinTable tableFor(Rows rows) {
+      JoinTable whole = lookups.wholeAfter(0);
+      return whole != null
+          ? whole
+          : last != null && last.keys.containsAll(rows) ? last.table : null;
+    }
   }
 
   private final class Lookups {
@@ -72,14 +111,25 @@ public record LookupJoin(
       return seekCount * Scan.SEEK_ROWS > wholeRows ? whole.get().orElse(null) : null;
     }
 
-    RowStream join(Rows probes) {
-      JoinTable table = wholeIfCheaperThan((double) seeks.get());
-      if (table != null) {
-        return table.probe(probes, run);
-      }
+    /** Counts some seeks, and gives the whole side once they add up to its cost. */
+    @Nullable JoinTable wholeAfter(long seekCount) {
+      return wholeIfCheaperThan(
+          (double) (seekCount == 0 ? seeks.get() : seeks.addAndGet(seekCount)));
+    }
+
+    RowStream join(Rows probes, Consumer<Fetched> remember) {
       KeyTable keys = new KeyTable(spec.keyTypes(), false);
       int[] _ = keys.ids(probes, true);
-      table = wholeIfCheaperThan((double) seeks.addAndGet(keys.size()));
+      long cost = keys.size();
+      if (unique
+          && spec.keyTypes().size() == 1
+          && keys.column(0) instanceof LongDictionary longs
+          && longs.span() < (double) FILLED_GAP * longs.size()
+          && longs.size() < probes.size()) {
+        longs.fillGaps();
+        cost = Math.ceilDiv(keys.size(), Scan.SEEK_ROWS);
+      }
+      JoinTable table = wholeAfter(cost);
       if (table != null) {
         return table.probe(probes, run);
       }
@@ -89,10 +139,12 @@ public record LookupJoin(
       if (!unique) {
         return HashJoin.join(spec, run, RowStream.of(probes), List.of(matches), 0);
       }
-      // These are no more rows than the batch has, so they need no reservation and never spill.
+      // These are about as many rows as the batch has, so they need no reservation and never spill.
       List<Batch> batches = new ArrayList<>();
       matches.forEach(rows -> batches.add(rows.toBatch()));
-      return new JoinTable(spec, batches, new Reservation(run)).probe(probes, run);
+      table = new JoinTable(spec, batches, new Reservation(run));
+      remember.accept(new Fetched(keys, table));
+      return table.probe(probes, run);
     }
 
     /** Empty if the side does not fit in memory, and then the look-ups go on. */

@@ -23,7 +23,7 @@ public final class Unique implements UnaryOperator<Rows> {
 
   @Override
   public Rows apply(Rows rows) {
-    Rows firsts = KeyTable.firstRows(rows, seen.ids(rows, true), passed);
+    Rows firsts = KeyTable.firstRows(rows, seen.ids(rows, true), passed, seen.size());
     passed += firsts.size();
     memory.hold(seen.bytes(), "the distinct rows seen so far");
     return firsts;

@@ -163,9 +163,7 @@ final class JoinChoice {
                 oneMatch,
                 seek.slot(),
                 seek.scannedShare(),
-                seek.sized()
-                    ? Math.max(probe.traits().rows(), probe.traits().cost() / COST_PER_SAVED_SEEK)
-                    : 0);
+                seek.sized() ? expectedProbes(probe.traits(), build.traits()) : 0);
     if (Pace.of(residual) != Pace.FREE) {
       join = Operator.serial(join::open);
     }
@@ -186,5 +184,13 @@ final class JoinChoice {
         join,
         how.returnsPairs() ? pair : how.tracksBuildRows() ? builds.layout() : probes.layout(),
         traits);
+  }
+
+  /**
+   * A side with no filter thins nothing, so a few rows should first show how many keys they have.
+   */
+  private static double expectedProbes(Traits probe, Traits build) {
+    double probes = Math.max(probe.rows(), probe.cost() / COST_PER_SAVED_SEEK);
+    return build.rows() >= build.tableRows() && probes <= LookupJoin.MAX_SEEKS_AT_ONCE ? 0 : probes;
   }
 }

@@ -26,16 +26,17 @@ public final class Gathering implements RowStream {
   @Override
   public @Nullable Rows next() {
     Rows rows = input.next();
-    if (rows != null && rows.size() < enough) {
-      rows = withMore(rows);
-    }
-    if (rows != null) {
-      enough = (int) Math.min((long) GROWTH * rows.size(), maxRows);
-    }
+    return rows == null ? null : withMore(rows);
+  }
+
+  /** Rows that the caller took from the input itself, and those that follow them. */
+  public Rows withMore(Rows first) {
+    Rows rows = first.size() < enough ? gather(first) : first;
+    enough = (int) Math.min((long) GROWTH * rows.size(), maxRows);
     return rows;
   }
 
-  private Rows withMore(Rows first) {
+  private Rows gather(Rows first) {
     List<Batch> parts = new ArrayList<>();
     long size = 0;
     long bytes = 0;

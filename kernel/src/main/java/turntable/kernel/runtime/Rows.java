@@ -1,6 +1,7 @@
 package turntable.kernel.runtime;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.Vector;
 import turntable.kernel.vector.Vectors;
@@ -51,6 +52,19 @@ public final class Rows {
       picks[index] = WHOLE;
     }
     return vectors[index];
+  }
+
+  /**
+   * The vector that a column's rows are picked from, for a reader that would rather not have them
+   * copied.
+   */
+  public Vector source(int index) {
+    return vectors[index];
+  }
+
+  /** Each row's place in the column's source, or null if that is the row's own number. */
+  public int @Nullable [] places(int index) {
+    return pickOf(index) == WHOLE ? null : picks[index];
   }
 
   /** The first {@code count} of the listed rows. The caller must not change the list afterwards. */

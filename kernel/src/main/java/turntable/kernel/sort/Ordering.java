@@ -128,12 +128,7 @@ public record Ordering(List<Key> keys) {
 
   /** Longs that sort as the key does, or none if there are no such longs. */
   private static long[] ranks(Vector vector, Key key) {
-    long[] values =
-        switch (vector) {
-          case Vector.Longs longs -> longs.values();
-          case Vector.Decimals decimals -> decimals.unscaled();
-          default -> null;
-        };
+    long[] values = Vectors.longs(vector);
     if (values == null) {
       return LongArrays.EMPTY_ARRAY;
     }

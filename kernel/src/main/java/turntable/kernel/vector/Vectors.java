@@ -27,15 +27,42 @@ public final class Vectors {
 
   /** One row's value, {@code count} times. */
   public static Vector repeat(Vector vector, int row, int count) {
-    return vector instanceof Vector.Boxed
-        ? Vector.Boxed.coded(new byte[count], new @Nullable Object[] {vector.get(row)}, count)
-        : gather(vector, filled(row, count), count);
+    if (vector instanceof Vector.Boxed) {
+      return Vector.Boxed.coded(new byte[count], new @Nullable Object[] {vector.get(row)}, count);
+    }
+    long[] longs = longs(vector);
+    if (longs == null || vector.isNull(row)) {
+      return gather(slice(vector, row, 1), new int[count], count);
+    }
+    long[] values = new long[count];
+    Arrays.fill(values, longs[row]);
+    return vector instanceof Vector.Decimals decimals
+        ? new Vector.Decimals(values, decimals.scale(), null, count)
+        : new Vector.Longs(values, null, count);
   }
 
-  private static int[] filled(int value, int count) {
-    int[] values = new int[count];
-    Arrays.fill(values, value);
-    return values;
+  /** The array of Longs or of Decimals, and null for any other vector. */
+  public static long @Nullable [] longs(Vector vector) {
+    return vector instanceof Vector.Longs longs
+        ? longs.values()
+        : vector instanceof Vector.Decimals decimals ? decimals.unscaled() : null;
+  }
+
+  /** For each code, what holds for its entry of a dictionary. */
+  public static Vector.Booleans decode(Vector.Booleans entries, byte[] codes, int size) {
+    boolean[] nulls = entries.nulls();
+    return new Vector.Booleans(
+        decode(entries.values(), codes, size),
+        nulls == null ? null : decode(nulls, codes, size),
+        size);
+  }
+
+  private static boolean[] decode(boolean[] entries, byte[] codes, int size) {
+    boolean[] flags = new boolean[size];
+    for (int row = 0; row < size; row++) {
+      flags[row] = entries[codes[row]];
+    }
+    return flags;
   }
 
   /** The first {@code count} of the listed rows. */

@@ -13,6 +13,7 @@ import turntable.sql.function.ScalarFunction.Intrinsic;
 import turntable.sql.function.ScalarFunction.Volatility;
 import turntable.sql.type.DateTimes;
 import turntable.sql.type.Environment;
+import turntable.sql.type.LocalClock;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
@@ -37,8 +38,9 @@ public final class Casts {
         return to.equals(SqlType.TIMESTAMP) ? DateTimes::midnight : null;
       }
       boolean timestamp = from.kind() == TypeKind.TIMESTAMP || from.kind() == TypeKind.TIMESTAMPTZ;
+      LocalClock clock = new LocalClock(zone);
       return timestamp && to.equals(SqlType.DATE)
-          ? moment -> DateTimes.date(DateTimes.toLocal(moment, zone))
+          ? moment -> DateTimes.date(clock.toLocal(moment))
           : null;
     }
 

@@ -19,6 +19,7 @@ import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.type.DateTimes;
 import turntable.sql.type.Interval;
+import turntable.sql.type.LocalClock;
 import turntable.sql.type.NonFinite;
 import turntable.sql.type.Texts;
 import turntable.sql.type.TimeField;
@@ -203,7 +204,8 @@ final class DateTimeFields {
     TimeField unit = unit(a);
     if (unit.compareTo(TimeField.DAY) < 0) {
       long micros = microsIn(unit);
-      return moment -> moment - Math.floorMod(DateTimes.toLocal(moment, zone), micros);
+      LocalClock clock = new LocalClock(zone);
+      return moment -> moment - Math.floorMod(clock.toLocal(moment), micros);
     }
     return byLocalDate(zone, date -> startOf(unit, LocalDate.ofEpochDay(date), zone));
   }
@@ -211,12 +213,13 @@ final class DateTimeFields {
   /** A function of the local date, which is computed again only when that changes. */
   private static LongUnaryOperator byLocalDate(ZoneId zone, LongUnaryOperator function) {
     return new LongUnaryOperator() {
+      private final LocalClock clock = new LocalClock(zone);
       private long lastDate = DateTimes.INFINITY;
       private long lastResult;
 
       @Override
       public long applyAsLong(long moment) {
-        long date = DateTimes.date(DateTimes.toLocal(moment, zone));
+        long date = DateTimes.date(clock.toLocal(moment));
         if (date != lastDate) {
           lastResult = function.applyAsLong(date);
           lastDate = date;
@@ -237,7 +240,10 @@ final class DateTimeFields {
       return kind == TypeKind.DATE ? ofDate : null;
     }
     return switch (field) {
-      case HOUR -> moment -> DateTimes.timeOfDay(DateTimes.toLocal(moment, zone)) / HOUR;
+      case HOUR -> {
+        LocalClock clock = new LocalClock(zone);
+        yield moment -> DateTimes.timeOfDay(clock.toLocal(moment)) / HOUR;
+      }
       case DAY, WEEK, MONTH, QUARTER, YEAR, DOW, ISODOW, DOY -> byLocalDate(zone, ofDate);
       default -> null;
     };

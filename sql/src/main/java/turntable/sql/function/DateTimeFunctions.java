@@ -17,6 +17,7 @@ import turntable.sql.SqlState;
 import turntable.sql.function.ScalarFunction.Volatility;
 import turntable.sql.type.DateTimes;
 import turntable.sql.type.Interval;
+import turntable.sql.type.LocalClock;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Texts;
 import turntable.sql.type.TypeKind;
@@ -35,10 +36,7 @@ final class DateTimeFunctions {
     registerIntervals(r);
     r.add(
         "timezone(text, timestamptz): timestamp",
-        Registry.Looping.of(a -> {
-          ZoneId zone = Zones.parse(a.text(0));
-          return moment -> DateTimes.toLocal(moment, zone);
-        }));
+        Registry.Looping.of(a -> new LocalClock(Zones.parse(a.text(0)))::toLocal));
     r.add(
         "timezone(text, timestamp): timestamptz",
         Registry.Looping.of(a -> {

@@ -75,7 +75,8 @@ public final class EngineBenchmark {
     int tableCount = Integer.parseInt(arguments[2]);
     List<LedgerTable> tables = new Dataset("ledger", tableCount, 250L * tableCount, 1).tables();
     Workload workload =
-        new Workload(Workload.Mix.LEDGERLINE, tables.stream().map(Books::new).toList(), 1);
+        new Workload(
+            Workload.Mix.LEDGERLINE, tables.stream().map(Books::new).toList(), 1, new Share(1, 1));
     try (StoredLedger ledger = new StoredLedger(tables, Long.parseLong(arguments[3]) << 20)) {
       EngineBenchmark benchmark = new EngineBenchmark(ledger, Engine.valueOf(arguments[0]));
       for (int round = Integer.parseInt(arguments[1]); round > 0; round--) {
@@ -98,7 +99,7 @@ public final class EngineBenchmark {
     tallies.forEach((name, tally) ->
         System.out.printf(
             "%s %.1f us %d kB | ",
-            name, tally.nanos / 1e3 / tally.count, tally.bytes / tally.count >> 10));
+            name, tally.nanos / 1e3 / tally.count, tally.bytes / tally.count / 1024));
     System.out.printf("%d blob reads | results %x%n", ledger.blobReads() - blobReads, resultHash);
   }
 
