@@ -27,6 +27,11 @@ public final class TailFlusher implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TailFlusher.class);
   private static final int TABLES_PER_ROUND = 2000;
   private static final int TABLES_AT_ONCE = 4;
+
+  /** A flush is mostly round trips, so more run at once for each this many bytes of backlog. */
+  private static final long BACKLOG_BYTES_PER_FLUSH = 1 << 20;
+
+  private static final int MOST_TABLES_AT_ONCE = 64;
   private static final long CACHE_BYTES = 32 << 20;
 
   private final TableHistory history;
@@ -56,18 +61,23 @@ public final class TailFlusher implements AutoCloseable {
       due.add(tails.tableIds()[i]);
       left -= tails.bytes()[i];
     }
-    return flush(due);
+    long backlog = tails.totalBytes() - totalBytes;
+    return flush(
+        due, Math.clamp(backlog / BACKLOG_BYTES_PER_FLUSH, TABLES_AT_ONCE, MOST_TABLES_AT_ONCE));
   }
 
   /** One table's failure does not hold up the others, unless it is the whole store's. */
   public int flush(List<Long> tableIds) {
+    return flush(tableIds, TABLES_AT_ONCE);
+  }
+
+  private int flush(List<Long> tableIds, int atOnce) {
     if (tableIds.isEmpty()) {
       return 0;
     }
     long position = history.position();
     return tableIds.stream()
-        .gather(
-            Gatherers.mapConcurrent(TABLES_AT_ONCE, tableId -> flush(tableId, position) ? 1 : 0))
+        .gather(Gatherers.mapConcurrent(atOnce, tableId -> flush(tableId, position) ? 1 : 0))
         .reduce(0, Integer::sum);
   }
 

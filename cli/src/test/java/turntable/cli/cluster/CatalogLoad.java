@@ -1,36 +1,36 @@
 package turntable.cli.cluster;
 
-import turntable.net.Address;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import turntable.catalog.api.Catalog;
-import turntable.catalog.CatalogClient;
-import turntable.catalog.api.CommitId;
-import turntable.net.Credentials;
-import turntable.net.Deadline;
-import java.time.Duration;
-import turntable.catalog.api.EntryChange;
-import java.io.IOException;
-import turntable.catalog.api.IdSource;
 import java.util.List;
 import java.util.Locale;
-import java.util.stream.LongStream;
-import turntable.net.Network;
 import java.util.Objects;
-import java.nio.file.Path;
-import turntable.catalog.api.TableHead;
 import java.util.concurrent.ThreadLocalRandom;
-import turntable.net.Transport;
-
-import turntable.catalog.api.Member;
-import turntable.catalog.api.Engine;
-import turntable.catalog.api.Entry;
-import turntable.catalog.api.Part;
-import turntable.catalog.api.Commit;
-import turntable.catalog.api.Outcome;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.LongStream;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
+import turntable.catalog.CatalogClient;
+import turntable.catalog.api.Catalog;
+import turntable.catalog.api.Commit;
+import turntable.catalog.api.CommitId;
+import turntable.catalog.api.Engine;
+import turntable.catalog.api.Entry;
+import turntable.catalog.api.EntryChange;
+import turntable.catalog.api.IdSource;
+import turntable.catalog.api.Member;
+import turntable.catalog.api.Outcome;
+import turntable.catalog.api.Part;
+import turntable.catalog.api.TableHead;
+import turntable.net.Address;
+import turntable.net.Credentials;
+import turntable.net.Deadline;
+import turntable.net.Network;
+import turntable.net.Transport;
+
 /**
  * Measures the catalog alone, under the requests of many nodes; docs/scaling.md says how to run it.
  * Each statement gets a read point. One in four then pulls a table's log, and one in eight commits.
@@ -60,14 +60,23 @@ final class CatalogLoad {
   public static void main(String[] arguments) throws IOException {
     ClusterDirectory directory = new ClusterDirectory(Path.of(arguments[0]));
     ClusterDescription cluster = directory.description();
-    List<Address> relays = arguments[3].equals("relays") ? cluster.withRole(Member.Role.RELAY).stream().map(NodeDescription::address).toList() : List.of();
+    List<Address> relays =
+        arguments[3].equals("relays")
+            ? cluster.withRole(Member.Role.RELAY).stream().map(NodeDescription::address).toList()
+            : List.of();
     Credentials credentials = directory.credentials();
     List<Catalog> nodes = new ArrayList<>();
     for (int number = 0; number < Integer.parseInt(arguments[2]); number++) {
       Network network = new Network(new Address(arguments[1], 0), credentials);
-      CatalogClient client = CatalogClient.connect(network, cluster.catalogAddresses(), relays.isEmpty() ? relays : List.of(relays.get(number % relays.size())));
+      CatalogClient client =
+          CatalogClient.connect(
+              network,
+              cluster.catalogAddresses(),
+              relays.isEmpty() ? relays : List.of(relays.get(number % relays.size())));
       Address address = new Address(arguments[1], network.address().port());
-      client.join(new Member(address.toString(), Member.Role.PROXY, address, "load", 1), () -> Long.MAX_VALUE);
+      client.join(
+          new Member(address.toString(), Member.Role.PROXY, address, "load", 1),
+          () -> Long.MAX_VALUE);
       Transport.await(client.readPoint(new long[0], deadline()));
       nodes.add(client);
     }
@@ -76,14 +85,29 @@ final class CatalogLoad {
     Arrays.stream(arguments).skip(4).mapToInt(Integer::parseInt).forEach(load::hold);
   }
 
-  private static Deadline deadline() { return Deadline.after(STEP); }
+  private static Deadline deadline() {
+    return Deadline.after(STEP);
+  }
 
   private void createTables() {
     Catalog catalog = proxies.getFirst();
-    List<EntryChange> tables = LongStream.range(firstTable, firstTable + TABLES).<EntryChange>mapToObj(id -> new EntryChange.Create(
-        new Entry(new Entry.Name(Entry.Space.RELATION, 0, "t" + id), id, Entry.Kind.TABLE, 0, new byte[300]), Engine.A)).toList();
-    CommitId id = new CommitId(Transport.await(catalog.readPoint(new long[0], deadline())).position(), ids.next());
-    if (!(Transport.await(catalog.commit(new Commit(id, List.of(), tables), deadline())) instanceof Outcome.Committed)) {
+    List<EntryChange> tables =
+        LongStream.range(firstTable, firstTable + TABLES)
+            .<EntryChange>mapToObj(id ->
+                new EntryChange.Create(
+                    new Entry(
+                        new Entry.Name(Entry.Space.RELATION, 0, "t" + id),
+                        id,
+                        Entry.Kind.TABLE,
+                        0,
+                        new byte[300]),
+                    Engine.A))
+            .toList();
+    CommitId id =
+        new CommitId(
+            Transport.await(catalog.readPoint(new long[0], deadline())).position(), ids.next());
+    if (!(Transport.await(catalog.commit(new Commit(id, List.of(), tables), deadline()))
+        instanceof Outcome.Committed)) {
       throw new IllegalStateException("the tables were not created");
     }
   }
@@ -99,37 +123,75 @@ final class CatalogLoad {
       statement(sent, due);
     }
     double seconds = (System.nanoTime() - start) / 1e9;
-    System.out.printf(Locale.ROOT, "%,d offered: %,.0f read points/s, p50 %.1f p99 %.1f ms; %,.0f commits/s, p50 %.1f p99 %.1f ms%n", rate,
-        reads.getTotalCount() / seconds, reads.getValueAtPercentile(50) / 1e6, reads.getValueAtPercentile(99) / 1e6,
-        commits.getTotalCount() / seconds, commits.getValueAtPercentile(50) / 1e6, commits.getValueAtPercentile(99) / 1e6);
+    System.out.printf(
+        Locale.ROOT,
+        "%,d offered: %,.0f read points/s, p50 %.1f p99 %.1f ms; %,.0f commits/s, p50 %.1f p99 %.1f ms%n",
+        rate,
+        reads.getTotalCount() / seconds,
+        reads.getValueAtPercentile(50) / 1e6,
+        reads.getValueAtPercentile(99) / 1e6,
+        commits.getTotalCount() / seconds,
+        commits.getValueAtPercentile(50) / 1e6,
+        commits.getValueAtPercentile(99) / 1e6);
   }
 
   private void statement(long number, long due) {
     ThreadLocalRandom random = ThreadLocalRandom.current();
     long table = firstTable + (long) Math.pow(TABLES, random.nextDouble()) - 1;
     Catalog engine = engines.get((int) (table % engines.size()));
-    var _ = proxies.get(random.nextInt(proxies.size())).readPoint(new long[] {table}, deadline()).thenAccept(point -> {
-      reads.recordValue(System.nanoTime() - due);
-      TableHead head = Objects.requireNonNull(point.tables().get(table));
-      if (number % 8 == 0) {
-        commit(engine, head, point.position());
-      } else if (number % 4 == 1) {
-        var _ = engine.tableLog(table, head.version() - 1, point.position(), deadline());
-      }
-    });
+    var _ =
+        proxies
+            .get(random.nextInt(proxies.size()))
+            .readPoint(new long[] {table}, deadline())
+            .thenAccept(point -> {
+              reads.recordValue(System.nanoTime() - due);
+              TableHead head = Objects.requireNonNull(point.tables().get(table));
+              if (number % 8 == 0) {
+                commit(engine, head, point.position());
+              } else if (number % 4 == 1) {
+                var _ = engine.tableLog(table, head.version() - 1, point.position(), deadline());
+              }
+            });
   }
 
   private void commit(Catalog engine, TableHead head, long position) {
     long began = System.nanoTime();
     long epoch = head.route().epoch();
-    Part part = new Part(head.id(), Engine.A, epoch, epoch, head.definedAt(), head.version(), 0, 0, new long[] {ThreadLocalRandom.current().nextLong()}, Long.MAX_VALUE, 1, "insert", 0, new byte[100]);
-    var _ = engine.commit(new Commit(new CommitId(position, ids.next()), List.of(part), List.of()), deadline()).thenAccept(outcome -> {
-      if (outcome instanceof Outcome.Committed(var _, long[] versions)) {
-        commits.recordValue(System.nanoTime() - began);
-        if (versions[0] % VERSIONS_PER_FLUSH == 0) {
-          var _ = engine.swapCheckpoint(head.id(), NO_CHECKPOINT, versions[0], NO_CHECKPOINT, Long.MAX_VALUE, deadline());
-        }
-      }
-    });
+    Part part =
+        new Part(
+            head.id(),
+            Engine.A,
+            epoch,
+            epoch,
+            head.definedAt(),
+            head.version(),
+            0,
+            0,
+            new long[] {ThreadLocalRandom.current().nextLong()},
+            Long.MAX_VALUE,
+            1,
+            "insert",
+            0,
+            new byte[100]);
+    var _ =
+        engine
+            .commit(
+                new Commit(new CommitId(position, ids.next()), List.of(part), List.of()),
+                deadline())
+            .thenAccept(outcome -> {
+              if (outcome instanceof Outcome.Committed(var _, long[] versions)) {
+                commits.recordValue(System.nanoTime() - began);
+                if (versions[0] % VERSIONS_PER_FLUSH == 0) {
+                  var _ =
+                      engine.swapCheckpoint(
+                          head.id(),
+                          NO_CHECKPOINT,
+                          versions[0],
+                          NO_CHECKPOINT,
+                          Long.MAX_VALUE,
+                          deadline());
+                }
+              }
+            });
   }
 }
