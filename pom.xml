@@ -188,11 +188,17 @@
 
   <profiles>
     <profile>
-      <!-- The pg_* pack for real Spark, and the check of engine B against it. -->
+      <!-- Real Spark as engine B, and its tests. -->
       <id>spark</id>
       <modules>
         <module>spark-pack</module>
       </modules>
+      <properties>
+        <spark.test.options>-Xmx3g -Xss16m --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow
+          --add-opens=java.base/java.lang=ALL-UNNAMED --add-opens=java.base/java.nio=ALL-UNNAMED
+          --add-opens=java.base/sun.nio.ch=ALL-UNNAMED --add-opens=java.base/java.lang.invoke=ALL-UNNAMED
+          --add-opens=java.base/sun.util.calendar=ALL-UNNAMED</spark.test.options>
+      </properties>
     </profile>
     <profile>
       <!-- Error Prone on all code; NullAway on the source alone. -->

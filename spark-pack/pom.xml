@@ -7,7 +7,7 @@
     <version>0.1.0-SNAPSHOT</version>
   </parent>
   <artifactId>spark-pack</artifactId>
-  <description>The pg_* pack for real Spark, built only with -Pspark</description>
+  <description>Real Spark as engine B, and the pg_* pack for it, built only with -Pspark</description>
   <dependencyManagement>
     <dependencies>
       <!-- The Hadoop that Spark 4.1 comes with does not start on Java 25. -->
@@ -32,14 +32,21 @@
   <dependencies>
     <dependency>
       <groupId>turntable</groupId>
-      <artifactId>kernel</artifactId>
+      <artifactId>engine</artifactId>
       <version>${project.version}</version>
+      <scope>provided</scope>
     </dependency>
     <dependency>
       <groupId>org.apache.spark</groupId>
       <artifactId>spark-sql_2.13</artifactId>
       <version>4.1.2</version>
-      <scope>provided</scope>
+      <exclusions>
+        <!-- Spark logs to the node's log. -->
+        <exclusion>
+          <groupId>org.apache.logging.log4j</groupId>
+          <artifactId>log4j-slf4j2-impl</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
     <dependency>
       <groupId>turntable</groupId>
@@ -54,21 +61,37 @@
       <type>test-jar</type>
       <scope>test</scope>
     </dependency>
-    <dependency>
-      <groupId>turntable</groupId>
-      <artifactId>dialect-b</artifactId>
-      <version>${project.version}</version>
-      <scope>test</scope>
-    </dependency>
-  </dependencies>
+    </dependencies>
   <build>
     <plugins>
+      <!-- target/engines/spark is the folder that a node loads. -->
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <version>3.5.1</version>
+        <configuration>
+          <outputDirectory>${project.build.directory}/engines/spark</outputDirectory>
+        </configuration>
+      </plugin>
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <executions>
+          <execution>
+            <phase>package</phase>
+            <goals>
+              <goal>copy-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeScope>runtime</includeScope>
+              <excludeGroupIds>turntable,org.slf4j</excludeGroupIds>
+              <outputDirectory>${project.build.directory}/engines/spark</outputDirectory>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <argLine>-Xmx3g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow
-            --add-opens=java.base/java.nio=ALL-UNNAMED --add-opens=java.base/sun.nio.ch=ALL-UNNAMED
-            --add-opens=java.base/java.lang.invoke=ALL-UNNAMED --add-opens=java.base/sun.util.calendar=ALL-UNNAMED</argLine>
+          <argLine>${spark.test.options}</argLine>
         </configuration>
       </plugin>
     </plugins>

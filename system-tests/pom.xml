@@ -40,6 +40,38 @@
   </dependencies>
   <profiles>
     <profile>
+      <!-- Real Spark, which a node loads from the folder that spark-pack's package phase fills. -->
+      <id>spark</id>
+      <dependencies>
+        <dependency>
+          <groupId>turntable</groupId>
+          <artifactId>spark-pack</artifactId>
+          <version>${project.version}</version>
+          <type>pom</type>
+          <scope>test</scope>
+          <exclusions>
+            <exclusion>
+              <groupId>*</groupId>
+              <artifactId>*</artifactId>
+            </exclusion>
+          </exclusions>
+        </dependency>
+      </dependencies>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <argLine>${spark.test.options}</argLine>
+              <systemPropertyVariables>
+                <turntable.engines>${project.basedir}/../spark-pack/target/engines</turntable.engines>
+              </systemPropertyVariables>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+    <profile>
       <!-- The scripts are a 110 MB download, so only a run that asks for them gets them. -->
       <id>sqllogictest</id>
       <activation>

@@ -34,10 +34,12 @@ final class DemoCommand implements Callable<Integer> {
 
   @Mixin private LocalSize size = new LocalSize();
 
+  @Mixin private EngineOption engineB = new EngineOption();
+
   @Override
   public Integer call() throws IOException, SQLException {
     ClusterDirectory directory = new ClusterDirectory(Files.createTempDirectory("turntable-demo"));
-    directory.create(size.describe(FreePorts.block()));
+    directory.create(engineB.applyTo(size.describe(FreePorts.block())));
     LocalCluster cluster = new LocalCluster(directory);
     AtomicBoolean passed = new AtomicBoolean();
     AtExit.run(() -> {

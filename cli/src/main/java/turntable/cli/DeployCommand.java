@@ -6,6 +6,7 @@ import java.security.GeneralSecurityException;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import turntable.cli.cluster.ClusterDirectory;
@@ -26,10 +27,14 @@ final class DeployCommand implements Callable<Integer> {
       description = "Where to write. It keeps the cluster's secrets for later runs.")
   private Path out = Path.of("");
 
+  @Mixin private EngineOption engineB = new EngineOption();
+
   @Override
   public Integer call() throws IOException, GeneralSecurityException {
     Set<String> machines =
-        new Deployment(ClusterDirectory.readDescription(description), new ClusterDirectory(out))
+        new Deployment(
+                engineB.applyTo(ClusterDirectory.readDescription(description)),
+                new ClusterDirectory(out))
             .write();
     System.out.printf(
         "Wrote %d machines' directories in %s, and %s.%n",

@@ -42,14 +42,17 @@ final class UpCommand implements Callable<Integer> {
 
   @Mixin private LocalSize size = new LocalSize();
 
+  @Mixin private EngineOption engineB = new EngineOption();
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     ClusterDirectory directory = where.directory();
     if (!directory.exists()) {
       directory.create(
-          description == null
-              ? size.describe(port == null ? DEFAULT_PORT : port)
-              : ClusterDirectory.readDescription(description));
+          engineB.applyTo(
+              description == null
+                  ? size.describe(port == null ? DEFAULT_PORT : port)
+                  : ClusterDirectory.readDescription(description)));
     }
     LocalCluster cluster = where.cluster();
     int actual = cluster.description().endpointPort();
@@ -60,6 +63,12 @@ final class UpCommand implements Callable<Integer> {
               + " uses port "
               + actual
               + "; its nodes know each other by address, so leave --port out or give that one");
+    }
+    if (!engineB.applyTo(cluster.description()).equals(cluster.description())) {
+      throw new IllegalArgumentException(
+          "the cluster in "
+              + directory.root()
+              + " has another engine B; to change it, see docs/spark.md");
     }
     if (!detach) {
       AtExit.run(cluster::down);

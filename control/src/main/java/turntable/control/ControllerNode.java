@@ -18,6 +18,7 @@ import turntable.controlapi.ControlProtocol.*;
 import turntable.controlapi.Quarantine;
 import turntable.controlapi.RecordWriter;
 import turntable.controlapi.TablePattern;
+import turntable.net.Deadline;
 import turntable.net.RpcException;
 import turntable.net.Transport;
 import turntable.sql.SqlException;
@@ -112,7 +113,7 @@ public final class ControllerNode implements AutoCloseable {
                   proxies.get(Math.floorMod(shape.key(), proxies.size())).address(),
                   ControlProtocol.CHECK,
                   shape,
-                  EntryCache.deadline()));
+                  Deadline.after(Survey.LONGEST_CHECK)));
         });
   }
 

@@ -1,5 +1,6 @@
 package turntable.control;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,6 +18,9 @@ import turntable.controlapi.KnownShape.Verdict;
  */
 record Survey(long shapes, List<Obstacle> obstacles, List<long[]> usedTogether) {
   private static final int CHECKS_AT_ONCE = 4;
+
+  /** Real Spark takes seconds over one shape, and longer on a busy machine. */
+  static final Duration LONGEST_CHECK = Duration.ofMinutes(1);
 
   static final Survey EMPTY = new Survey(0, List.of(), List.of());
 

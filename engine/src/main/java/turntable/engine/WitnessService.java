@@ -12,6 +12,7 @@ import turntable.engineapi.witness.Answer;
 import turntable.engineapi.witness.Trial;
 import turntable.net.Transport;
 import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 import turntable.sql.plan.Rewritten;
 
 /** Engine B's part in drift checks. */
@@ -22,22 +23,27 @@ final class WitnessService {
     long version = engine.version();
     transport.serve(Trial.BUILD, _ -> CompletableFuture.completedFuture(version));
     transport.serveBlocking(
-        Trial.RUN,
-        request -> new Trial.Answers(answers(engine, request.statement(), request.trial())));
+        Trial.RUN, request -> answers(engine, request.statement(), request.trial()));
   }
 
-  private static List<Answer> answers(QueryEngine engine, Rewritten statement, Trial trial) {
+  private static Trial.Answers answers(QueryEngine engine, Rewritten statement, Trial trial) {
     try {
       Compiled compiled =
           engine.compile(PlanHash.of(statement), new StatementText.Spark(statement));
-      return Trial.queries(compiled.program()).stream()
-          .flatMap(
-              query -> trial.run(query, query.types(), compiled.sources(), ZoneOffset.UTC).stream())
-          .toList();
+      return new Trial.Answers(
+          Trial.queries(compiled.program()).stream()
+              .flatMap(query ->
+                  trial.run(query, query.types(), compiled.sources(), ZoneOffset.UTC).stream())
+              .toList(),
+          null);
     } catch (SqlException e) {
-      return Collections.nCopies(
-          Trial.queries(statement.program()).size() * trial.rounds().size(),
-          Answer.failed(e.state()));
+      return e.state() == SqlState.BEYOND_ENGINE
+          ? new Trial.Answers(List.of(), e.getMessage())
+          : new Trial.Answers(
+              Collections.nCopies(
+                  Trial.queries(statement.program()).size() * trial.rounds().size(),
+                  Answer.failed(e.state())),
+              null);
     }
   }
 }

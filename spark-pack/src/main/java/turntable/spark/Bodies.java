@@ -3,8 +3,6 @@ package turntable.spark;
 import static java.util.Objects.requireNonNull;
 
 import java.io.Serializable;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -17,6 +15,8 @@ import turntable.kernel.MemorySource;
 import turntable.kernel.Planner;
 import turntable.kernel.Resources;
 import turntable.kernel.vector.Batches;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 import turntable.sql.function.AggregateFunction;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.function.TableFunction;
@@ -35,12 +35,13 @@ import turntable.sql.type.Environment;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Types;
 
-/** What the pack's functions compute, for a statement that began at {@code statementTime}. */
-record Bodies(long transactionTime, long statementTime) implements Environment, Serializable {
-  @Override
-  public ZoneId timeZone() {
-    return ZoneOffset.UTC;
-  }
+/** What the pack's functions compute. */
+record Bodies(SparkPack.Surroundings statement) implements Serializable {
+  /**
+   * A set-returning function's rows are one array in Spark's memory, so more would put the node at
+   * risk.
+   */
+  private static final int MAX_SET_ROWS = 2_000_000;
 
   Function<List<Constant>, @Nullable Object> call(Signature signature) {
     ScalarFunction function = signature.scalar();
@@ -48,13 +49,15 @@ record Bodies(long transactionTime, long statementTime) implements Environment, 
         function.strict() && arguments.stream().anyMatch(argument -> argument.value() == null)
             ? null
             : toSpark(
-                function.body().apply(values(arguments), new FixedZone(this, signature.zone())),
+                function
+                    .body()
+                    .apply(values(arguments), new FixedZone(statement, signature.zone())),
                 function.result());
   }
 
   @Nullable Object parse(SqlType type, Constant text) {
     return text.value() instanceof String known
-        ? toSpark(Types.codec(type).fromText(known, this), type)
+        ? toSpark(Types.codec(type).fromText(known, statement), type)
         : null;
   }
 
@@ -71,7 +74,7 @@ record Bodies(long transactionTime, long statementTime) implements Environment, 
   private @Nullable Object evaluate(Expr expr) {
     return run(
             new Plan.Values(List.of(List.of(expr)), List.of(new Column(0, "value", expr.type()))),
-            this)
+            statement)
         .getFirst()[0];
   }
 
@@ -80,9 +83,10 @@ record Bodies(long transactionTime, long statementTime) implements Environment, 
     List<Object> rows = new ArrayList<>();
     function
         .body()
-        .rows(values(arguments), new FixedZone(this, signature.zone()))
+        .rows(values(arguments), new FixedZone(statement, signature.zone()))
         .forEachRemaining(row ->
-            rows.add(
+            addWithinLimit(
+                rows,
                 new GenericInternalRow(
                     IntStream.range(0, row.length + (numbered ? 1 : 0))
                         .mapToObj(i ->
@@ -93,12 +97,21 @@ record Bodies(long transactionTime, long statementTime) implements Environment, 
     return new GenericArrayData(rows.toArray());
   }
 
+  private static void addWithinLimit(List<Object> rows, Object row) {
+    if (rows.size() == MAX_SET_ROWS) {
+      throw new SqlException(
+          SqlState.BEYOND_ENGINE,
+          "Spark cannot hold more than " + MAX_SET_ROWS + " rows of one function call");
+    }
+    rows.add(row);
+  }
+
   /** Each row holds the arguments, then the sort keys. */
   @Nullable Object aggregate(Signature signature, String directions, List<List<Constant>> rows) {
     AggregateFunction function = signature.aggregate();
     if (rows.isEmpty()) {
       return toSpark(
-          function.accumulator().get().result(new FixedZone(this, signature.zone())),
+          function.accumulator().get().result(new FixedZone(statement, signature.zone())),
           function.result());
     }
     int count = function.parameters().size();
@@ -116,7 +129,7 @@ record Bodies(long transactionTime, long statementTime) implements Environment, 
     return toSpark(
         run(
                 new Plan.Aggregate(input, List.of(), List.of(), List.of(call), null),
-                new FixedZone(this, signature.zone()))
+                new FixedZone(statement, signature.zone()))
             .getFirst()[0],
         function.result());
   }
@@ -151,7 +164,7 @@ record Bodies(long transactionTime, long statementTime) implements Environment, 
     for (@Nullable Object[] row :
         run(
             new Plan.Window(input, List.of(), call.order(), List.of(call.function())),
-            aggregate == null ? this : new FixedZone(this, aggregate.zone()))) {
+            aggregate == null ? statement : new FixedZone(statement, aggregate.zone()))) {
       results[((Long) requireNonNull(row[width])).intValue()] = toSpark(row[width + 1], type);
     }
     return new GenericArrayData(results);

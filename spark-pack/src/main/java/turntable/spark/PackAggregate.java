@@ -1,152 +1,57 @@
 package turntable.spark;
 
-import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
-import org.apache.commons.lang3.SerializationUtils;
 import org.apache.spark.sql.catalyst.InternalRow;
-import org.apache.spark.sql.catalyst.expressions.Expression;
-import org.apache.spark.sql.catalyst.expressions.aggregate.ImperativeAggregate;
-import org.apache.spark.sql.catalyst.expressions.aggregate.TypedImperativeAggregate;
+import org.apache.spark.sql.connector.catalog.functions.AggregateFunction;
 import org.apache.spark.sql.types.DataType;
 import org.jspecify.annotations.Nullable;
-import scala.collection.immutable.IndexedSeq;
-import scala.collection.immutable.Seq;
 import turntable.sql.plan.Expr;
 
 /** An aggregate call of the pack. It gathers a group's rows, since our states cannot be merged. */
-public final class PackAggregate extends TypedImperativeAggregate<List<@Nullable Object[]>>
-    implements Serializable {
-  private final Routine<List<List<Expr.Constant>>> routine;
-  private final Seq<Expression> children;
-  private final int bufferOffset;
-  private final int inputOffset;
-
-  /** Public because Spark copies a node by calling its constructor with its product's elements. */
-  public PackAggregate(
-      Routine<List<List<Expr.Constant>>> routine,
-      Seq<Expression> children,
-      int bufferOffset,
-      int inputOffset) {
-    this.routine = routine;
-    this.children = children;
-    this.bufferOffset = bufferOffset;
-    this.inputOffset = inputOffset;
+record PackAggregate(Routine<List<List<Expr.Constant>>> routine, List<DataType> operands)
+    implements AggregateFunction<ArrayList<InternalRow>, @Nullable Object> {
+  @Override
+  public String name() {
+    return routine.description();
   }
 
   @Override
-  public List<@Nullable Object[]> createAggregationBuffer() {
+  public DataType[] inputTypes() {
+    return operands.toArray(DataType[]::new);
+  }
+
+  @Override
+  public DataType resultType() {
+    return routine.type();
+  }
+
+  @Override
+  public ArrayList<InternalRow> newAggregationState() {
     return new ArrayList<>();
   }
 
   @Override
-  public List<@Nullable Object[]> update(List<@Nullable Object[]> rows, InternalRow row) {
-    rows.add(
-        IntStream.range(0, children.size())
-            .mapToObj(i -> InternalRow.copyValue(children.apply(i).eval(row)))
-            .toArray());
+  public ArrayList<InternalRow> update(ArrayList<InternalRow> rows, InternalRow row) {
+    rows.add(row.copy());
     return rows;
   }
 
   @Override
-  public List<@Nullable Object[]> merge(
-      List<@Nullable Object[]> rows, List<@Nullable Object[]> more) {
+  public ArrayList<InternalRow> merge(ArrayList<InternalRow> rows, ArrayList<InternalRow> more) {
     rows.addAll(more);
     return rows;
   }
 
   @Override
-  public @Nullable Object eval(List<@Nullable Object[]> rows) {
-    return routine
-        .start()
-        .body()
-        .apply(
-            rows.stream()
-                .map(row ->
-                    IntStream.range(0, row.length)
-                        .mapToObj(i -> SparkValues.constant(row[i], children.apply(i).dataType()))
-                        .toList())
-                .toList());
+  public @Nullable Object produceResult(ArrayList<InternalRow> rows) {
+    return routine.start().body().apply(rows.stream().map(this::constants).toList());
   }
 
-  @Override
-  public byte[] serialize(List<@Nullable Object[]> rows) {
-    return SerializationUtils.serialize(new ArrayList<>(rows));
-  }
-
-  @Override
-  public List<@Nullable Object[]> deserialize(byte[] bytes) {
-    return SerializationUtils.deserialize(bytes);
-  }
-
-  @Override
-  public int mutableAggBufferOffset() {
-    return bufferOffset;
-  }
-
-  @Override
-  public int inputAggBufferOffset() {
-    return inputOffset;
-  }
-
-  @Override
-  public ImperativeAggregate withNewMutableAggBufferOffset(int offset) {
-    return new PackAggregate(routine, children, offset, inputOffset);
-  }
-
-  @Override
-  public ImperativeAggregate withNewInputAggBufferOffset(int offset) {
-    return new PackAggregate(routine, children, bufferOffset, offset);
-  }
-
-  @Override
-  public boolean nullable() {
-    return true;
-  }
-
-  @Override
-  public DataType dataType() {
-    return routine.type();
-  }
-
-  @Override
-  public Seq<Expression> children() {
-    return children;
-  }
-
-  @Override
-  public Expression withNewChildrenInternal(IndexedSeq<Expression> others) {
-    return new PackAggregate(routine, others, bufferOffset, inputOffset);
-  }
-
-  @Override
-  public Object productElement(int index) {
-    return List.of(routine, children, bufferOffset, inputOffset).get(index);
-  }
-
-  @Override
-  public int productArity() {
-    return 4;
-  }
-
-  @Override
-  public boolean canEqual(Object other) {
-    return other instanceof PackAggregate;
-  }
-
-  @Override
-  public boolean equals(@Nullable Object other) {
-    return other instanceof PackAggregate call
-        && routine.equals(call.routine)
-        && children.equals(call.children)
-        && bufferOffset == call.bufferOffset
-        && inputOffset == call.inputOffset;
-  }
-
-  @Override
-  public int hashCode() {
-    return Objects.hash(routine, children);
+  private List<Expr.Constant> constants(InternalRow row) {
+    return IntStream.range(0, operands.size())
+        .mapToObj(i -> SparkValues.constant(row.get(i, operands.get(i)), operands.get(i)))
+        .toList();
   }
 }

@@ -1,9 +1,15 @@
 package turntable.spark;
 
+import static turntable.spark.SparkValues.seq;
+
+import java.io.Serializable;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.expressions.Ascending$;
 import org.apache.spark.sql.catalyst.expressions.Collate;
@@ -23,6 +29,7 @@ import org.apache.spark.sql.catalyst.expressions.UnboundedPreceding$;
 import org.apache.spark.sql.catalyst.expressions.UnspecifiedFrame$;
 import org.apache.spark.sql.catalyst.expressions.WindowExpression;
 import org.apache.spark.sql.catalyst.expressions.WindowSpecDefinition;
+import org.apache.spark.sql.catalyst.expressions.aggregate.V2Aggregator;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
@@ -62,6 +69,20 @@ public final class SparkPack {
           Map.entry("pg_ordered_agg", 2),
           Map.entry("pg_window", 2));
 
+  /**
+   * What the pack's functions may ask of their statement. It travels with them to Spark's
+   * executors.
+   */
+  public interface Surroundings extends Environment, Serializable {
+    @Override
+    default ZoneId timeZone() {
+      return ZoneOffset.UTC;
+    }
+  }
+
+  /** Surroundings without sequences. */
+  public record Clock(long transactionTime, long statementTime) implements Surroundings {}
+
   private final String name;
   private final List<String> literals;
   private final List<Expression> operands;
@@ -77,8 +98,8 @@ public final class SparkPack {
     operands = arguments.subList(literalCount, arguments.size());
   }
 
-  /** The clock is read whenever a query is analysed. */
-  public static void install(SparkSession session, Environment clock) {
+  /** {@code statement} is asked whenever a query is analysed. */
+  public static void install(SparkSession session, Supplier<Surroundings> statement) {
     FUNCTIONS.forEach((name, literalCount) ->
         session
             .sessionState()
@@ -90,7 +111,7 @@ public final class SparkPack {
                             name,
                             CollectionConverters.asJava(arguments),
                             literalCount,
-                            new Bodies(clock.transactionTime(), clock.statementTime()))
+                            new Bodies(statement.get()))
                         .build(),
                 "java_udf"));
   }
@@ -153,7 +174,7 @@ public final class SparkPack {
     WindowShape shape = WindowShape.parse(shapeText);
     boolean aggregates = shape.kind() == WindowCall.Kind.AGGREGATE;
     String type = aggregates ? TypeLabel.of(Signature.parse(function).result()) : function;
-    PackAggregate results =
+    V2Aggregator<?, ?> results =
         aggregate(
             DataTypes.createArrayType(carrier(TypeLabel.parse(type))),
             () ->
@@ -210,16 +231,17 @@ public final class SparkPack {
         : call;
   }
 
-  private PackAggregate aggregate(DataType type, Routine.Start<List<List<Constant>>> start) {
-    return new PackAggregate(
-        new Routine<>(name + literals, type, true, start), seq(operands), 0, 0);
+  private V2Aggregator<?, ?> aggregate(DataType type, Routine.Start<List<List<Constant>>> start) {
+    return new V2Aggregator<>(
+        new PackAggregate(
+            new Routine<>(name + literals, type, true, start),
+            operands.stream().map(Expression::dataType).toList()),
+        seq(operands),
+        0,
+        0);
   }
 
   private static DataType carrier(SqlType type) {
     return SparkValues.dataType(SparkType.computed(type));
-  }
-
-  static <T> Seq<T> seq(List<T> items) {
-    return CollectionConverters.asScala(items).toList();
   }
 }

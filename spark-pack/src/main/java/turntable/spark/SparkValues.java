@@ -17,14 +17,17 @@ import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.unsafe.types.UTF8String;
 import org.jspecify.annotations.Nullable;
+import scala.collection.immutable.Seq;
+import scala.jdk.javaapi.CollectionConverters;
 import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 import turntable.sql.pack.SparkType;
 import turntable.sql.pack.SparkType.Simple;
 import turntable.sql.plan.Expr;
 import turntable.sql.type.SqlType;
 
 /** Converts between our values and the ones inside Spark's rows. */
-final class SparkValues {
+public final class SparkValues {
   private static final DataType PACKED = StringType$.MODULE$.apply("UTF8_LCASE");
 
   private static final Map<DataType, SqlType> SIMPLE_TYPES =
@@ -33,7 +36,11 @@ final class SparkValues {
 
   private SparkValues() {}
 
-  static DataType dataType(SparkType type) {
+  public static <T> Seq<T> seq(List<T> items) {
+    return CollectionConverters.asScala(items).toList();
+  }
+
+  public static DataType dataType(SparkType type) {
     return switch (type) {
       case SparkType.Packed _ -> PACKED;
       case SparkType.Decimal(int precision, int scale) ->
@@ -43,7 +50,7 @@ final class SparkValues {
     };
   }
 
-  static StructType struct(IntFunction<String> names, List<SparkType> types) {
+  public static StructType struct(IntFunction<String> names, List<SparkType> types) {
     return new StructType(
         IntStream.range(0, types.size())
             .mapToObj(
@@ -51,7 +58,7 @@ final class SparkValues {
             .toArray(StructField[]::new));
   }
 
-  static @Nullable Object toSpark(@Nullable Object value, SparkType type) {
+  public static @Nullable Object toSpark(@Nullable Object value, SparkType type) {
     if (value == null) {
       return null;
     }
@@ -59,7 +66,8 @@ final class SparkValues {
       case SparkType.Packed(var own) -> UTF8String.fromString(Packer.pack(value, own));
       case SparkType.Decimal(int precision, int scale) -> {
         if (!(value instanceof BigDecimal number)) {
-          throw SqlException.unsupported("NaN in a numeric(p,s) column on Spark");
+          throw new SqlException(
+              SqlState.BEYOND_ENGINE, "Spark cannot hold NaN in a numeric(p,s) column");
         }
         yield Decimal.apply(number, precision, scale);
       }
@@ -72,7 +80,7 @@ final class SparkValues {
     };
   }
 
-  static @Nullable Object fromSpark(@Nullable Object value, DataType type) {
+  public static @Nullable Object fromSpark(@Nullable Object value, DataType type) {
     return switch (value) {
       case null -> null;
       case UTF8String text ->

@@ -9,44 +9,42 @@ import java.time.ZoneId;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.spark.sql.classic.SparkSession;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import turntable.dialectb.DialectB;
+import turntable.engine.run.PlannedQuery;
+import turntable.engineapi.PlanHash;
+import turntable.engineapi.StatementText;
+import turntable.kernel.MemorySource;
+import turntable.kernel.vector.Batches;
 import turntable.rewrite.Case;
 import turntable.rewrite.RandomQueries;
 import turntable.rewrite.Warehouse;
+import turntable.spark.engine.SparkEngine;
 import turntable.sql.plan.BoundStatement;
+import turntable.sql.plan.Expr;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Plans;
+import turntable.sql.plan.Program;
 import turntable.sql.plan.Rewritten;
 
 /** Real Spark, given the rewritten text and the pack, answers as the stand-in and engine A do. */
 class RealSparkTest {
-  private static SparkSession session;
-  private static SparkQueries spark;
+  private static SparkEngine spark;
 
   @BeforeAll
-  static void start() {
-    session =
-        SparkSession.builder()
-            .master("local[1]")
-            .config("spark.driver.bindAddress", "127.0.0.1")
-            .config("spark.driver.host", "127.0.0.1")
-            .config("spark.ui.enabled", false)
-            .config("spark.log.level", "OFF")
-            .config("spark.sql.shuffle.partitions", 2)
-            .config("spark.sql.adaptive.enabled", false)
-            .config("spark.sql.warehouse.dir", "target/warehouse")
-            .getOrCreate();
-    spark = new SparkQueries(session, Warehouse.CLOCK);
+  static void start(@TempDir Path scratch) {
+    spark = new SparkEngine(scratch);
   }
 
   @AfterAll
   static void stop() {
-    session.stop();
+    spark.close();
   }
 
   /** {@code -Dfixture} and {@code -Dcases} name other files to run. */
@@ -89,25 +87,48 @@ class RealSparkTest {
   void sparksOwnMeaning(String text) {
     Warehouse warehouse = Warehouse.standard();
     BoundStatement table = warehouse.bind("SELECT FROM payments");
-    spark.load(0, table.sources().getFirst(), warehouse.rows(table, 0));
-
-    assertThat(
-            warehouse.run(
-                DialectB.compileQuery(text, table.sources()), table, List.of(), Warehouse.CLOCK))
-        .containsExactlyElementsOf(spark.run(text, List.of()));
+    Plan plan = DialectB.compileQuery(text, table.sources());
+    Rewritten rewritten =
+        new Rewritten(
+            new Program.Read<>(text),
+            table.sources(),
+            List.of(),
+            List.of(Plans.types(plan.output())),
+            List.of());
+    assertThat(warehouse.run(plan, table, List.of(), Warehouse.CLOCK))
+        .containsExactlyElementsOf(onSpark(warehouse, table, rewritten, 0, List.of()));
   }
 
   private static void check(Warehouse warehouse, String sql, ZoneId zone) {
     Case test = new Case(warehouse, sql, zone);
     Rewritten rewritten = test.rewritten();
-    for (int slot = 0; slot < rewritten.sources().size(); slot++) {
-      spark.load(slot, rewritten.sources().get(slot), warehouse.rows(test.statement(), slot));
-    }
-    List<String> texts = rewritten.program().queries();
     assertThat(
-            test.answer(i -> spark.run(texts.get(i), test.parameters()), rewritten.outputs()::get))
-        .as("%s in %s\n%s", sql, zone, texts)
+            test.answer(
+                i -> onSpark(warehouse, test.statement(), rewritten, i, test.parameters()),
+                rewritten.outputs()::get))
+        .as("%s in %s\n%s", sql, zone, rewritten.program().queries())
         .isEqualTo(test.onB())
         .isEqualTo(test.onA());
+  }
+
+  private static List<Object[]> onSpark(
+      Warehouse warehouse,
+      BoundStatement statement,
+      Rewritten rewritten,
+      int query,
+      List<Expr.Constant> parameters) {
+    PlannedQuery planned =
+        spark
+            .compile(PlanHash.of(rewritten), new StatementText.Spark(rewritten))
+            .program()
+            .queries()
+            .get(query);
+    return Batches.rows(
+        planned.open(
+            slot ->
+                MemorySource.ofRows(
+                    statement.sources().get(slot).types(), warehouse.rows(statement, slot)),
+            parameters.stream().map(Expr.Constant::value).toList(),
+            Warehouse.CLOCK));
   }
 }

@@ -8,7 +8,7 @@ import java.util.Map;
 /** An error meant for the client. It has no stack trace, because bad input is routine. */
 public final class SqlException extends RuntimeException {
   private final SqlState state;
-  private final transient Map<Character, String> fields;
+  private final Map<Character, String> fields;
 
   public SqlException(SqlState state, String message) {
     this(state, message, Map.of());

@@ -8,6 +8,8 @@ public enum SqlState {
   TRANSACTION_RESOLUTION_UNKNOWN("08007"),
   PROTOCOL_VIOLATION("08P01"),
   FEATURE_NOT_SUPPORTED("0A000"),
+  /** Valid text that this engine cannot run. Clients see it only if no other engine may. */
+  BEYOND_ENGINE("0A000"),
   INVALID_GRANT_OPERATION("0LP01"),
   CARDINALITY_VIOLATION("21000"),
   DATA_EXCEPTION("22000"),

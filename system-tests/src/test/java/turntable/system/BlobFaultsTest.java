@@ -43,7 +43,16 @@ class BlobFaultsTest {
           old.nodes().stream().flatMap(node -> Stream.of(node.port(), node.sqlPort())).toList();
       NodeDescription spare =
           new NodeDescription(
-              "blob-4", "blob", "127.0.0.1", Collections.max(taken) + 1, null, null, 0, null, 256);
+              "blob-4",
+              "blob",
+              "127.0.0.1",
+              Collections.max(taken) + 1,
+              null,
+              null,
+              0,
+              null,
+              256,
+              null);
       directory.describe(
           new ClusterDescription(
               old.format(),

@@ -30,12 +30,20 @@ public final class EmbeddedCluster implements Server {
    * each named node and the network.
    */
   public EmbeddedCluster(Path root, BiFunction<String, Transport, Transport> wrapper) {
+    this(root, wrapper, System.getProperty("turntable.engineB"));
+  }
+
+  /** With an installed engine as engine B, on one node, as each would start a Spark of its own. */
+  public EmbeddedCluster(
+      Path root, BiFunction<String, Transport, Transport> wrapper, @Nullable String engineB) {
     this.directory = new ClusterDirectory(root);
     unchecked(() -> {
       if (!directory.exists()) {
         directory.create(
-            CommandLine.populateCommand(new LocalSize(), "--memory", "3000")
-                .describe(FreePorts.block()));
+            CommandLine.populateCommand(
+                    new LocalSize(), "--memory", "3000", "--engines-b", engineB == null ? "2" : "1")
+                .describe(FreePorts.block())
+                .withEngineB(engineB));
       }
       return root;
     });

@@ -58,6 +58,22 @@ public record ClusterDescription(
     nodes = List.copyOf(nodes);
   }
 
+  /**
+   * The same cluster with an installed engine, such as spark, as engine B. Null changes nothing.
+   */
+  public ClusterDescription withEngineB(@Nullable String engine) {
+    return engine == null
+        ? this
+        : new ClusterDescription(
+            format,
+            database,
+            administrator,
+            endpointHost,
+            endpointPort,
+            consolePort,
+            nodes.stream().map(node -> node.withEngineB(engine)).toList());
+  }
+
   public List<NodeDescription> withRole(Member.Role role) {
     return nodes.stream().filter(node -> node.memberRole() == role).toList();
   }

@@ -91,7 +91,8 @@ public final class LocalSize {
                 null,
                 Math.max(
                     group.role() == Role.CATALOG ? CatalogNode.LEAST_HEAP_MB : LEAST_MB,
-                    (int) (mbPerWeight * group.memoryWeight()))));
+                    (int) (mbPerWeight * group.memoryWeight())),
+                null));
       }
     }
     return new ClusterDescription(

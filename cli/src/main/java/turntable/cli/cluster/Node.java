@@ -200,7 +200,10 @@ public final class Node implements AutoCloseable {
     }
   }
 
-  private QueryEngine queryEngine(Path scratch) {
+  private QueryEngine queryEngine(Path scratch) throws IOException {
+    if (self.engine() != null) {
+      return InstalledEngines.start(self.engine(), scratch);
+    }
     Resources resources = Resources.ofMachine(scratch);
     return self.memberRole() == Member.Role.ENGINE_A
         ? new StandInA(resources)

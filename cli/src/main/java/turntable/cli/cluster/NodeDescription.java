@@ -14,6 +14,8 @@ import turntable.net.Address;
  * @param sqlPort for a proxy, the port that reaches it alone
  * @param httpPort where it serves /health and /metrics, if anywhere
  * @param memoryMb the most heap that it may use; caches take a part of it
+ * @param engine for an engine-b node, the installed engine that it runs in place of the built-in
+ *     one
  */
 public record NodeDescription(
     String name,
@@ -24,8 +26,12 @@ public record NodeDescription(
     @Nullable String zone,
     int sqlPort,
     @Nullable Integer httpPort,
-    int memoryMb) {
+    int memoryMb,
+    @Nullable String engine) {
   private static final int LEAST_MEMORY_MB = 128;
+
+  /** Spark needs this much beside the node's caches. */
+  static final int LEAST_MB_WITH_ENGINE = 1024;
 
   public NodeDescription {
     if (name == null || !name.matches("[a-z0-9][a-z0-9-]{0,62}")) {
@@ -53,9 +59,31 @@ public record NodeDescription(
       throw new IllegalArgumentException(
           name + ": http_port must be from 1 to 65535, and differ from its other ports");
     }
-    if (memoryMb < LEAST_MEMORY_MB) {
-      throw new IllegalArgumentException(name + ": memory_mb must be at least " + LEAST_MEMORY_MB);
+    if (engine != null && !(role.equals("engine-b") && engine.matches("[a-z0-9-]+"))) {
+      throw new IllegalArgumentException(
+          name + ": engine must be a name such as spark, and only an engine-b node has one");
     }
+    int leastMb = engine == null ? LEAST_MEMORY_MB : LEAST_MB_WITH_ENGINE;
+    if (memoryMb < leastMb) {
+      throw new IllegalArgumentException(name + ": memory_mb must be at least " + leastMb);
+    }
+  }
+
+  /** The same node, running this installed engine if it is one of engine B's. */
+  NodeDescription withEngineB(String installed) {
+    return memberRole() != Member.Role.ENGINE_B
+        ? this
+        : new NodeDescription(
+            name,
+            role,
+            host,
+            port,
+            advertised,
+            zone,
+            sqlPort,
+            httpPort,
+            Math.max(memoryMb, LEAST_MB_WITH_ENGINE),
+            installed);
   }
 
   /** Host names go into file names, certificates and other programs' settings. */

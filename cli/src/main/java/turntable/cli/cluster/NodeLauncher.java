@@ -34,11 +34,25 @@ public final class NodeLauncher {
           "-Dsun.net.httpserver.maxReqTime=10",
           "-Dio.netty.leakDetection.level=disabled");
 
+  /** Spark reaches into the JDK and the layout of arrays, and its tasks recurse over deep plans. */
+  private static final List<String> INSTALLED_ENGINE =
+      List.of(
+          "-XX:-UseCompactObjectHeaders",
+          "-Xss16m",
+          "--sun-misc-unsafe-memory-access=allow",
+          "--add-opens=java.base/java.nio=ALL-UNNAMED",
+          "--add-opens=java.base/sun.nio.ch=ALL-UNNAMED",
+          "--add-opens=java.base/java.lang.invoke=ALL-UNNAMED",
+          "--add-opens=java.base/sun.util.calendar=ALL-UNNAMED");
+
   private NodeLauncher() {}
 
   static List<String> jvmOptions(NodeDescription node, boolean crowded) {
     return Stream.of(
-            List.of("-Xmx" + node.memoryMb() + "m"), crowded ? FRUGAL : SHORT_PAUSES, JVM_OPTIONS)
+            List.of("-Xmx" + node.memoryMb() + "m"),
+            crowded ? FRUGAL : SHORT_PAUSES,
+            JVM_OPTIONS,
+            node.engine() == null ? List.<String>of() : INSTALLED_ENGINE)
         .flatMap(List::stream)
         .toList();
   }

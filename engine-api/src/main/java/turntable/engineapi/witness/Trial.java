@@ -5,6 +5,7 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import turntable.engineapi.Values;
 import turntable.kernel.MemorySource;
 import turntable.kernel.Planner;
@@ -50,8 +51,11 @@ public record Trial(List<Round> rounds, String zone, long time) {
 
   public record Request(Rewritten statement, Trial trial) {}
 
-  /** For each query of the program in turn, each round's answer. */
-  public record Answers(List<Answer> answers) {}
+  /**
+   * For each query of the program in turn, each round's answer. Or else the {@code limit} that
+   * keeps the engine from running the statement at all.
+   */
+  public record Answers(List<Answer> answers, @Nullable String limit) {}
 
   /** A program's queries, in the order of its fields. */
   public static <Q> List<Q> queries(Program<Q> program) {
@@ -79,7 +83,7 @@ public record Trial(List<Round> rounds, String zone, long time) {
       PreparedQuery query = Planner.prepare(plan, sources, _ -> 1, Resources.serial());
       answers.addAll(run(query, Plans.types(plan.output()), sources, engineZone));
     }
-    return new Answers(answers);
+    return new Answers(answers, null);
   }
 
   /** One query's answer in each round. */
@@ -123,6 +127,9 @@ public record Trial(List<Round> rounds, String zone, long time) {
       }
       return Answer.of(rows);
     } catch (SqlException e) {
+      if (e.state() == SqlState.BEYOND_ENGINE) {
+        throw e;
+      }
       return e.state() == SqlState.QUERY_CANCELED ? Answer.STOPPED : Answer.failed(e.state());
     }
   }

@@ -1,5 +1,6 @@
 package turntable.engine.run;
 
+import java.nio.file.Path;
 import turntable.engineapi.PlanHash;
 import turntable.engineapi.StatementText;
 
@@ -9,6 +10,14 @@ import turntable.engineapi.StatementText;
  * See docs/adding-an-engine.md.
  */
 public interface QueryEngine extends AutoCloseable {
+  /** The service that the jars of an engine which is not built in provide. */
+  interface Factory {
+    /**
+     * Returns once the engine can answer promptly. It may keep temporary files in {@code scratch}.
+     */
+    QueryEngine start(Path scratch);
+  }
+
   /**
    * Compiles each query of a statement. The result is cached, and serves all tables of the same
    * column types.

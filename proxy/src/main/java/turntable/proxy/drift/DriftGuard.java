@@ -9,6 +9,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -138,7 +139,7 @@ public final class DriftGuard implements AutoCloseable {
     } catch (SqlException gone) {
       return shape.judged(Verdict.UNCHECKED, 0, gone.getMessage());
     }
-    Optional<String> obstacle = obstacle(watch);
+    Optional<String> obstacle = obstacle(watch, witnesses::ensure);
     return shape.judged(
         obstacle.isPresent() ? Verdict.DRIFTED : watch.known.verdict(),
         watch.known.checkedUnder(),
@@ -146,11 +147,11 @@ public final class DriftGuard implements AutoCloseable {
   }
 
   /** Why the shape is quarantined, after checking it if need be. */
-  private Optional<String> obstacle(Watch watch) {
+  private Optional<String> obstacle(Watch watch, Consumer<Watch> check) {
     Optional<Quarantine.Ban> ban = ban(watch);
     if (ban.isEmpty()
         && (watch.known.verdict() == Verdict.DRIFTED || !watch.judgedUnder(witnesses.builds()))) {
-      witnesses.ensure(watch);
+      check.accept(watch);
       ban = ban(watch);
     }
     return ban.map(DriftGuard::reason);
@@ -196,6 +197,12 @@ public final class DriftGuard implements AutoCloseable {
       }
       return result;
     } catch (SqlException e) {
+      if (e.state() == SqlState.BEYOND_ENGINE) {
+        // It had no effect, and is now a blocker. Only rows that a client streamed cannot be sent
+        // again.
+        witnesses.block(watch, e);
+        throw toB && invocation.supplied() == null ? new StalePlanException() : e;
+      }
       meter.failed(toB ? Engine.B : Engine.A, e);
       // An error is an answer too, and may be one that only engine B gives.
       if (toB && committedSchema && !Meter.isFault(e)) {
@@ -235,12 +242,15 @@ public final class DriftGuard implements AutoCloseable {
       boolean committedSchema) {
     SqlException refusal;
     try {
-      Optional<String> obstacle = obstacle(watch);
+      Optional<String> obstacle = obstacle(watch, witnesses::ensureInTime);
+      if (obstacle.isEmpty() && watch.beyondEngine) {
+        obstacle = watch.engineLimit(witnesses.builds());
+      }
       if (obstacle.isEmpty()
           && committedSchema
           && mustVerify(watch, statement, invocation, point)
           && !shadow.agree(watch, statement, invocation, point, DriftReport.Layer.VERIFY)) {
-        obstacle = obstacle(watch);
+        obstacle = obstacle(watch, witnesses::ensureInTime);
       }
       if (obstacle.isEmpty()) {
         return invocation;

@@ -19,6 +19,7 @@ import turntable.proxy.dispatch.Invocation;
 import turntable.proxy.dispatch.Result;
 import turntable.proxy.dispatch.Statement;
 import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.plan.BoundStatement;
 
@@ -98,7 +99,7 @@ final class Shadow {
       if (Meter.isFault(e)) {
         throw e;
       }
-      return Answer.failed(e.state());
+      return e.state() == SqlState.BEYOND_ENGINE ? Answer.STOPPED : Answer.failed(e.state());
     }
   }
 

@@ -2,6 +2,7 @@ package turntable.proxy.drift;
 
 import java.time.ZoneId;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ final class Watch {
   final Example example;
   volatile KnownShape known;
   volatile List<String> rules = List.of();
+  volatile boolean beyondEngine;
 
   /** When a run was last offered as a sample. */
   volatile long offeredAt = System.nanoTime() - TimeUnit.HOURS.toNanos(1);
@@ -45,6 +47,16 @@ final class Watch {
             KnownShape.Verdict.UNCHECKED,
             0,
             "");
+  }
+
+  /** Why engine B itself, rather than the rewriter, cannot run the shape under these builds. */
+  Optional<String> engineLimit(long builds) {
+    KnownShape shape = known;
+    return beyondEngine
+            && shape.verdict() == KnownShape.Verdict.BLOCKED
+            && shape.checkedUnder() == builds
+        ? Optional.of(shape.reason())
+        : Optional.empty();
   }
 
   boolean judgedUnder(long builds) {

@@ -18,6 +18,7 @@ import turntable.catalog.api.Fleet;
 import turntable.catalog.api.Member;
 import turntable.controlapi.DriftReport;
 import turntable.controlapi.KnownShape.Verdict;
+import turntable.engineapi.Futures;
 import turntable.engineapi.witness.Answer;
 import turntable.engineapi.witness.Builds;
 import turntable.engineapi.witness.Trial;
@@ -28,6 +29,7 @@ import turntable.net.RpcException;
 import turntable.net.Transport;
 import turntable.rewrite.Rewriter;
 import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Rewritten;
@@ -40,6 +42,16 @@ import turntable.sql.plan.Rewritten;
 final class WitnessCheck {
   private static final Duration WAIT_FOR_ONE_NODE = Duration.ofSeconds(2);
 
+  /**
+   * Real Spark takes seconds over one shape. A node gets this long while it still answers other
+   * calls.
+   */
+  private static final Duration LONGEST_CHECK = Duration.ofMinutes(2);
+
+  /** Within the ten seconds that a statement may be kept waiting. */
+  private static final Duration LONGEST_CLIENT_WAIT = Duration.ofSeconds(8);
+
+  private static final Duration PROBE_EVERY = Duration.ofMillis(500);
   private static final Duration FLEET_POLL = Duration.ofMillis(20);
 
   /**
@@ -125,9 +137,33 @@ final class WitnessCheck {
                 : Verdict.DRIFTED;
         shapes.update(watch, shape -> shape.judged(verdict, under, ""));
       }
+    } catch (SqlException e) {
+      if (e.state() != SqlState.BEYOND_ENGINE) {
+        throw e;
+      }
+      block(watch, e);
     } finally {
       watch.checking.unlock();
     }
+  }
+
+  /**
+   * As {@link #ensure}, but throws RpcException once a client has waited long enough. The check
+   * goes on.
+   */
+  void ensureInTime(Watch watch) {
+    CompletableFuture<Void> check =
+        CompletableFuture.runAsync(() -> ensure(watch), Thread::startVirtualThread);
+    if (!Futures.awaitFor(check, LONGEST_CLIENT_WAIT.toNanos())) {
+      throw new RpcException(RpcException.Reason.TIMED_OUT, "the check is still under way");
+    }
+    Transport.await(check);
+  }
+
+  /** Records that engine B, as it is today, cannot run the shape. */
+  void block(Watch watch, SqlException limit) {
+    watch.beyondEngine = true;
+    shapes.update(watch, shape -> shape.judged(Verdict.BLOCKED, builds, limit.getMessage()));
   }
 
   /** The shape in B's dialect, or null once it is recorded as blocked. */
@@ -187,17 +223,29 @@ final class WitnessCheck {
         new RpcException(RpcException.Reason.NOT_SENT, "no engine B node is running");
     for (int attempt = 0; attempt < Math.min(3, nodes.size()); attempt++) {
       try {
-        return Transport.await(
-                transport.call(
-                    nodes.get(Math.floorMod(key + attempt, nodes.size())).address(),
-                    Trial.RUN,
-                    request,
-                    Deadline.after(WAIT_FOR_ONE_NODE)))
-            .answers();
+        return onNode(nodes.get(Math.floorMod(key + attempt, nodes.size())), request);
       } catch (RpcException e) {
         failure = e;
       }
     }
     throw failure;
+  }
+
+  private List<Answer> onNode(Member node, Trial.Request request) {
+    CompletableFuture<Trial.Answers> reply =
+        transport.call(node.address(), Trial.RUN, request, Deadline.after(LONGEST_CHECK));
+    while (!Futures.awaitFor(reply, PROBE_EVERY.toNanos())) {
+      Transport.await(
+          transport.call(
+              node.address(),
+              Trial.BUILD,
+              Method.NOTHING,
+              Deadline.after(WAIT_FOR_ONE_NODE.minus(PROBE_EVERY))));
+    }
+    Trial.Answers answers = Transport.await(reply);
+    if (answers.limit() != null) {
+      throw new SqlException(SqlState.BEYOND_ENGINE, answers.limit());
+    }
+    return answers.answers();
   }
 }

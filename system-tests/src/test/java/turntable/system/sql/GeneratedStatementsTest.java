@@ -5,9 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.LongAdder;
@@ -31,9 +29,6 @@ class GeneratedStatementsTest {
   private static final int MAX_FAILURES = 25;
   private static final int PER_SESSION = 750;
   private static final int SESSIONS_PER_CLUSTER = 40;
-  private static final int MAX_DEPTH = 3;
-  private static final List<String> ZONES =
-      List.of("UTC", "America/New_York", "Asia/Kolkata", "Europe/London");
 
   private final Map<Verdict, LongAdder> counts = new ConcurrentSkipListMap<>();
   private final Set<String> failures = ConcurrentHashMap.newKeySet();
@@ -68,26 +63,19 @@ class GeneratedStatementsTest {
    * must be the same.
    */
   private void check(Grammar grammar, ThreeWays ways, int index) {
-    Random random = new Random(new SplittableRandom(SEED << 32 | index).nextLong());
-    String zone = ZONES.get(random.nextInt(ZONES.size()));
-    ways.apply("SET TIME ZONE '" + zone + "'");
-    boolean single = random.nextInt(4) == 0;
-    Grammar.Node statement =
-        grammar.generate(
-            single ? "single" : "statement",
-            single ? 1 : 1 + random.nextInt(MAX_DEPTH),
-            "a",
-            random);
+    GeneratedStatement generated = GeneratedStatement.in(ways, grammar, SEED, index);
+    Grammar.Node statement = generated.node();
     ThreeWays.Result result = ways.attempt(statement.text());
     Verdict verdict = result.verdict();
     counts.computeIfAbsent(verdict, _ -> new LongAdder()).increment();
     if (verdict != Verdict.SAME
-        && (single
+        && (generated.single()
             || verdict != Verdict.EVALUATION_ORDER
             || (STRICT && !result.postgresFailed()))) {
       Grammar.Node small =
           grammar.shrink(statement, variant -> ways.attempt(variant.text()).isLike(result));
-      String failure = verdict + " in " + zone + ": " + ways.attempt(small.text()).report();
+      String failure =
+          verdict + " in " + generated.zone() + ": " + ways.attempt(small.text()).report();
       System.out.println(failure);
       failures.add(failure);
     }

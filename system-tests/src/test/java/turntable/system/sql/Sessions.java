@@ -28,31 +28,37 @@ final class Sessions {
   static void run(
       List<Task> tasks, int threads, int tasksPerCluster, Path directory, Runnable progress)
       throws Exception {
-    try (Postgres postgres = new Postgres();
-        ExecutorService pool = Executors.newFixedThreadPool(threads)) {
+    try (Postgres postgres = new Postgres()) {
       for (int from = 0; from < tasks.size(); from += tasksPerCluster) {
         try (Server own =
             tasks.size() > tasksPerCluster
                 ? new EmbeddedCluster(Files.createTempDirectory(directory, "cluster"))
                 : null) {
-          Server cluster = own != null ? own : EmbeddedCluster.shared();
-          List<Callable<Task>> calls =
-              tasks.stream()
-                  .skip(from)
-                  .limit(tasksPerCluster)
-                  .<Callable<Task>>map(task ->
-                      () -> {
-                        try (ThreeWays ways = new ThreeWays(postgres, cluster)) {
-                          task.run(ways);
-                        }
-                        return task;
-                      })
-                  .toList();
-          for (Future<Task> done : pool.invokeAll(calls)) {
-            done.get();
-          }
+          run(
+              tasks.subList(from, Math.min(tasks.size(), from + tasksPerCluster)),
+              threads,
+              postgres,
+              own != null ? own : EmbeddedCluster.shared());
         }
         progress.run();
+      }
+    }
+  }
+
+  static void run(List<Task> tasks, int threads, Server postgres, Server cluster) throws Exception {
+    try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
+      List<Callable<Task>> calls =
+          tasks.stream()
+              .<Callable<Task>>map(task ->
+                  () -> {
+                    try (ThreeWays ways = new ThreeWays(postgres, cluster)) {
+                      task.run(ways);
+                    }
+                    return task;
+                  })
+              .toList();
+      for (Future<Task> done : pool.invokeAll(calls)) {
+        done.get();
       }
     }
   }

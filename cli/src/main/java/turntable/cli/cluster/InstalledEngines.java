@@ -1,0 +1,80 @@
+package turntable.cli.cluster;
+
+import java.io.IOException;
+import java.net.URISyntaxException;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.ServiceLoader;
+import java.util.stream.Stream;
+import turntable.engine.run.QueryEngine;
+
+/**
+ * The engines that are not built in. Each is a folder of jars, {@code engines/NAME}, beside the
+ * product's own.
+ */
+public final class InstalledEngines {
+  private InstalledEngines() {}
+
+  /** Fails, and says what to do, if there is no such engine here. */
+  public static Path folder(String name) {
+    Path folder = Path.of(System.getProperty("turntable.engines", besideProduct())).resolve(name);
+    if (!Files.isDirectory(folder)) {
+      throw new IllegalArgumentException(
+          "the engine "
+              + name
+              + " is not installed in "
+              + folder.getParent()
+              + "; in a checkout, giving up or archive the option --engine-b spark builds Spark in");
+    }
+    return folder;
+  }
+
+  private static String besideProduct() {
+    try {
+      return Path.of(
+              InstalledEngines.class.getProtectionDomain().getCodeSource().getLocation().toURI())
+          .resolveSibling("engines")
+          .toString();
+    } catch (URISyntaxException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  static QueryEngine start(String name, Path scratch) throws IOException {
+    List<URL> jars = new ArrayList<>();
+    try (Stream<Path> files = Files.list(folder(name))) {
+      for (Path jar : files.sorted().toList()) {
+        jars.add(jar.toUri().toURL());
+      }
+    }
+    return ServiceLoader.load(QueryEngine.Factory.class, new OwnJarsFirst(jars))
+        .findFirst()
+        .orElseThrow(
+            () -> new IllegalArgumentException("no jar in " + folder(name) + " provides an engine"))
+        .start(scratch);
+  }
+
+  /** Lets an engine bring its own versions of the libraries that the product also uses. */
+  private static final class OwnJarsFirst extends URLClassLoader {
+    static {
+      registerAsParallelCapable();
+    }
+
+    OwnJarsFirst(List<URL> jars) {
+      super(jars.toArray(URL[]::new), ClassLoader.getPlatformClassLoader());
+    }
+
+    @Override
+    protected Class<?> findClass(String name) throws ClassNotFoundException {
+      try {
+        return super.findClass(name);
+      } catch (ClassNotFoundException _) {
+        return InstalledEngines.class.getClassLoader().loadClass(name);
+      }
+    }
+  }
+}

@@ -1,0 +1,182 @@
+package turntable.spark.engine;
+
+import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.IntFunction;
+import org.apache.spark.TaskContext;
+import org.apache.spark.rdd.RDD;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.analysis.NameParameterizedQuery;
+import org.apache.spark.sql.catalyst.analysis.UnresolvedRelation;
+import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.Literal;
+import org.apache.spark.sql.catalyst.plans.logical.Join;
+import org.apache.spark.sql.catalyst.plans.logical.LateralJoin;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.trees.TreeNode;
+import org.apache.spark.sql.classic.SparkSession;
+import org.apache.spark.sql.execution.CommandExecutionMode;
+import org.apache.spark.sql.execution.SQLExecution;
+import org.apache.spark.sql.execution.SparkPlan;
+import org.apache.spark.sql.types.StructField;
+import org.apache.spark.sql.types.StructType;
+import org.jspecify.annotations.Nullable;
+import scala.Function2;
+import scala.jdk.javaapi.CollectionConverters;
+import scala.reflect.ClassTag$;
+import turntable.engine.run.PlannedQuery;
+import turntable.kernel.DataSource;
+import turntable.kernel.vector.BatchStream;
+import turntable.kernel.vector.Batches;
+import turntable.spark.SparkValues;
+import turntable.sql.pack.SparkType;
+import turntable.sql.plan.Source;
+import turntable.sql.type.Environment;
+import turntable.sql.type.SqlType;
+
+/**
+ * One query, parsed once. Spark needs the parameters' values to analyse it, so each run plans it
+ * anew.
+ */
+final class SparkQuery implements PlannedQuery {
+  private final Driver driver;
+  private final List<Source> sources;
+  private final List<SqlType> parameterTypes;
+  private final List<SqlType> types;
+  private final LogicalPlan parsed;
+  private final Set<Integer> slotsRead = new TreeSet<>();
+  private boolean joins;
+
+  SparkQuery(
+      Driver driver,
+      String text,
+      List<Source> sources,
+      List<SqlType> parameterTypes,
+      List<SqlType> types) {
+    this.driver = driver;
+    this.sources = sources;
+    this.parameterTypes = parameterTypes;
+    this.types = types;
+    parsed =
+        driver.call(
+            session -> {
+              try {
+                LogicalPlan plan = session.sessionState().sqlParser().parsePlan(text);
+                survey(plan);
+                return plan;
+              } catch (org.apache.spark.sql.catalyst.parser.ParseException e) {
+                throw SparkErrors.translate(e);
+              }
+            },
+            () -> {});
+  }
+
+  private void survey(TreeNode<?> node) {
+    joins |= node instanceof Join || node instanceof LateralJoin;
+    if (node instanceof UnresolvedRelation relation) {
+      SlotCatalog.slotNamed(relation.tableName()).ifPresent(slotsRead::add);
+    }
+    CollectionConverters.asJava(node.children()).forEach(this::survey);
+    CollectionConverters.asJava(node.innerChildren()).forEach(this::survey);
+  }
+
+  @Override
+  public List<SqlType> types() {
+    return types;
+  }
+
+  @Override
+  public boolean joins() {
+    return joins;
+  }
+
+  /**
+   * The whole answer is computed first, so that a client that reads slowly holds nothing of
+   * Spark's.
+   */
+  @Override
+  public BatchStream open(
+      IntFunction<DataSource> slots, List<@Nullable Object> parameters, Environment environment) {
+    SparkRun run = new SparkRun(sources, types, environment, driver.resources());
+    try {
+      slotsRead.forEach(slot -> run.fill(slot, slots.apply(slot)));
+      driver.call(
+          session ->
+              run.asCurrent(() ->
+                  SQLExecution.withSQLConfPropagated(
+                      session, () -> execute(session, run, parameters))),
+          environment::checkCancelled);
+      return run.answer();
+    } catch (RuntimeException | Error failure) {
+      RuntimeException own = run.abandon();
+      if (!driver.context().isStopped()) {
+        driver.context().cancelJobGroup(run.id());
+      }
+      if (own != null) {
+        throw own;
+      }
+      throw failure;
+    }
+  }
+
+  private Object execute(SparkSession session, SparkRun run, List<@Nullable Object> parameters) {
+    run.requireWanted();
+    session.sparkContext().setJobGroup(run.id(), "", false);
+    SparkPlan plan =
+        session
+            .sessionState()
+            .executePlan(bound(parameters), CommandExecutionMode.SKIP())
+            .executedPlan();
+    RDD<InternalRow> rows = plan.execute();
+    run.requireWanted();
+    return session
+        .sparkContext()
+        .runJob(
+            rows, new Collector(run.id(), plan.schema()), ClassTag$.MODULE$.apply(Boolean.class));
+  }
+
+  private LogicalPlan bound(List<@Nullable Object> parameters) {
+    List<String> names = new ArrayList<>();
+    List<Expression> values = new ArrayList<>();
+    for (int i = 0; i < parameterTypes.size(); i++) {
+      SparkType type = SparkType.computed(parameterTypes.get(i));
+      names.add("p" + i);
+      values.add(
+          new Literal(SparkValues.toSpark(parameters.get(i), type), SparkValues.dataType(type)));
+    }
+    return names.isEmpty()
+        ? parsed
+        : new NameParameterizedQuery(parsed, SparkValues.seq(names), SparkValues.seq(values));
+  }
+
+  /**
+   * The last step of each task. Rows go straight to the run, where they may spill, and not through
+   * Spark's driver.
+   */
+  private record Collector(String runId, StructType schema)
+      implements Function2<TaskContext, scala.collection.Iterator<InternalRow>, Boolean>,
+          Serializable {
+    @Override
+    public Boolean apply(TaskContext task, scala.collection.Iterator<InternalRow> rows) {
+      SparkRun run = SparkRun.withId(runId);
+      StructField[] fields = schema.fields();
+      while (rows.hasNext()) {
+        List<@Nullable Object[]> batch = new ArrayList<>();
+        while (batch.size() < Batches.ROWS && rows.hasNext()) {
+          InternalRow row = rows.next();
+          @Nullable Object[] values = new Object[fields.length];
+          Arrays.setAll(
+              values,
+              i -> SparkValues.fromSpark(row.get(i, fields[i].dataType()), fields[i].dataType()));
+          batch.add(values);
+        }
+        run.collect(task.partitionId(), batch);
+      }
+      return true;
+    }
+  }
+}

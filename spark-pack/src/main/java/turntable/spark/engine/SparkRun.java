@@ -1,0 +1,229 @@
+package turntable.spark.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import turntable.kernel.DataSource;
+import turntable.kernel.Resources;
+import turntable.kernel.Restriction;
+import turntable.kernel.runtime.RowStream;
+import turntable.kernel.runtime.Rows;
+import turntable.kernel.runtime.Run;
+import turntable.kernel.spill.Spool;
+import turntable.kernel.vector.Batch;
+import turntable.kernel.vector.BatchStream;
+import turntable.kernel.vector.Batches;
+import turntable.spark.SparkPack;
+import turntable.sql.plan.Source;
+import turntable.sql.type.Environment;
+import turntable.sql.type.SqlType;
+
+/**
+ * One run of a query: what its slots hold, and the rows that it has given. Shared by the caller,
+ * the driver's thread and the tasks.
+ */
+final class SparkRun {
+  private static final ScopedValue<SparkRun> CURRENT = ScopedValue.newInstance();
+
+  /**
+   * Spark serializes each task, even for a thread of this process. So a task carries only an id,
+   * and finds its run here.
+   */
+  private static final Map<String, SparkRun> UNDER_WAY = new ConcurrentHashMap<>();
+
+  private final String id = UUID.randomUUID().toString();
+  private final List<Source> sources;
+  private final List<SqlType> types;
+  private final Environment environment;
+  private final Map<Integer, DataSource> slots = new HashMap<>();
+  private final List<SlotScan> scans = new CopyOnWriteArrayList<>();
+  private final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
+
+  /** Holds the spools' memory and files. */
+  private final Run scratch;
+
+  /** By partition. Guarded by this. */
+  private final Map<Integer, Spool> output = new TreeMap<>();
+
+  private volatile boolean abandoned;
+
+  SparkRun(
+      List<Source> sources, List<SqlType> types, Environment environment, Resources resources) {
+    this.sources = sources;
+    this.types = types;
+    this.environment = environment;
+    scratch = new Run(new Run.Inputs(this::rowsIn, List.of(), environment, resources), 0);
+    UNDER_WAY.put(id, this);
+  }
+
+  /** The run that this thread is planning. */
+  static SparkRun current() {
+    return CURRENT.get();
+  }
+
+  static SparkRun withId(String id) {
+    SparkRun run = UNDER_WAY.get(id);
+    if (run == null) {
+      throw new CancellationException();
+    }
+    return run;
+  }
+
+  <T> T asCurrent(Supplier<T> work) {
+    return ScopedValue.where(CURRENT, this).call(work::get);
+  }
+
+  String id() {
+    return id;
+  }
+
+  /**
+   * Supplied and saved rows come from a client or from another query. Spark may scan a slot twice,
+   * and its tasks must wait for neither, so they are read now.
+   */
+  void fill(int slot, DataSource rows) {
+    Source source = sources.get(slot);
+    if (source.role() != Source.Role.SUPPLIED && source.role() != Source.Role.SAVED) {
+      slots.put(slot, rows);
+      return;
+    }
+    Spool spool = new Spool(scratch);
+    long count = 0;
+    try (BatchStream stream =
+        rows.scan(IntStream.range(0, source.types().size()).toArray(), List.of(), 1).getFirst()) {
+      for (Batch batch = stream.next(); batch != null; batch = stream.next()) {
+        environment.checkCancelled();
+        spool.add(Rows.of(batch));
+        count += batch.size();
+      }
+    }
+    slots.put(slot, new Spooled(spool, count));
+  }
+
+  private record Spooled(Spool spool, long estimatedRows) implements DataSource {
+    @Override
+    public List<BatchStream> scan(int[] fields, List<Restriction> restrictions, int maxStreams) {
+      RowStream stream = spool.read();
+      return List.of(() -> {
+        Rows rows = stream.next();
+        return rows == null ? null : Batches.select(rows.toBatch(), fields);
+      });
+    }
+  }
+
+  Source source(int slot) {
+    return sources.get(slot);
+  }
+
+  DataSource rowsIn(int slot) {
+    return requireNonNull(slots.get(slot));
+  }
+
+  /** Returns the number by which tasks find the scan. */
+  int add(SlotScan scan) {
+    scans.add(scan);
+    return scans.indexOf(scan);
+  }
+
+  SlotScan scan(int number) {
+    return scans.get(number);
+  }
+
+  void requireWanted() {
+    if (abandoned) {
+      throw new CancellationException();
+    }
+  }
+
+  /**
+   * Calls the node's own code. Its failure, such as that of a blob node, is kept as it is, and not
+   * as Spark would report it.
+   */
+  <T extends @Nullable Object> T outsideSpark(Supplier<T> work) {
+    requireWanted();
+    try {
+      return work.get();
+    } catch (RuntimeException e) {
+      failure.compareAndSet(null, e);
+      throw e;
+    }
+  }
+
+  synchronized void collect(int partition, List<@Nullable Object[]> rows) {
+    outsideSpark(() -> {
+      Spool spool = output.computeIfAbsent(partition, _ -> new Spool(scratch));
+      spool.add(Rows.of(Batches.of(types, rows)));
+      return spool;
+    });
+  }
+
+  /** Ends Spark's part, and gives the partitions' rows in their order. */
+  synchronized BatchStream answer() {
+    UNDER_WAY.remove(id);
+    RowStream stream =
+        RowStream.concat(output.values().stream().map(Spool::read).toList()).then(scratch::close);
+    return new BatchStream() {
+      @Override
+      public @Nullable Batch next() {
+        Rows rows = stream.next();
+        return rows == null ? null : rows.toBatch();
+      }
+
+      @Override
+      public void close() {
+        scratch.close();
+      }
+    };
+  }
+
+  /**
+   * Makes each task fail at its next step. Returns the first failure outside Spark, if there was
+   * one.
+   */
+  synchronized @Nullable RuntimeException abandon() {
+    abandoned = true;
+    UNDER_WAY.remove(id);
+    RuntimeException first = failure.get();
+    scratch.close();
+    return first;
+  }
+
+  SparkPack.Surroundings forTasks() {
+    return new InTask(id, environment.transactionTime(), environment.statementTime());
+  }
+
+  private record InTask(String runId, long transactionTime, long statementTime)
+      implements SparkPack.Surroundings {
+    @Override
+    public void checkCancelled() {
+      withId(runId).requireWanted();
+    }
+
+    @Override
+    public void sleep(Duration duration) {
+      SparkRun run = withId(runId);
+      run.outsideSpark(() -> {
+        run.environment.sleep(duration);
+        return duration;
+      });
+    }
+
+    @Override
+    public long takeFromSequence(long sequenceId, int count) {
+      SparkRun run = withId(runId);
+      return run.outsideSpark(() -> run.environment.takeFromSequence(sequenceId, count));
+    }
+  }
+}

@@ -1,0 +1,138 @@
+package turntable.system.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+import turntable.engineapi.witness.Trial;
+import turntable.net.Address;
+import turntable.net.Deadline;
+import turntable.net.Method;
+import turntable.net.Transport;
+import turntable.sql.plan.Rewritten;
+import turntable.system.EmbeddedCluster;
+import turntable.system.Postgres;
+import turntable.system.Server;
+import turntable.system.sql.ThreeWays.Verdict;
+
+/**
+ * The generated statements, with real Spark as engine B. It runs with -Pspark and {@code
+ * -Dturntable.spark.statements}; {@code .seed} and {@code .threads} are optional.
+ */
+@EnabledIfSystemProperty(named = "turntable.spark.statements", matches = "[0-9]+")
+class GeneratedOnSparkTest {
+  private static final int STATEMENTS = Integer.getInteger("turntable.spark.statements", 0);
+  private static final int THREADS = Integer.getInteger("turntable.spark.threads", 2);
+  private static final long SEED = Long.getLong("turntable.spark.seed", 1);
+
+  private final Map<Verdict, LongAdder> counts = new ConcurrentSkipListMap<>();
+  private final LongAdder shapes = new LongAdder();
+  private final LongAdder shapesWithPack = new LongAdder();
+  private final Map<Integer, ThreeWays.Result> differing = new ConcurrentSkipListMap<>();
+  private final AtomicInteger next = new AtomicInteger();
+
+  /**
+   * Spark may refuse a statement, or meet a data error that another order of evaluation avoids. It
+   * must give no other answer.
+   */
+  @Test
+  void sparkGivesNoWrongAnswer(@TempDir Path root) throws Exception {
+    Grammar grammar = new Grammar();
+    try (Postgres postgres = new Postgres();
+        EmbeddedCluster cluster =
+            new EmbeddedCluster(root, (_, network) -> new WithoutWitnesses(network), "spark")) {
+      Sessions.Task compare =
+          ways -> {
+            for (int i = next.getAndIncrement(); i < STATEMENTS; i = next.getAndIncrement()) {
+              ThreeWays.Result result =
+                  ways.attempt(GeneratedStatement.in(ways, grammar, SEED, i).node().text());
+              counts.computeIfAbsent(result.verdict(), _ -> new LongAdder()).increment();
+              if (result.verdict() != Verdict.SAME) {
+                differing.put(i, result);
+              }
+            }
+          };
+      sideBySide(postgres, cluster, compare);
+      System.out.printf(
+          "on Spark: %s; %s of %s shapes use the pack%n", counts, shapesWithPack, shapes);
+      Queue<Integer> unshrunk = new ConcurrentLinkedQueue<>(differing.keySet());
+      sideBySide(
+          postgres,
+          cluster,
+          ways -> {
+            for (Integer i = unshrunk.poll(); i != null; i = unshrunk.poll()) {
+              ThreeWays.Result result = differing.get(i);
+              Grammar.Node small =
+                  grammar.shrink(
+                      GeneratedStatement.in(ways, grammar, SEED, i).node(),
+                      variant -> ways.attempt(variant.text()).isLike(result));
+              System.out.println(
+                  result.verdict() + " " + i + ": " + ways.attempt(small.text()).report());
+            }
+          });
+    }
+    assertThat(counts).doesNotContainKey(Verdict.WRONG);
+  }
+
+  private static void sideBySide(Server postgres, Server cluster, Sessions.Task task)
+      throws Exception {
+    Sessions.Task loaded =
+        ways -> {
+          ways.loadEdgeValues();
+          task.run(ways);
+        };
+    Sessions.run(Collections.nCopies(THREADS, loaded), THREADS, postgres, cluster);
+  }
+
+  /**
+   * A witness check would run each statement some twenty times more, and hide a wrong answer behind
+   * a refusal.
+   */
+  private final class WithoutWitnesses implements Transport {
+    private final Transport network;
+
+    WithoutWitnesses(Transport network) {
+      this.network = network;
+    }
+
+    @Override
+    @SuppressWarnings("unchecked") // The request's type fixes the reply's.
+    public <Q, R> CompletableFuture<R> call(
+        Address to, Method<Q, R> method, Q request, Deadline deadline) {
+      if (!(request instanceof Trial.Request(Rewritten statement, Trial trial))) {
+        return network.call(to, method, request, deadline);
+      }
+      shapes.increment();
+      if (statement.program().queries().stream()
+          .anyMatch(text -> text.matches("(?s).*\\bpg_[a-z_]+\\(.*"))) {
+        shapesWithPack.increment();
+      }
+      int count = Trial.queries(statement.program()).size() * trial.rounds().size();
+      return CompletableFuture.completedFuture(
+          (R)
+              new Trial.Answers(
+                  Collections.nCopies(count, turntable.engineapi.witness.Answer.STOPPED), null));
+    }
+
+    @Override
+    public <Q> void send(Address to, Method<Q, ?> method, Q request) {
+      network.send(to, method, request);
+    }
+
+    @Override
+    public <Q, R> void serve(Method<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+      network.serve(method, handler);
+    }
+  }
+}

@@ -1,0 +1,161 @@
+package turntable.system.transactions;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+import turntable.catalog.protocol.Request;
+import turntable.system.EmbeddedCluster;
+
+/** A cluster whose engine B is real Spark. It runs with -Pspark. */
+@EnabledIfSystemProperty(named = "turntable.engines", matches = ".+")
+class SparkEngineTest {
+  private static final String SPARK_NODE = "engine-b-1";
+  private static final Map<String, Tap> TAPS = new ConcurrentHashMap<>();
+  private static EmbeddedCluster cluster;
+
+  private final String schema = "spark_" + UUID.randomUUID().toString().substring(0, 8);
+  private Client one;
+  private Client two;
+
+  @BeforeAll
+  static void start(@TempDir Path root) {
+    cluster =
+        new EmbeddedCluster(
+            root, (name, network) -> TAPS.computeIfAbsent(name, _ -> new Tap(network)), "spark");
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void createTable() throws SQLException {
+    one = new Client(cluster.connect(), schema);
+    two = new Client(cluster.connect(), schema);
+    one.must(
+        "CREATE TABLE t (id int PRIMARY KEY, v bigint NOT NULL)",
+        "INSERT INTO t SELECT i, 0 FROM generate_series(1, 5) i",
+        "ALTER TABLE t SET ENGINE b");
+  }
+
+  @AfterEach
+  void disconnect() throws SQLException {
+    one.close();
+    two.close();
+  }
+
+  private String lastCommits(int count) {
+    return two.must(
+        "SELECT operation, engine FROM turntable.commits WHERE table_schema = '"
+            + schema
+            + "' AND table_name = 't' ORDER BY version DESC LIMIT "
+            + count);
+  }
+
+  @Test
+  void aStaleCommitIsRejectedAndTheNewOwnerRunsTheWrite() {
+    String write = "UPDATE t SET v = v + 1 WHERE id = 1 RETURNING v";
+    one.must(write);
+    assertThat(lastCommits(1)).isEqualTo("update|b");
+    Tap.Trap commit = TAPS.get(SPARK_NODE).holdRequest(Request.Submit.class::isInstance);
+    CompletableFuture<String> stale = one.start(write);
+    commit.awaitSprung();
+    two.must("ALTER TABLE t SET ENGINE a");
+    commit.open();
+    assertThat(stale.join()).isEqualTo("2");
+    assertThat(lastCommits(3)).isEqualTo("update|a, route|a, update|b");
+    assertThat(two.must("SELECT v FROM t WHERE id = 1")).isEqualTo("2");
+  }
+
+  @Test
+  void sparkReadsTheSnapshotWithTheSessionsOwnChanges() {
+    String read = "SELECT id, v FROM t ORDER BY id";
+    one.must(
+        "SET turntable.engine = 'b'",
+        "BEGIN ISOLATION LEVEL REPEATABLE READ",
+        "DELETE FROM t WHERE id > 2",
+        "INSERT INTO t VALUES (9, 9)");
+    two.must("SET turntable.engine = 'b'", "INSERT INTO t VALUES (7, 7)");
+    assertThat(one.must(read)).isEqualTo("1|0, 2|0, 9|9");
+    assertThat(two.must(read)).isEqualTo("1|0, 2|0, 3|0, 4|0, 5|0, 7|7");
+    one.must("COMMIT");
+    assertThat(two.must(read)).isEqualTo("1|0, 2|0, 7|7, 9|9");
+  }
+
+  @Test
+  void aLargeTableIsReadInPartitionsAndKeepsItsOrder() {
+    one.must(
+        "SET turntable.engine = 'b'",
+        "INSERT INTO t SELECT i, i FROM generate_series(6, 300000) i");
+    assertThat(one.must("SELECT count(*), sum(v) FROM t WHERE id > 5"))
+        .isEqualTo("299995|45000149985");
+    assertThat(one.must("SELECT id FROM t ORDER BY v DESC OFFSET 100000 LIMIT 2"))
+        .isEqualTo("200000, 199999");
+    assertThat(one.must("UPDATE t SET v = -v WHERE id > 150000")).isEqualTo("150000 rows");
+    assertThat(one.must("SELECT v FROM t WHERE id IN (150000, 150001) ORDER BY id"))
+        .isEqualTo("150000, -150001");
+  }
+
+  @Test
+  void errorsKeepTheirState() {
+    one.must("SET turntable.engine = 'b'");
+    assertThat(one.run("SELECT 1 / v FROM t")).isEqualTo("error 22012");
+    assertThat(one.run("SELECT (SELECT v FROM t)")).isEqualTo("error 21000");
+    assertThat(one.run("SELECT ('x' || v)::date FROM t")).isEqualTo("error 22007");
+    assertThat(one.run("INSERT INTO t VALUES (1, 1)")).isEqualTo("error 23505");
+  }
+
+  @Test
+  void aLongQueryCanBeCancelled() {
+    String endless = "SELECT sum(a.v + b.v + c.v) FROM t a, t b, t c";
+    one.must(
+        "SET turntable.engine = 'b'",
+        endless,
+        "INSERT INTO t SELECT i, i FROM generate_series(6, 9000) i",
+        "SET statement_timeout = 1000");
+    assertThat(one.run(endless)).isEqualTo("error 57014");
+    one.must("RESET statement_timeout");
+    assertThat(one.must("SELECT count(*) FROM t")).isEqualTo("9000");
+  }
+
+  @Test
+  void sequencesWork() {
+    one.must(
+        "CREATE TABLE s (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, v int)",
+        "ALTER TABLE s SET ENGINE b",
+        "SET turntable.engine = 'b'");
+    assertThat(one.must("INSERT INTO s (v) VALUES (7), (8) RETURNING id, v")).isEqualTo("1|7, 2|8");
+  }
+
+  @Test
+  void whatSparkCannotRunIsABlocker() {
+    one.must(
+        "CREATE TABLE n (id int PRIMARY KEY, v numeric(5,2))",
+        "INSERT INTO n VALUES (1, 'NaN')",
+        "ALTER TABLE n SET ENGINE b");
+    assertThat(one.must("SELECT v FROM n")).isEqualTo("NaN");
+    two.must("SET turntable.engine = 'b'");
+    assertThat(two.run("SELECT v FROM n")).isEqualTo("error 0A000");
+    assertThat(one.must("UPDATE n SET id = id + 1 RETURNING id, v")).isEqualTo("2|NaN");
+    assertThat(
+            one.must(
+                "SELECT engine FROM turntable.routes WHERE table_schema = '"
+                    + schema
+                    + "' AND table_name = 'n'"))
+        .isEqualTo("a");
+    assertThat(one.must("SELECT count(*) FROM turntable.drift")).isEqualTo("0");
+  }
+}
