@@ -56,6 +56,7 @@ public final class Heartbeats {
           "a client speaks for one node, and this one has joined already");
     }
     link.transport().serve(Protocol.PING, CompletableFuture::completedFuture);
+    link.logWays();
     joined = new Joined(self, oldestOpenPosition);
   }
 

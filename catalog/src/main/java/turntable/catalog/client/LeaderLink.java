@@ -75,6 +75,7 @@ public final class LeaderLink {
   private volatile View view;
   private volatile Deadline watchedUntil;
   private volatile boolean closed;
+  private volatile boolean logsWays;
 
   /** {@code relays} are in order of preference. With none, requests go to the leader itself. */
   public LeaderLink(
@@ -87,6 +88,11 @@ public final class LeaderLink {
     this.relays =
         new RelayChoice(transport, scheduler, relays, new DirectWay(), this::takeChosenWay);
     view = new View(0, seeds.getFirst(), this.seeds, this.relays.chosen());
+  }
+
+  /** For a node. A command's output has no place for this. */
+  void logWays() {
+    logsWays = true;
   }
 
   View view() {
@@ -241,7 +247,9 @@ public final class LeaderLink {
       relay = relays.chosen();
       view = new View(view.term(), view.leader(), view.members(), relay);
     }
-    LOG.info("reaching the catalog {}", relay == null ? "directly" : "through " + relay);
+    if (logsWays) {
+      LOG.info("reaching the catalog {}", relay == null ? "directly" : "through " + relay);
+    }
     abandonAttempts();
   }
 
