@@ -1,23 +1,37 @@
 package turntable.net;
 
+import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SelectStrategyFactory;
 import io.netty.channel.epoll.*;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.*;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.nio.channels.spi.SelectorProvider;
 
 /** Netty's best transport for this system: epoll on Linux, NIO elsewhere. */
 public final class EventLoops {
   private EventLoops() {}
 
-  public static EventLoopGroup group(String name, int threads) {
+  /**
+   * The system property {@code turntable.loops} sets how many, and {@code turntable.polling} lets
+   * them poll.
+   */
+  static EventLoopGroup group(String name) {
+    int threads = Integer.getInteger("turntable.loops", 1);
+    SelectStrategyFactory waiting =
+        Boolean.getBoolean("turntable.polling")
+            ? Polling::new
+            : DefaultSelectStrategyFactory.INSTANCE;
     return new MultiThreadIoEventLoopGroup(
         threads,
         new DefaultThreadFactory(name, true),
-        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        Epoll.isAvailable()
+            ? EpollIoHandler.newFactory(0, waiting)
+            : NioIoHandler.newFactory(SelectorProvider.provider(), waiting));
   }
 
   public static Class<? extends ServerSocketChannel> serverChannel() {

@@ -22,8 +22,7 @@ import turntable.net.InboundConnection.Service;
 
 /** The transport over TCP, with one connection to each peer. */
 public final class Network implements Transport, AutoCloseable {
-  private static final int THREADS =
-      Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
+
   private static final int CONNECT_MILLIS = 1_000;
 
   /** TCP's own back-off would keep a connection silent for minutes after a partition heals. */
@@ -34,7 +33,7 @@ public final class Network implements Transport, AutoCloseable {
 
   private static final Duration ONE_WAY_WAIT = Duration.ofSeconds(1);
 
-  private final EventLoopGroup loops = EventLoops.group("net", THREADS);
+  private final EventLoopGroup loops = EventLoops.group("net");
   private final Map<Integer, Service<?, ?>> services = new ConcurrentHashMap<>();
   private final Map<Address, Peer> peers = new ConcurrentHashMap<>();
   private final AtomicLong calls = new AtomicLong();
@@ -53,6 +52,11 @@ public final class Network implements Transport, AutoCloseable {
 
   public static Network client(byte[] secret) {
     return new Network(null, new Credentials(secret, null));
+  }
+
+  /** For the node's other sockets. A request that stays on one thread wakes no other. */
+  public EventLoopGroup loops() {
+    return loops;
   }
 
   public Address address() {

@@ -1,5 +1,6 @@
 package turntable.proxy;
 
+import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.time.Duration;
@@ -59,7 +60,8 @@ public final class ProxyNode implements AutoCloseable {
   private final Listener listener;
   private final int sqlPort;
 
-  public ProxyNode(Transport transport, Catalog catalog, ProxySettings settings) {
+  public ProxyNode(
+      Transport transport, EventLoopGroup loops, Catalog catalog, ProxySettings settings) {
     SslContext tls = settings.tls() == null ? null : sslContext(settings.tls());
     IdSource ids = new IdSource(catalog);
     Dispatcher dispatcher =
@@ -100,7 +102,7 @@ public final class ProxyNode implements AutoCloseable {
     catalog.join(settings.self(), dispatcher::oldestOpenPosition);
     FirstEntries.ensure(services, Deadline.after(MAX_START_WAIT));
     TemporarySchema.discardOrphans(services);
-    listener = new Listener(tls, services.memory(), new Login(services)::serve);
+    listener = new Listener(loops, tls, services.memory(), new Login(services)::serve);
     try {
       sqlPort = listener.listen(settings.host(), settings.sqlPort(), false);
       if (settings.endpointPort() != 0) {

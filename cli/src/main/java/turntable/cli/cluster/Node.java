@@ -55,6 +55,7 @@ public final class Node implements AutoCloseable {
   private final ClusterDirectory directory;
   private final ClusterDescription cluster;
   private final NodeDescription self;
+  private final Network network;
   private final Transport transport;
   private final Monitor monitor = new Monitor();
   private final Deque<AutoCloseable> parts = new ConcurrentLinkedDeque<>();
@@ -66,7 +67,8 @@ public final class Node implements AutoCloseable {
     this.directory = directory;
     cluster = directory.description();
     self = cluster.node(name);
-    transport = wrapper.apply(own(new Network(self.listenAddress(), directory.credentials())));
+    network = own(new Network(self.listenAddress(), directory.credentials()));
+    transport = wrapper.apply(network);
   }
 
   private <T extends AutoCloseable> T own(T part) {
@@ -115,6 +117,7 @@ public final class Node implements AutoCloseable {
             own(
                 new ProxyNode(
                     transport,
+                    network.loops(),
                     catalog,
                     new ProxySettings(
                         member,

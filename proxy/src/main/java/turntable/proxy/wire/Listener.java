@@ -19,19 +19,20 @@ public final class Listener implements AutoCloseable {
   /** A whole fleet of clients may connect at once. The kernel caps this at net.core.somaxconn. */
   private static final int BACKLOG = 65_535;
 
-  /** Few threads make for fewer wake-ups: each finds several sockets ready. */
-  private static final int THREADS =
-      Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 1, 4);
-
   private static final WriteBufferWaterMark WRITE_BUFFER_BYTES =
       new WriteBufferWaterMark(1 << 17, 1 << 19);
 
-  private final EventLoopGroup loops = EventLoops.group("clients", THREADS);
-  private final ChannelGroup ports = new DefaultChannelGroup(loops.next());
-  private final ChannelGroup clients = new DefaultChannelGroup(loops.next());
+  private final ChannelGroup ports;
+  private final ChannelGroup clients;
   private final ServerBootstrap bootstrap;
 
-  public Listener(@Nullable SslContext tls, MemoryBudget budget, Consumer<Connection> serve) {
+  public Listener(
+      EventLoopGroup loops,
+      @Nullable SslContext tls,
+      MemoryBudget budget,
+      Consumer<Connection> serve) {
+    ports = new DefaultChannelGroup(loops.next());
+    clients = new DefaultChannelGroup(loops.next());
     bootstrap =
         new ServerBootstrap()
             .group(loops)
@@ -80,7 +81,8 @@ public final class Listener implements AutoCloseable {
    */
   @Override
   public void close() {
+    stopAccepting();
     clients.newCloseFuture().awaitUninterruptibly(1, TimeUnit.SECONDS);
-    loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    clients.close().awaitUninterruptibly(1, TimeUnit.SECONDS);
   }
 }

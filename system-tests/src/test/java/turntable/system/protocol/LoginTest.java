@@ -162,6 +162,7 @@ final class LoginTest {
     ProxyNode proxy =
         new ProxyNode(
             network,
+            network.loops(),
             catalog,
             new ProxySettings(self, HOST, 0, 0, "books", "admin", "secret", MAX_CONNECTIONS, tls));
     opened.push(proxy);
