@@ -21,6 +21,7 @@
     <module>engine</module>
     <module>proxy</module>
     <module>control</module>
+    <module>iceberg</module>
     <module>bench</module>
     <module>cli</module>
     <module>system-tests</module>
@@ -192,6 +193,7 @@
       <id>spark</id>
       <modules>
         <module>spark-pack</module>
+        <module>spark-reader</module>
       </modules>
       <properties>
         <spark.test.options>-Xmx3g -Xss16m --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow

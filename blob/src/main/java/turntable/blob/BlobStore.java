@@ -14,6 +14,8 @@ public interface BlobStore {
     return get(name, new int[] {offset}, new int[] {length});
   }
 
+  byte[] getWhole(String name);
+
   /** Up to {@code limit} names after {@code after}, in order. */
   List<String> list(String after, int limit);
 

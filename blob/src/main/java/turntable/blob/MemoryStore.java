@@ -26,6 +26,11 @@ public class MemoryStore implements BlobStore {
   }
 
   @Override
+  public byte[] getWhole(String name) {
+    return contents(name);
+  }
+
+  @Override
   public List<String> list(String after, int limit) {
     return objects.tailMap(after, false).keySet().stream().limit(limit).toList();
   }

@@ -134,6 +134,7 @@ public final class ReplicatedStore implements BlobStore {
                 tryGet(map, new BlobProtocol.Get(name, offsets, lengths), deadline));
   }
 
+  @Override
   public byte[] getWhole(String name) {
     return retry(
         "read " + name,

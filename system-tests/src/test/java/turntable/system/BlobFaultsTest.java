@@ -61,6 +61,7 @@ class BlobFaultsTest {
               old.endpointHost(),
               old.endpointPort(),
               old.consolePort(),
+              old.icebergPort(),
               Stream.concat(old.nodes().stream(), Stream.of(spare)).toList()));
       assertThat(cluster.turntable("blob", "add", "blob-4").output()).contains("start it first");
       cluster.turntable("node", "start", "blob-4").checked();

@@ -12,6 +12,7 @@ class ModuleDependenciesTest {
   private static final List<String> TOP_DOWN =
       List.of(
           "cli",
+          "iceberg",
           "control",
           "proxy",
           "engine",

@@ -14,14 +14,18 @@ record FileName(long tableId, long position, long unique, Kind kind) {
   enum Kind {
     PARQUET,
     MANIFEST,
-    HISTORY
+    HISTORY,
+    LEASE,
+    /** With JSON, what describes an export. */
+    AVRO,
+    JSON
   }
 
   static final String PREFIX = "tables/";
   private static final Pattern FORM =
       Pattern.compile(
           PREFIX
-              + "(\\p{XDigit}{16})/(\\p{XDigit}{16})-(\\p{XDigit}{16})\\.(parquet|manifest|history)");
+              + "(\\p{XDigit}{16})/(\\p{XDigit}{16})-(\\p{XDigit}{16})\\.(parquet|manifest|history|lease|avro|json)");
 
   static @Nullable FileName parse(String name) {
     Matcher parts = FORM.matcher(name);

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import turntable.blob.BlobException;
@@ -36,6 +38,7 @@ public final class TableCleanUp {
 
   private static final Logger LOG = LoggerFactory.getLogger(TableCleanUp.class);
   private static final int NAMES_PER_LISTING = 10_000;
+  private static final int DELETES_AT_ONCE = 8;
   private static final long CACHE_BYTES = 16 << 20;
 
   private final BlobStore blobs;
@@ -88,10 +91,14 @@ public final class TableCleanUp {
           old.add(file);
         }
       }
+      if (sweep.garbage.size() >= NAMES_PER_LISTING) {
+        sweep.deleteGarbage();
+      }
     }
     if (!old.isEmpty()) {
       sweep.table(old);
     }
+    sweep.deleteGarbage();
     goneBy = sweep.gone;
     return new Swept(
         horizon, sweep.deleted, sweep.seen - sweep.deleted, sweep.skipped, sweep.untidy);
@@ -102,6 +109,7 @@ public final class TableCleanUp {
     private final long position;
     private final Map<Long, Long> gone = new HashMap<>();
     private final List<Long> untidy = new ArrayList<>();
+    private final List<FileName> garbage = new ArrayList<>();
     private long seen;
     private long deleted;
     private int skipped;
@@ -121,16 +129,41 @@ public final class TableCleanUp {
         }
         log.filter(Upkeep::isUntidy).ifPresent(_ -> untidy.add(tableId));
         Set<FileName> needed = log.map(this::needed).orElse(Set.of());
-        for (FileName file : files) {
-          if (!needed.contains(file)) {
-            blobs.delete(file.toString());
-            deleted++;
-          }
-        }
+        files.stream().filter(file -> !needed.contains(file)).forEach(garbage::add);
       } catch (BlobException | SqlException e) {
-        skipped++;
-        LOG.warn("Clean-up skipped table {}: {}", tableId, e.getMessage());
+        skip(tableId, e);
       }
+    }
+
+    /** The leases must be listed after the files were found to be garbage. */
+    void deleteGarbage() {
+      Map<Long, List<FileName>> leases = Lease.inForce(blobs, horizon);
+      garbage.stream()
+          .collect(Collectors.groupingBy(FileName::tableId))
+          .forEach((tableId, files) -> {
+            try {
+              Set<FileName> held =
+                  Lease.filesHeldBy(
+                      leases.getOrDefault(tableId, List.of()), blobs, history.store());
+              files.stream()
+                  .filter(file -> !held.contains(file))
+                  .gather(Gatherers.mapConcurrent(DELETES_AT_ONCE, this::delete))
+                  .forEach(_ -> deleted++);
+            } catch (BlobException | SqlException e) {
+              skip(tableId, e);
+            }
+          });
+      garbage.clear();
+    }
+
+    private FileName delete(FileName file) {
+      blobs.delete(file.toString());
+      return file;
+    }
+
+    private void skip(long tableId, RuntimeException cause) {
+      skipped++;
+      LOG.warn("Clean-up skipped table {}: {}", tableId, cause.getMessage());
     }
 
     /**

@@ -168,6 +168,7 @@ public final class Backup {
             layout.endpointHost(),
             layout.endpointPort(),
             layout.consolePort(),
+            layout.icebergPort(),
             layout.nodes());
     directory.create(cluster, password, () -> restore(directory, cluster, cluster.nodes()));
   }

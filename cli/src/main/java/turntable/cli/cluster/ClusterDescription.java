@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ import turntable.net.Address;
  * @param endpointHost the load balancer, if there is one
  * @param endpointPort the port that clients connect to, which the proxies on one machine share
  * @param consolePort the controller's port for browsers
+ * @param icebergPort the controller's port for Iceberg's readers, if they are served
  */
 public record ClusterDescription(
     int format,
@@ -24,6 +26,7 @@ public record ClusterDescription(
     @Nullable String endpointHost,
     int endpointPort,
     int consolePort,
+    @Nullable Integer icebergPort,
     List<NodeDescription> nodes) {
   static final int FORMAT = 1;
 
@@ -52,6 +55,13 @@ public record ClusterDescription(
     if (endpointPort < 1 || consolePort < 1 || Math.max(endpointPort, consolePort) > 65_535) {
       throw new IllegalArgumentException("endpoint_port and console_port must be from 1 to 65535");
     }
+    if (icebergPort != null
+        && (icebergPort < 1
+            || icebergPort > 65_535
+            || nodes.stream().noneMatch(node -> node.role().equals("controller")))) {
+      throw new IllegalArgumentException(
+          "iceberg_port must be from 1 to 65535, and needs a controller");
+    }
     if (endpointHost != null) {
       NodeDescription.requireHostName("endpoint_host", endpointHost);
     }
@@ -71,6 +81,7 @@ public record ClusterDescription(
             endpointHost,
             endpointPort,
             consolePort,
+            icebergPort,
             nodes.stream().map(node -> node.withEngineB(engine)).toList());
   }
 
@@ -81,6 +92,16 @@ public record ClusterDescription(
   /** The host that clients connect to. */
   public String clientHost() {
     return endpointHost != null ? endpointHost : withRole(Member.Role.PROXY).getFirst().machine();
+  }
+
+  /** Where Iceberg's readers find the catalog. */
+  public Optional<String> icebergUri() {
+    return Optional.ofNullable(icebergPort)
+        .map(port ->
+            (needsTls() ? "https://" : "http://")
+                + withRole(Member.Role.CONTROLLER).getFirst().machine()
+                + ":"
+                + port);
   }
 
   /** Whether any node listens beyond loopback, so that all traffic must be encrypted. */

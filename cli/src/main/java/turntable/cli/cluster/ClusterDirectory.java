@@ -9,7 +9,9 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -26,6 +28,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
 import turntable.catalog.CatalogNode;
 import turntable.catalog.api.Member;
 import turntable.net.Credentials;
@@ -171,6 +174,15 @@ public record ClusterDirectory(Path root) {
             .build());
   }
 
+  /** This machine's certificate, for a server of the JDK's. */
+  SSLContext serverContext() throws IOException {
+    return ((JdkSslContext)
+            SslContextBuilder.forServer(certificate().toFile(), privateKey().toFile())
+                .sslProvider(SslProvider.JDK)
+                .build())
+        .context();
+  }
+
   Path certificate() {
     return root.resolve(CERTIFICATE);
   }
@@ -184,7 +196,7 @@ public record ClusterDirectory(Path root) {
     return read(PASSWORD);
   }
 
-  /** The PG* variables that reach the endpoint as the first administrator. */
+  /** The PG* and PyIceberg variables that reach the cluster as the first administrator. */
   public Map<String, String> environment() throws IOException {
     ClusterDescription description = description();
     return environment(description, description.administrator(), firstPassword());
@@ -208,6 +220,17 @@ public record ClusterDirectory(Path root) {
       variables.putAll(
           Map.of("PGSSLMODE", "verify-full", "PGSSLROOTCERT", root.resolve(AUTHORITY).toString()));
     }
+    description
+        .icebergUri()
+        .ifPresent(uri ->
+            variables.putAll(
+                Map.of(
+                    "PYICEBERG_CATALOG__TURNTABLE__URI",
+                    uri,
+                    "PYICEBERG_CATALOG__TURNTABLE__OAUTH2_SERVER_URI",
+                    uri + "/v1/oauth/tokens",
+                    "PYICEBERG_CATALOG__TURNTABLE__CREDENTIAL",
+                    user + ":" + password)));
     return variables;
   }
 

@@ -44,7 +44,10 @@ public final class LocalSize {
 
   private record Group(Role role, int count, int memoryWeight) {}
 
-  /** Takes the ports from {@code port} up: the endpoint, the console, then each node's. */
+  /**
+   * Takes the ports from {@code port} up: the endpoint, the console, the Iceberg catalog, then each
+   * node's.
+   */
   public ClusterDescription describe(int port) {
     if (proxies < 1
         || blobs < 1
@@ -74,7 +77,7 @@ public final class LocalSize {
     double mbPerWeight =
         totalMb / groups.stream().mapToInt(group -> group.count() * group.memoryWeight()).sum();
     List<NodeDescription> nodes = new ArrayList<>();
-    int next = port + 2;
+    int next = port + 3;
     for (Group group : groups) {
       String role = NodeDescription.roleName(group.role());
       for (int number = 1; number <= group.count(); number++) {
@@ -96,6 +99,6 @@ public final class LocalSize {
       }
     }
     return new ClusterDescription(
-        ClusterDescription.FORMAT, "turntable", "admin", null, port, port + 1, nodes);
+        ClusterDescription.FORMAT, "turntable", "admin", null, port, port + 1, port + 2, nodes);
   }
 }

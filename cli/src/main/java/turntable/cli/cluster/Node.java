@@ -1,5 +1,7 @@
 package turntable.cli.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,6 +31,7 @@ import turntable.engine.EngineNode;
 import turntable.engine.run.QueryEngine;
 import turntable.engine.standin.StandInA;
 import turntable.engine.standin.StandInB;
+import turntable.iceberg.IcebergNode;
 import turntable.kernel.Resources;
 import turntable.net.Deadline;
 import turntable.net.Method;
@@ -135,9 +138,19 @@ public final class Node implements AutoCloseable {
         monitor.add(page -> Metrics.ofProxy(page, proxy));
       }
       case CONTROLLER -> {
-        own(
-            new ControllerNode(
-                transport, catalog, new ReplicatedStore(transport, catalog), member));
+        BlobStore store = new ReplicatedStore(transport, catalog);
+        own(new ControllerNode(transport, catalog, store, member));
+        if (cluster.icebergPort() != null) {
+          own(
+              new IcebergNode(
+                  catalog,
+                  store,
+                  new IcebergNode.Settings(
+                      self.host(),
+                      cluster.icebergPort(),
+                      directory.read(ClusterDirectory.SECRET).getBytes(UTF_8),
+                      cluster.needsTls() ? directory.serverContext() : null)));
+        }
         List<String> proxies =
             cluster.withRole(Member.Role.PROXY).stream()
                 .map(proxy -> proxy.address().host() + ":" + proxy.sqlPort())

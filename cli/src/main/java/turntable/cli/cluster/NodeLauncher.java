@@ -30,7 +30,8 @@ public final class NodeLauncher {
           "--enable-native-access=ALL-UNNAMED",
           "--add-opens=java.base/java.lang=ALL-UNNAMED",
           // Idle or slow HTTP clients must not use up a node's sockets.
-          "-Djdk.httpserver.maxConnections=128",
+          "-Djdk.httpserver.maxConnections=1024",
+          "-Dsun.net.httpserver.nodelay=true",
           "-Dsun.net.httpserver.maxReqTime=10",
           "-Dio.netty.leakDetection.level=disabled");
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.ongres.scram.common.ScramFunctions;
 import com.ongres.scram.common.ScramMechanism;
 import com.ongres.scram.common.StringPreparation;
+import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.Base64;
@@ -19,6 +20,9 @@ public record Verifier(int iterations, byte[] salt, byte[] storedKey, byte[] ser
   /** PostgreSQL's. Each client pays for these at every login. */
   private static final int ITERATIONS = 4096;
 
+  /** A user may store a verifier of any cost, and must not make the server pay it. */
+  private static final int MAX_SERVER_ITERATIONS = 1_000_000;
+
   private static final int SALT_BYTES = 16;
   private static final String BASE64 =
       "((?:[A-Za-z0-9+/]{4}){0,64}(?:[A-Za-z0-9+/]{2}==|[A-Za-z0-9+/]{3}=)?)";
@@ -27,16 +31,33 @@ public record Verifier(int iterations, byte[] salt, byte[] storedKey, byte[] ser
           "SCRAM-SHA-256\\$([1-9][0-9]{0,8}):" + BASE64 + "\\$" + BASE64 + ":" + BASE64);
 
   public static Verifier of(String password) {
-    byte[] salt = ScramFunctions.salt(SALT_BYTES, new SecureRandom());
+    return of(password, ScramFunctions.salt(SALT_BYTES, new SecureRandom()), ITERATIONS);
+  }
+
+  /** For protocols that send the password itself. It takes as long when there is no verifier. */
+  public static boolean accepts(@Nullable String stored, String password) {
+    if (password.isEmpty()) {
+      return false;
+    }
+    Verifier real = stored == null ? null : parse(stored);
+    boolean usable =
+        real != null && real.salt.length > 0 && real.iterations <= MAX_SERVER_ITERATIONS;
+    Verifier known = real != null && usable ? real : decoy("", new byte[SALT_BYTES]);
+    return MessageDigest.isEqual(
+            of(password, known.salt, known.iterations).storedKey, known.storedKey)
+        && usable;
+  }
+
+  private static Verifier of(String password, byte[] salt, int iterations) {
     byte[] salted =
         ScramFunctions.saltedPassword(
             MECHANISM,
             StringPreparation.POSTGRESQL_PREPARATION,
             password.toCharArray(),
             salt,
-            ITERATIONS);
+            iterations);
     return new Verifier(
-        ITERATIONS,
+        iterations,
         salt,
         ScramFunctions.storedKey(MECHANISM, ScramFunctions.clientKey(MECHANISM, salted)),
         ScramFunctions.serverKey(MECHANISM, salted));

@@ -5,14 +5,14 @@ import java.util.stream.Stream;
 import turntable.system.Server;
 
 /** Runs psql, and finds the scripts that these tests give it. */
-final class Psql {
+public final class Psql {
   private Psql() {}
 
   static String resource(String name) {
     return Path.of("src/test/resources/protocol", name).toString();
   }
 
-  static String run(Server server, String... arguments) {
+  public static String run(Server server, String... arguments) {
     return server
         .client(
             Stream.concat(
@@ -22,7 +22,7 @@ final class Psql {
   }
 
   /** The rows of a query, without a heading. */
-  static String query(Server server, String sql) {
+  public static String query(Server server, String sql) {
     return run(server, "-t", "-c", sql).strip();
   }
 }

@@ -1,0 +1,84 @@
+package turntable.iceberg;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import java.io.IOException;
+import java.time.InstantSource;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import turntable.blob.BlobException;
+import turntable.blob.BlobStore;
+import turntable.catalog.api.Catalog;
+import turntable.net.RpcException;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+
+/**
+ * Gives each request to the catalog or to the object reader, which words its failures as its own
+ * clients expect.
+ */
+final class Requests implements HttpHandler {
+  private static final Logger LOG = LoggerFactory.getLogger(Requests.class);
+
+  interface Service {
+    void answer(HttpExchange exchange) throws IOException;
+
+    void refuse(HttpExchange exchange, Refusal refusal) throws IOException;
+  }
+
+  private final Service rest;
+  private final Service objects;
+
+  Requests(Catalog catalog, BlobStore blobs, byte[] secret) {
+    Logins logins = new Logins(catalog, secret, InstantSource.system());
+    ObjectReads reads = new ObjectReads(logins, blobs);
+    objects = reads;
+    rest = new RestCatalog(logins, new Publisher(catalog, blobs, reads::noteSize));
+  }
+
+  @Override
+  public void handle(HttpExchange exchange) throws IOException {
+    Service service = exchange.getRequestURI().getRawPath().startsWith("/v1/") ? rest : objects;
+    try (exchange) {
+      try {
+        service.answer(exchange);
+      } catch (RuntimeException e) {
+        Refusal refusal = asRefusal(e);
+        // Once the body has begun, only its early end can tell the client.
+        if (exchange.getResponseCode() < 0) {
+          service.refuse(exchange, refusal);
+        }
+      }
+    }
+  }
+
+  private static Refusal asRefusal(RuntimeException failure) {
+    String message = String.valueOf(failure.getMessage());
+    return switch (failure) {
+      case Refusal refusal -> refusal;
+      case SqlException e when e.state() == SqlState.INSUFFICIENT_PRIVILEGE ->
+          new Refusal(Refusal.Kind.FORBIDDEN, message);
+      case SqlException e when e.state() == SqlState.FEATURE_NOT_SUPPORTED ->
+          new Refusal(Refusal.Kind.BAD_REQUEST, message);
+      case SqlException _, RpcException _, BlobException _ ->
+          new Refusal(Refusal.Kind.UNAVAILABLE, message);
+      default -> {
+        LOG.error("An Iceberg reader's request failed", failure);
+        yield new Refusal(Refusal.Kind.FAILED, "the request failed; see the controller's log");
+      }
+    };
+  }
+
+  static void send(HttpExchange exchange, int status, String type, String text) throws IOException {
+    exchange.getResponseHeaders().set("Content-Type", type);
+    if (exchange.getRequestMethod().equals("HEAD")) {
+      exchange.sendResponseHeaders(status, -1);
+      return;
+    }
+    byte[] body = text.getBytes(UTF_8);
+    exchange.sendResponseHeaders(status, body.length);
+    exchange.getResponseBody().write(body);
+  }
+}

@@ -1,0 +1,5 @@
+/** A Spark program that the system tests drive. */
+@NullMarked
+package turntable.sparkreader;
+
+import org.jspecify.annotations.NullMarked;
