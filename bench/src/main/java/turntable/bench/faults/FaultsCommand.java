@@ -30,6 +30,9 @@ import turntable.bench.faults.work.Workload;
     description =
         "Record clients while tables flip and nodes fail, and check the record against each promise.")
 public final class FaultsCommand implements Callable<Integer> {
+/** So that the cluster fits its hundred ports. */
+private static final int MAX_RELAYS = 8;
+
   @Option(names = "--seed", description = "Chooses the faults and each client's statements.")
   private long seed = 1;
 
@@ -71,6 +74,9 @@ public final class FaultsCommand implements Callable<Integer> {
   @Option(names = "--port", description = "The first of the hundred ports that the cluster takes.")
   private int port = 6500;
 
+@Option(names = "--relays", description = "Put up to 8 relays between the catalog and the other nodes, and fail them too.")
+private int relays;
+
   @Option(
       names = "--faults",
       split = ",",
@@ -89,7 +95,8 @@ public final class FaultsCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--seconds and --clients must be at least 1, and --flip-millis at least 0");
     }
-    List<Event> history = History.read(recorded == null ? record() : recorded);
+    if (relays < 0 || relays > MAX_RELAYS) { throw new IllegalArgumentException("--relays must be from 0 to " + MAX_RELAYS); }
+List<Event> history = History.read(recorded == null ? record() : recorded);
     Verdict verdict = Checker.check(history);
     System.out.println(new Summary(history).text());
     System.out.print(verdict.text());
@@ -131,14 +138,14 @@ public final class FaultsCommand implements Callable<Integer> {
   }
 
   private void sabotage(History history) throws IOException, SQLException {
-    List<Mishap> mishaps = Mishap.matching(faults);
+    List<Mishap> mishaps = Mishap.matching(faults, relays > 0);
     Path root = directory;
     if (root == null) {
       root = Files.createTempDirectory("turntable-faults");
       temporary = root;
     }
     try (Cluster cluster =
-        new Cluster(root, port, mishaps.stream().anyMatch(mishap -> mishap.kind().partitions()))) {
+        new Cluster(root, port, relays, mishaps.stream().anyMatch(mishap -> mishap.kind().partitions()))) {
       Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
       System.out.println("Starting a cluster in " + root);
       cluster.create();

@@ -9,6 +9,7 @@ import turntable.net.Address;
  *
  * @param whole false if its disk is known to have lost data
  * @param lastTerm with {@code lastIndex}, the end of its log a moment ago
+ * @param syncNanos how long the quickest of its last few syncs took
  */
 public record Standing(
     Address address,
@@ -18,8 +19,7 @@ public record Standing(
     int term,
     @Nullable Address leader,
     int lastTerm,
-    long lastIndex,
-    List<Address> members) {
+    long lastIndex, long syncNanos, List<Address> members) {
   public enum Trust {
     /** Restarted, and perhaps with less than it promised. It neither votes nor counts. */
     SUSPECT,

@@ -23,7 +23,10 @@ final class DurableLog implements RaftStore {
   private final Disk disk;
   private final SnapshotFiles snapshots;
   private final Map<Integer, StateChunk> received = new TreeMap<>();
-  private long receivingIndex;
+  private final long[] recentSyncs = new long[3];
+private int nextSync;
+private volatile long syncNanos;
+private long receivingIndex;
   private boolean writingSnapshot;
   private @Nullable Snapshot waitingSnapshot;
 
@@ -124,8 +127,17 @@ final class DurableLog implements RaftStore {
 
   @Override
   public void flush() {
-    thread.runOrThrow(log::flush);
-  }
+    boolean syncs = !log.isFlushed();
+long start = thread.scheduler().nanoTime();
+thread.runOrThrow(log::flush);
+if (syncs) { recentSyncs[nextSync] = thread.scheduler().nanoTime() - start;
+nextSync = (nextSync + 1) % recentSyncs.length;
+syncNanos = Math.min(recentSyncs[0], Math.min(recentSyncs[1], recentSyncs[2])); }
+}
+
+/** For any thread: the quickest of the last three syncs, so that one stall does not count. */
+long syncNanos() { return syncNanos; }
+
 
   @Override
   public void truncateLogEntriesUntil(long index) {

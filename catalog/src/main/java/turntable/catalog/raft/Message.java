@@ -55,4 +55,7 @@ sealed interface Message {
       implements Message {}
 
   record Want(long snapshotIndex, int chunkIndex) implements Message {}
+
+/** The leader has stepped down, so the others need not wait out its silence. */
+record Resigned() implements Message {}
 }

@@ -1,5 +1,7 @@
 package turntable.catalog.raft;
 
+import java.time.Duration;
+
 import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
@@ -54,7 +56,8 @@ public final class Replica {
   private final LogGuard guard;
   private final Suspicion suspicion;
   private final Elections elections;
-  private final Peers peers;
+  private final Resignation resignation;
+private final Peers peers;
   private final Proposals proposals;
   private final CompletableFuture<Method.Nothing> ready = new CompletableFuture<>();
   private final Set<Long> rejoining = new HashSet<>();
@@ -105,7 +108,8 @@ public final class Replica {
     guard = new LogGuard(state);
     suspicion = new Suspicion(incarnation, state);
     elections = new Elections(node, clock, suspicion, machine.random());
-    peers = new Peers(transport, thread, elections::gone);
+    resignation = new Resignation(thread.scheduler());
+peers = new Peers(transport, thread, elections::gone);
     proposals = new Proposals(node, thread);
   }
 
@@ -129,7 +133,11 @@ public final class Replica {
   }
 
   private void receive(Envelope arrived) throws IOException {
-    for (Envelope envelope : suspicion.admit(arrived)) {
+    if (arrived.message() instanceof Message.Resigned) {
+ if (arrived.term() == state.term()) { elections.gone(arrived.from()); }
+ return;
+}
+for (Envelope envelope : suspicion.admit(arrived)) {
       Message message = guard.admit(envelope);
       if (message != null) {
         node.handle(LibraryModel.toLibrary(envelope.with(message)));
@@ -162,7 +170,8 @@ public final class Replica {
     logEnd = state.log().lastLogOrSnapshotEntry();
     List<Address> others = members().stream().filter(member -> !member.equals(self)).toList();
     List<Standing> answering = peers.of(others);
-    elections.tick(standing(), answering);
+    if (resignation.isDue(standing(), answering)) { resign(others); }
+elections.tick(standing(), answering);
     if (servingTerm().isPresent()) {
       answering.stream().filter(each -> each.trust() == Trust.SUSPECT).forEach(this::offerRejoin);
     }
@@ -171,7 +180,14 @@ public final class Replica {
     thread.post(this::tick, TickClock.TICK);
   }
 
-  /**
+  /** An ordinary election follows, so nothing here bears on safety. */
+private void resign(List<Address> others) {
+  LOG.warn("{} takes {} ms to sync its disk, and makes way for a quicker leader", self, Duration.ofNanos(store.syncNanos()).toMillis());
+  elections.standAside();
+  others.forEach(other -> transport.send(other, Envelope.METHOD, new Envelope(self, state.term(), new Message.Resigned())));
+}
+
+/**
    * Offered again for as long as the member is suspect, since it may pass the entry by in a
    * snapshot.
    */
@@ -264,7 +280,7 @@ public final class Replica {
         term.getTerm(),
         leader == null ? null : Seat.addressOf(leader),
         end.getTerm(),
-        end.getIndex(),
+        end.getIndex(), store.syncNanos(),
         members());
   }
 

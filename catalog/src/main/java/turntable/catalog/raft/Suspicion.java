@@ -88,7 +88,7 @@ final class Suspicion {
           case Vote vote ->
               vote.roster().isEmpty() ? trusted() : vote.roster().contains(incarnation);
           case PreVote _, PreVoted _, Voted _ -> trusted();
-          case Append _, Appended _, Refused _, Offer _, Want _ -> true;
+          case Append _, Appended _, Refused _, Offer _, Want _, Message.Resigned _ -> true;
         };
     return admitted ? List.of(envelope) : List.of();
   }
@@ -114,7 +114,7 @@ final class Suspicion {
           trusted() || followsRecoveredLeader()
               ? appended
               : new Appended(Math.min(appended.lastIndex(), state.commitIndex()), appended.flow());
-      case PreVoted _, Append _, Refused _, Offer _, Want _ -> message;
+      case PreVoted _, Append _, Refused _, Offer _, Want _, Message.Resigned _ -> message;
     };
   }
 

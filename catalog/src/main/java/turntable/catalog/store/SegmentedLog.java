@@ -52,8 +52,9 @@ public final class SegmentedLog implements Closeable {
     }
   }
 
-  public void flush() throws IOException {
-    if (unflushed.isEmpty()) {
+  public boolean isFlushed() { return unflushed.isEmpty(); }
+
+public void flush() throws IOException { if (isFlushed()) {
       return;
     }
     Disk.Output file = output == null || written >= segmentBytes ? nextSegment() : output;

@@ -38,7 +38,10 @@ import turntable.table.TailFlusher;
  * that every limit is reached.
  */
 final class Cluster {
-  /** What runs in a proxy's process once its dispatcher is there. */
+  /** {@code large} is for a table of thousands of rows, and {@code cramped} for a catalog that soon forgets ids and keys. */
+record Shape(boolean large, boolean relays, boolean cramped) {}
+
+/** What runs in a proxy's process once its dispatcher is there. */
   interface Clients {
     void start(Dispatcher dispatcher, Threads.Group process);
   }
@@ -54,24 +57,23 @@ final class Cluster {
   private final List<Address> relays;
   private final StoredTables.Settings storage;
 
-  Cluster(World world, Threads threads, Journal journal, boolean large, Clients clients) {
+  Cluster(World world, Weather weather, Journal journal, Shape shape, Clients clients) {
     this.world = world;
-    this.threads = threads;
+    threads = new Threads(world, weather); Hooks.install(threads);
     this.journal = journal;
-    wires = new Wires(world);
-    store = new SlowStore(world);
+    wires = new Wires(world, weather);
+    store = new SlowStore(world, weather);
     seeds = addresses(Role.CATALOG, world.oneIn(5) ? 5 : 3);
-    relays = addresses(Role.RELAY, world.oneIn(4) ? 2 : 0);
+    relays = addresses(Role.RELAY, shape.relays() ? 2 : 0);
     storage =
         new StoredTables.Settings(
-            world.anyOf(List.of(large ? 1 << 20 : 20_000, 16 << 20)),
+            world.anyOf(List.of(shape.large() ? 1 << 20 : 20_000, 16 << 20)),
             world.oneIn(8) ? 0 : 128,
             256 << 10,
             world.anyOf(List.of(1_000, 1 << 20)));
     Tuning tuning =
         new Tuning(
-            world.oneIn(2)
-                ? new Limits(5_000, 1_000, 1 << 20, 4 << 20)
+            !shape.cramped() ? new Limits(5_000, 1_000, 1 << 20, 4 << 20)
                 : new Limits(150, 6, 8_000, 20_000),
             world.anyOf(List.of(60, 2_000)),
             1 << 20,
@@ -122,7 +124,13 @@ final class Cluster {
     members.put(boxes.getLast(), member);
   }
 
-  /** Runs a task on a new proxy that no fault strikes. */
+  void mend() {
+ wires.heal(); store.setDown(false);
+ members.values().forEach(member -> member.syncWithin(CatalogMember.USUAL_SYNC));
+ boxes.forEach(box -> box.process().thaw());
+}
+
+/** Runs a task on a new proxy that no fault strikes. */
   void visit(String name, BiConsumer<Catalog, Dispatcher> task) {
     new Box(
             new Address(name, 1),

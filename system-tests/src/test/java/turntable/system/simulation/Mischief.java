@@ -24,7 +24,9 @@ final class Mischief {
     BLOB_OUTAGE
   }
 
-  private final World world;
+  private static final Duration STORM = Duration.ofSeconds(3);
+
+private final World world;
   private final Cluster cluster;
   private final Journal journal;
   private final List<Kind> kinds = new ArrayList<>(List.of(Kind.KILL));
@@ -46,7 +48,7 @@ final class Mischief {
     longestFault = Duration.ofMillis(world.anyOf(List.of(100, 1_000, 2_500)));
   }
 
-  void inject() {
+  private void inject() {
     if (stopped) {
       return;
     }
@@ -119,11 +121,9 @@ final class Mischief {
     world.within(longestFault, undo);
   }
 
-  void stop() {
+  void rage() {
+    world.within(Duration.ofMillis(500), this::inject);
+    world.runFor(STORM);
     stopped = true;
-    cluster.wires.heal();
-    cluster.store.setDown(false);
-    cluster.members.values().forEach(member -> member.syncWithin(CatalogMember.USUAL_SYNC));
-    cluster.boxes.forEach(box -> box.process().thaw());
   }
 }

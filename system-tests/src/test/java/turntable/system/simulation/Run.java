@@ -1,5 +1,8 @@
 package turntable.system.simulation;
 
+import java.util.function.BiConsumer;
+import java.util.HashMap;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -12,6 +15,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import turntable.bench.faults.check.Checker;
 import turntable.bench.faults.check.Verdict;
+import turntable.bench.faults.history.Call;
 import turntable.bench.faults.history.Event;
 import turntable.bench.faults.history.Ledger;
 import turntable.catalog.api.Catalog;
@@ -37,7 +41,7 @@ final class Run {
   record Report(String broken, Map<String, Long> counts, long fingerprint) {}
 
   private static final Duration STEP = Duration.ofMillis(50);
-  private static final Duration STORM = Duration.ofSeconds(3);
+  
   private static final Duration PATIENCE = Duration.ofSeconds(30);
   private static final int CLIENTS_PER_PROXY = 3;
 
@@ -50,39 +54,58 @@ final class Run {
   private final Cluster cluster;
   private final boolean large;
   private final int longestRestMillis;
-  private final List<Script.Kind> kinds =
-      new ArrayList<>(List.of(Script.Kind.APPEND, Script.Kind.READ, Script.Kind.FLIP));
-  private final Map<Attempt, Threads.Group> underWay = new LinkedHashMap<>();
-  private int sessions;
+  private final List<Script.Kind> kinds; private final Map<Attempt, Threads.Group> underWay = new LinkedHashMap<>();
+  private final List<Threads.Group> sessions = new ArrayList<>();
   private long attempts;
   private boolean filled;
   private boolean stopped;
 
-  Run(long seed) {
-    world = new World(seed);
-    Threads threads = new Threads(world);
-    Hooks.install(threads);
+  private Run(World world, Weather weather, Cluster.Shape shape, List<Script.Kind> kinds, int longestRestMillis) {
+    this.world = world; this.kinds = kinds; this.longestRestMillis = longestRestMillis;
+    large = shape.large();
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> journal.crashed(failure));
-    large = world.oneIn(16);
-    longestRestMillis = world.anyOf(List.of(30, 100, 200));
-    for (Script.Kind kind : Script.Kind.values()) {
-      boolean rare = kind.compareTo(Script.Kind.SLOW_WRITE) >= 0 && kind != Script.Kind.FLIP;
-      kinds.addAll(
-          Collections.nCopies(world.anyOf(rare ? List.of(0, 0, 1) : List.of(0, 2, 6)), kind));
-    }
-    if (large) {
-      kinds.add(Script.Kind.SWEEP);
-    }
-    cluster = new Cluster(world, threads, journal, large, this::startClients);
+    cluster = new Cluster(world, weather, journal, shape, this::startClients);
   }
 
-  Report run() {
+  /** Random work through random faults. */
+  static Report stormy(long seed) {
+    World world = new World(seed);
+    Cluster.Shape shape = new Cluster.Shape(world.oneIn(16), world.oneIn(4), world.oneIn(2));
+    List<Script.Kind> kinds = new ArrayList<>(List.of(Script.Kind.APPEND, Script.Kind.READ, Script.Kind.FLIP));
+    for (Script.Kind kind : Script.Kind.values()) {
+      boolean rare = kind.compareTo(Script.Kind.SLOW_WRITE) >= 0 && kind != Script.Kind.FLIP;
+      kinds.addAll(Collections.nCopies(world.anyOf(rare ? List.of(0, 0, 1) : List.of(0, 2, 6)), kind));
+    }
+    if (shape.large()) { kinds.add(Script.Kind.SWEEP); }
+    Run run = new Run(world, Weather.any(world), shape, kinds, world.anyOf(List.of(30, 100, 200)));
+    return run.run((_, cluster) -> new Mischief(world, cluster, run.journal).rage());
+  }
+
+  /** Short work that never pauses, on a cluster with no troubles of its own. */
+  static Run fair(long seed, boolean relays) {
+    return new Run(new World(seed), Weather.FAIR, new Cluster.Shape(false, relays, false), List.of(Script.Kind.APPEND, Script.Kind.UPSERT, Script.Kind.PAYMENT), 60);
+  }
+
+  /** The longest wait from a client's first try to its answer, through refusals, among those that began after {@code sinceMicros}. */
+  long longestStallMicros(long sinceMicros) {
+    Map<Integer, Long> firstTries = new HashMap<>();
+    long longest = 0;
+    for (Event event : journal.events) {
+      if (event instanceof Event.Read(Call call, var _) && !sessions.get(call.session()).isExcused()) {
+        long firstTry = firstTries.merge(call.session(), call.start(), Math::min);
+        longest = firstTry < sinceMicros ? longest : Math.max(longest, call.end() - firstTry);
+        if (call.outcome() == Call.Outcome.DONE) { firstTries.remove(call.session()); }
+      }
+    }
+    return longest;
+  }
+
+  /** {@code faults} lets time pass while it breaks things. */
+  Report run(BiConsumer<World, Cluster> faults) {
     cluster.visit("founder", this::createTables);
     if (await("the tables to be made", () -> filled)) {
-      Mischief mischief = new Mischief(world, cluster, journal);
-      world.within(Duration.ofMillis(500), mischief::inject);
-      world.runFor(STORM);
-      mischief.stop();
+      faults.accept(world, cluster);
+      cluster.mend();
       stopped = true;
       await(
           "the clients to be answered",
@@ -137,7 +160,7 @@ final class Run {
 
   private void startClients(Dispatcher dispatcher, Threads.Group process) {
     for (int i = 0; i < CLIENTS_PER_PROXY; i++) {
-      int session = ++sessions;
+      int session = sessions.size(); sessions.add(process);
       // One only reads, and so goes on while writers are stuck, when a stale answer is likeliest.
       boolean reader = i == 0;
       process.start(() -> {

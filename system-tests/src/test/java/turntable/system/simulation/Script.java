@@ -26,8 +26,7 @@ final class Script {
     COPY_VALUE,
     UPSERT,
     CLAIM,
-    TRANSFER,
-    SAVEPOINT,
+    PAYMENT, TRANSFER, SAVEPOINT,
     LOCK_THEN_WRITE,
     READ_THEN_WRITE,
     SLOW_WRITE,
@@ -71,7 +70,8 @@ final class Script {
       case COPY_VALUE -> copyValue(ledger);
       case UPSERT -> upsert();
       case CLAIM -> claim();
-      case TRANSFER -> {
+      case PAYMENT -> { attempt.begin(Isolation.READ_COMMITTED); append(Ledger.ACCOUNTS, key()); Pause.upTo(world, 10); append(Ledger.SAVINGS, key()); attempt.commit(); }
+case TRANSFER -> {
         transfer(ledger, other);
         attempt.commit();
       }

@@ -17,7 +17,7 @@ public final class Seeds {
     long fingerprint = 0;
     int failures = 0;
     for (long seed = first; seed < first + count; seed++) {
-      Run.Report report = new Run(seed).run();
+      Run.Report report = Run.stormy(seed);
       report.counts().forEach((what, times) -> counts.merge(what, times, Long::sum));
       fingerprint = report.fingerprint();
       if (!report.broken().isEmpty()) {

@@ -10,11 +10,11 @@ import turntable.catalog.simulation.World;
  * be out of reach.
  */
 final class SlowStore extends MemoryStore {
-  private static final int SLOW_ONE_IN = 30;
+  private final Weather weather;
   private final World world;
   private boolean down;
 
-  SlowStore(World world) {
+  SlowStore(World world, Weather weather) { this.weather = weather;
     this.world = world;
   }
 
@@ -23,7 +23,7 @@ final class SlowStore extends MemoryStore {
   }
 
   private void travel() {
-    Pause.upTo(world, world.oneIn(SLOW_ONE_IN) ? 400 : 2);
+    Pause.upTo(world, world.oneIn(weather.slowBlob()) ? 400 : 2);
     if (down) {
       throw new BlobException(BlobException.Reason.UNAVAILABLE, "no blob node answers");
     }

@@ -32,16 +32,12 @@ final class Threads implements Hooks.Host {
   }
 
   private final World world;
-  private final int stallOneIn;
-  private final int preemptOneIn;
+  private final Weather weather;
   private Group current;
   private long drawnAt;
   private long draws;
 
-  Threads(World world) {
-    this.world = world;
-    stallOneIn = world.anyOf(List.of(100, 2_000, Integer.MAX_VALUE));
-    preemptOneIn = world.anyOf(List.of(5, 50, Integer.MAX_VALUE));
+  Threads(World world, Weather weather) { this.world = world; this.weather = weather;
   }
 
   /** The threads of one process. Each belongs to the process that started it. */
@@ -49,9 +45,13 @@ final class Threads implements Hooks.Host {
     private final List<Runnable> held = new ArrayList<>();
     private final List<Thread> started = new ArrayList<>();
     private boolean frozen;
-    private boolean dead;
+    private boolean dead; private boolean excused;
 
-    boolean isDead() {
+    /** Its own clients' stalls do not count, since it is the node at fault. */
+void excuse() { excused = true; }
+boolean isExcused() { return excused; }
+Weather weather() { return weather; }
+boolean isDead() {
       return dead;
     }
 
@@ -91,7 +91,7 @@ final class Threads implements Hooks.Host {
     private void soon(Runnable turn) {
       world.at(
           world.now()
-              + world.random.nextLong(world.oneIn(stallOneIn) ? STALL_NANOS : WAKE_UP_NANOS),
+              + world.random.nextLong(world.oneIn(weather.stalledThread()) ? STALL_NANOS : WAKE_UP_NANOS),
           () -> {
             if (frozen) {
               held.add(turn);
@@ -149,6 +149,6 @@ final class Threads implements Hooks.Host {
 
   @Override
   public boolean preempts() {
-    return world.oneIn(preemptOneIn);
+    return world.oneIn(weather.preemption());
   }
 }

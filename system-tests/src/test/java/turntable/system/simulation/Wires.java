@@ -30,15 +30,11 @@ final class Wires {
   }
 
   private final World world;
-  private final long latencyNanos;
-  private final int lateOneIn;
+  private final Weather weather;
   private final Map<Link, Wire> wires = new LinkedHashMap<>();
   private final Map<Address, Endpoint> endpoints = new LinkedHashMap<>();
 
-  Wires(World world) {
-    this.world = world;
-    latencyNanos = world.anyOf(List.of(100_000L, 1_000_000L, 8_000_000L));
-    lateOneIn = world.anyOf(List.of(300, 5_000, Integer.MAX_VALUE));
+  Wires(World world, Weather weather) { this.world = world; this.weather = weather;
   }
 
   Transport attach(Address address, Threads.Group process) {
@@ -94,7 +90,7 @@ final class Wires {
             wire.lastArrival,
             world.now()
                 + 1
-                + world.random.nextLong(world.oneIn(lateOneIn) ? 300_000_000 : latencyNanos));
+                + world.random.nextLong(world.oneIn(weather.lateMessage()) ? 300_000_000 : weather.latencyNanos()));
     world.at(wire.lastArrival, arrival);
   }
 

@@ -33,7 +33,7 @@ public final class Cluster implements AutoCloseable {
   }
 
   private final ObjectMapper json = new ObjectMapper();
-  private final Relays relays = new Relays();
+  private final Forwarders forwarders = new Forwarders();
   private final Set<String> frozen = ConcurrentHashMap.newKeySet();
   private final Path directory;
   private final int port;
@@ -42,7 +42,7 @@ public final class Cluster implements AutoCloseable {
   private boolean closed;
 
   /** Its disks will be wiped and damaged, so the directory must hold nothing yet. */
-  public Cluster(Path directory, int port, boolean relayed) throws IOException {
+  public Cluster(Path directory, int port, int relays, boolean forwarded) throws IOException {
     try (Stream<Path> present = Files.list(Files.createDirectories(directory))) {
       if (present.findAny().isPresent()) {
         throw new IllegalArgumentException(
@@ -52,7 +52,7 @@ public final class Cluster implements AutoCloseable {
     }
     this.directory = directory;
     this.port = port;
-    this.sites = Site.layOut(port, relayed);
+    this.sites = Site.layOut(port, relays, forwarded);
   }
 
   public void create() throws IOException {
@@ -72,7 +72,7 @@ public final class Cluster implements AutoCloseable {
             port + 1,
             "nodes",
             sites.stream().map(Site::description).toList()));
-    openRelays();
+    openForwarders();
     turntable("up", "--detach", "--description", description.toString()).checked();
   }
 
@@ -95,8 +95,8 @@ public final class Cluster implements AutoCloseable {
     return sites;
   }
 
-  Relays relays() {
-    return relays;
+  Forwarders forwarders() {
+    return forwarders;
   }
 
   void refresh() throws IOException {
@@ -127,7 +127,7 @@ public final class Cluster implements AutoCloseable {
 
   /** Sends KILL or TERM, and returns when the nodes are gone. */
   void end(List<Site> nodes, String signal) throws IOException {
-    nodes.forEach(site -> relays.shut(site.advertised()));
+    nodes.forEach(site -> forwarders.shut(site.advertised()));
     signal(signal, pids(nodes));
     long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(STOP_SECONDS);
     for (refresh(); !pids(nodes).isEmpty(); refresh()) {
@@ -152,17 +152,17 @@ public final class Cluster implements AutoCloseable {
     if (closed) {
       throw new IllegalStateException("the run was stopped");
     }
-    openRelays();
+    openForwarders();
     (nodes.size() == 1
             ? turntable("node", "start", nodes.getFirst().name())
             : turntable("up", "--detach"))
         .checked();
   }
 
-  private void openRelays() throws IOException {
+  private void openForwarders() throws IOException {
     for (Site site : sites) {
-      if (site.relayed()) {
-        relays.open(site.advertised(), site.listening());
+      if (site.forwarded()) {
+        forwarders.open(site.advertised(), site.listening());
       }
     }
   }
@@ -216,8 +216,8 @@ public final class Cluster implements AutoCloseable {
       return;
     }
     closed = true;
-    try (relays) {
-      relays.heal();
+    try (forwarders) {
+      forwarders.heal();
       try {
         thaw();
       } finally {

@@ -23,7 +23,13 @@ public record Mishap(Kind kind, Target target) {
     DEAFEN,
     /** Cut off from about half of the others. */
     SPLIT,
-    /** Kills, freezes and partitions that overlap, with no time to recover between them. */
+/** Cut off from the catalog's leader alone. */
+CUT_FROM_LEADER,
+/** Cut off from the catalog's followers, but not from its leader. */
+CUT_FROM_FOLLOWERS,
+/** Cut off from one node of each engine. */
+CUT_FROM_ENGINES,
+/** Kills, freezes and partitions that overlap, with no time to recover between them. */
     STORM;
 
     public boolean partitions() {
@@ -38,8 +44,8 @@ public record Mishap(Kind kind, Target target) {
     ENGINE_A,
     ENGINE_B,
     PROXY,
-    CONTROLLER,
-    /** The catalog's leader, a blob node, a node of each engine and a proxy. */
+    CONTROLLER, RELAY,
+ /** The catalog's leader, a blob node, a node of each engine and a proxy. */
     ONE_OF_EACH,
     ALL_CATALOGS,
     ALL_BLOBS,
@@ -51,11 +57,11 @@ public record Mishap(Kind kind, Target target) {
    * Every mishap that the cluster should survive and that one of the patterns, each KIND, :TARGET
    * or KIND:TARGET, matches.
    */
-  public static List<Mishap> matching(List<String> patterns) {
+  public static List<Mishap> matching(List<String> patterns, boolean relays) {
     List<Mishap> all =
         Stream.of(Kind.values())
             .flatMap(kind -> Stream.of(Target.values()).map(target -> new Mishap(kind, target)))
-            .filter(Mishap::isWorthTrying)
+            .filter(mishap -> mishap.isWorthTrying() && (relays || mishap.target != Target.RELAY))
             .toList();
     for (String pattern : patterns) {
       if (all.stream().noneMatch(mishap -> mishap.matches(pattern))) {
@@ -69,10 +75,15 @@ public record Mishap(Kind kind, Target target) {
   }
 
   private boolean isWorthTrying() {
+ if (kind == Kind.CUT_FROM_ENGINES) { return target == Target.PROXY; }
+ if (kind == Kind.CUT_FROM_LEADER || kind == Kind.CUT_FROM_FOLLOWERS) {
+   return Set.of(Target.CATALOG_FOLLOWER, Target.ENGINE_A, Target.ENGINE_B, Target.PROXY, Target.RELAY).contains(target);
+ }
+
     return switch (target) {
       case CATALOG_LEADER, CATALOG_FOLLOWER, BLOB, ONE_OF_EACH -> kind != Kind.STORM;
       // These keep nothing on disk that they would read again.
-      case ENGINE_A, ENGINE_B, PROXY, CONTROLLER ->
+      case ENGINE_A, ENGINE_B, PROXY, CONTROLLER, RELAY ->
           !Set.of(Kind.OLD_DISK, Kind.CORRUPT_DISK, Kind.STORM).contains(kind);
       case ALL_CATALOGS, ALL_BLOBS, ALL_ENGINES, ALL ->
           Set.of(Kind.KILL, Kind.FREEZE, Kind.STORM).contains(kind);

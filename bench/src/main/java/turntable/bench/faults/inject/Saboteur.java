@@ -99,8 +99,8 @@ public final class Saboteur {
     return switch (target) {
       case CATALOG_LEADER -> where(this::leads);
       case CATALOG_FOLLOWER ->
-          one(where(site -> site.role().equals("catalog") && !leads(site)), random);
-      case BLOB, ENGINE_A, ENGINE_B, PROXY, CONTROLLER ->
+          one(where(this::follows), random);
+      case BLOB, ENGINE_A, ENGINE_B, PROXY, CONTROLLER, RELAY ->
           one(where(site -> site.role().equals(Mishap.label(target))), random);
       case ONE_OF_EACH ->
           Stream.of(
@@ -122,7 +122,9 @@ public final class Saboteur {
     return cluster.statusOf(site).path("leader").asBoolean();
   }
 
-  private List<Site> where(Predicate<Site> test) {
+  private boolean follows(Site site) { return site.role().equals("catalog") && !leads(site); }
+
+private List<Site> where(Predicate<Site> test) {
     return cluster.sites().stream().filter(test).toList();
   }
 
@@ -160,17 +162,17 @@ public final class Saboteur {
         cluster.thaw();
       }
       case STORM -> storm(victims, random);
-      case ISOLATE, MUTE, DEAFEN, SPLIT -> {
-        for (Site other :
-            where(
-                site -> !victims.contains(site) && (kind != Kind.SPLIT || random.nextBoolean()))) {
-          victims.forEach(victim -> cut(kind, victim, other));
-        }
-        Workload.pause(length);
-        cluster.relays().heal();
-      }
-    }
-  }
+      case ISOLATE, MUTE, DEAFEN -> partition(kind, victims, _ -> true, length);
+case SPLIT -> partition(kind, victims, _ -> random.nextBoolean(), length);
+case CUT_FROM_LEADER -> partition(kind, victims, this::leads, length);
+case CUT_FROM_FOLLOWERS -> partition(kind, victims, this::follows, length);
+case CUT_FROM_ENGINES -> partition(kind, victims, site -> site.name().matches("engine-.-1"), length);
+} }
+
+private void partition(Kind kind, List<Site> victims, Predicate<Site> farSide, Duration length) {
+  for (Site other : where(site -> !victims.contains(site) && farSide.test(site))) { victims.forEach(victim -> cut(kind, victim, other)); }
+  Workload.pause(length); cluster.forwarders().heal();
+}
 
   /**
    * No disk is touched, so any mix of these must be survived. No proxy is frozen, so no long wait
@@ -185,7 +187,7 @@ public final class Saboteur {
       cluster.freeze(one(victims.stream().filter(site -> site.sqlPort() == 0).toList(), random));
       Workload.pause(Duration.ofMillis(random.nextInt(1_500)));
       List<Site> killed = random.nextInt(3) == 0 ? one(victims, random) : List.of();
-      cluster.relays().heal();
+      cluster.forwarders().heal();
       Workload.pause(Duration.ofMillis(random.nextInt(500)));
       cluster.thaw();
       if (!killed.isEmpty()) {
@@ -197,10 +199,10 @@ public final class Saboteur {
 
   private void cut(Kind kind, Site victim, Site other) {
     if (kind != Kind.DEAFEN) {
-      cluster.relays().cut(new Relays.Link(victim.host(), other.host()));
+      cluster.forwarders().cut(new Forwarders.Link(victim.host(), other.host()));
     }
     if (kind != Kind.MUTE) {
-      cluster.relays().cut(new Relays.Link(other.host(), victim.host()));
+      cluster.forwarders().cut(new Forwarders.Link(other.host(), victim.host()));
     }
   }
 

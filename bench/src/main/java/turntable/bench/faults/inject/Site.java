@@ -1,16 +1,18 @@
 package turntable.bench.faults.inject;
 
+import java.util.stream.Stream;
+
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
 /**
- * Where one node is. The others call {@code relayPort}, which is the node's own port if there are
- * no relays.
+ * Where one node is. The others call {@code forwardingPort}, which is the node's own port if there are
+ * no forwarders.
  */
 record Site(
-    String name, String role, String host, int port, int relayPort, int sqlPort, int memoryMb) {
+    String name, String role, String host, int port, int forwardingPort, int sqlPort, int memoryMb) {
   private record Group(String role, int count, int memoryMb) {}
 
   private static final List<Group> GROUPS =
@@ -21,16 +23,14 @@ record Site(
           new Group("engine-b", 2, 768),
           new Group("proxy", 2, 512),
           new Group("controller", 1, 512));
-  private static final int RELAY_PORTS = 30;
+  private static final int FORWARDING_PORTS = 30;
   private static final int SQL_PORTS = 60;
 
   /**
    * A cluster of the default size, within a hundred ports. The first two are the endpoint's and the
    * console's.
    */
-  static List<Site> layOut(int firstPort, boolean relayed) {
-    List<Site> sites = new ArrayList<>();
-    for (Group group : GROUPS) {
+  static List<Site> layOut(int firstPort, int relays, boolean forwarded) { List<Site> sites = new ArrayList<>(); for (Group group : Stream.concat(GROUPS.stream(), Stream.of(new Group("relay", relays, 128))).toList()) {
       for (int number = 1; number <= group.count(); number++) {
         int index = sites.size() + 2;
         int port = firstPort + index;
@@ -38,9 +38,9 @@ record Site(
             new Site(
                 group.role() + "-" + number,
                 group.role(),
-                "127.0.0." + (relayed ? index : 1),
+                "127.0.0." + (forwarded ? index : 1),
                 port,
-                relayed ? port + RELAY_PORTS : port,
+                forwarded ? port + FORWARDING_PORTS : port,
                 group.role().equals("proxy") ? port + SQL_PORTS : 0,
                 group.memoryMb()));
       }
@@ -48,8 +48,8 @@ record Site(
     return sites;
   }
 
-  boolean relayed() {
-    return relayPort != port;
+  boolean forwarded() {
+    return forwardingPort != port;
   }
 
   InetSocketAddress listening() {
@@ -57,7 +57,7 @@ record Site(
   }
 
   InetSocketAddress advertised() {
-    return new InetSocketAddress(host, relayPort);
+    return new InetSocketAddress(host, forwardingPort);
   }
 
   static List<String> sqlAddresses(List<Site> sites) {
@@ -79,7 +79,7 @@ record Site(
         "port",
         port,
         "advertised",
-        host + ":" + relayPort,
+        host + ":" + forwardingPort,
         "sql_port",
         sqlPort,
         "memory_mb",

@@ -17,7 +17,7 @@ import java.util.concurrent.CountDownLatch;
  * Stands between the nodes, each of which has a loopback address of its own. A cut link holds its
  * bytes and delivers them when it heals, as TCP does, so stale messages arrive late.
  */
-final class Relays implements AutoCloseable {
+final class Forwarders implements AutoCloseable {
   private static final int BUFFER_BYTES = 32 << 10;
 
   /** One direction between two hosts. */
@@ -38,7 +38,7 @@ final class Relays implements AutoCloseable {
       try {
         while (true) {
           Socket caller = listener.accept();
-          Thread.startVirtualThread(() -> relay(caller, node));
+          Thread.startVirtualThread(() -> forward(caller, node));
         }
       } catch (IOException _) {
         // It was shut.
@@ -48,7 +48,7 @@ final class Relays implements AutoCloseable {
 
   /** Refuses new connections, as a dead node's port does. */
   void shut(InetSocketAddress advertised) {
-    Optional.ofNullable(listeners.remove(advertised)).ifPresent(Relays::drop);
+    Optional.ofNullable(listeners.remove(advertised)).ifPresent(Forwarders::drop);
   }
 
   void cut(Link link) {
@@ -60,7 +60,7 @@ final class Relays implements AutoCloseable {
     cuts.clear();
   }
 
-  private void relay(Socket caller, InetSocketAddress node) {
+  private void forward(Socket caller, InetSocketAddress node) {
     String from = caller.getInetAddress().getHostAddress();
     String to = node.getAddress().getHostAddress();
     try (caller;
