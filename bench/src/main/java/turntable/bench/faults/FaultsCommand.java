@@ -30,8 +30,8 @@ import turntable.bench.faults.work.Workload;
     description =
         "Record clients while tables flip and nodes fail, and check the record against each promise.")
 public final class FaultsCommand implements Callable<Integer> {
-/** So that the cluster fits its hundred ports. */
-private static final int MAX_RELAYS = 8;
+  /** So that the cluster fits its hundred ports. */
+  private static final int MAX_RELAYS = 8;
 
   @Option(names = "--seed", description = "Chooses the faults and each client's statements.")
   private long seed = 1;
@@ -74,8 +74,11 @@ private static final int MAX_RELAYS = 8;
   @Option(names = "--port", description = "The first of the hundred ports that the cluster takes.")
   private int port = 6500;
 
-@Option(names = "--relays", description = "Put up to 8 relays between the catalog and the other nodes, and fail them too.")
-private int relays;
+  @Option(
+      names = "--relays",
+      description =
+          "Put up to 8 relays between the catalog and the other nodes, and fail them too.")
+  private int relays;
 
   @Option(
       names = "--faults",
@@ -95,8 +98,10 @@ private int relays;
       throw new IllegalArgumentException(
           "--seconds and --clients must be at least 1, and --flip-millis at least 0");
     }
-    if (relays < 0 || relays > MAX_RELAYS) { throw new IllegalArgumentException("--relays must be from 0 to " + MAX_RELAYS); }
-List<Event> history = History.read(recorded == null ? record() : recorded);
+    if (relays < 0 || relays > MAX_RELAYS) {
+      throw new IllegalArgumentException("--relays must be from 0 to " + MAX_RELAYS);
+    }
+    List<Event> history = History.read(recorded == null ? record() : recorded);
     Verdict verdict = Checker.check(history);
     System.out.println(new Summary(history).text());
     System.out.print(verdict.text());
@@ -145,7 +150,8 @@ List<Event> history = History.read(recorded == null ? record() : recorded);
       temporary = root;
     }
     try (Cluster cluster =
-        new Cluster(root, port, relays, mishaps.stream().anyMatch(mishap -> mishap.kind().partitions()))) {
+        new Cluster(
+            root, port, relays, mishaps.stream().anyMatch(mishap -> mishap.kind().partitions()))) {
       Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
       System.out.println("Starting a cluster in " + root);
       cluster.create();

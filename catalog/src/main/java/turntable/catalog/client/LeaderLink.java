@@ -214,7 +214,7 @@ public final class LeaderLink {
     }
   }
 
-  private void troubled() {
+  void troubled() {
     watchedUntil = scheduler.after(WATCH);
     if (view.relay() == null) {
       probe();

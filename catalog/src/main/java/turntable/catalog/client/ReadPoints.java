@@ -34,9 +34,12 @@ public final class ReadPoints {
    */
   private static final Duration REST = Duration.ofMillis(250);
 
+  private static final int SLOW_TICKS = 2;
+
   private final LeaderLink link;
   private final Batcher<long[], ReadPoint> batcher;
   private final Map<Address, Deadline> resting = new ConcurrentHashMap<>();
+  private volatile @Nullable Round newest;
 
   public ReadPoints(LeaderLink link) {
     this(link, MAX_IN_FLIGHT);
@@ -78,8 +81,13 @@ public final class ReadPoints {
         .thenApply(reply -> ((Reply.Confirmable) reply).point());
   }
 
+  /** For each tick. The leader may answer while the witnesses do not, which the link cannot see. */
   public void expire() {
     batcher.expire();
+    Round round = newest;
+    if (round != null && !round.result.isDone() && ++round.ticksOpen > SLOW_TICKS) {
+      link.troubled();
+    }
   }
 
   private CompletableFuture<Reply> confirm(Request request, Deadline deadline) {
@@ -99,6 +107,7 @@ public final class ReadPoints {
       }
     }
     Round round = new Round(view, witnesses.size());
+    newest = round;
     for (Address member : witnesses) {
       var _ =
           link.transport()
@@ -117,6 +126,7 @@ public final class ReadPoints {
   private final class Round {
     final CompletableFuture<Reply> result = new CompletableFuture<>();
     private final LeaderLink.View view;
+    private int ticksOpen;
     private int unanswered;
     private int agreeing;
     private @Nullable Reply heads;

@@ -19,7 +19,9 @@ public record Standing(
     int term,
     @Nullable Address leader,
     int lastTerm,
-    long lastIndex, long syncNanos, List<Address> members) {
+    long lastIndex,
+    long syncNanos,
+    List<Address> members) {
   public enum Trust {
     /** Restarted, and perhaps with less than it promised. It neither votes nor counts. */
     SUSPECT,

@@ -24,9 +24,9 @@ final class DurableLog implements RaftStore {
   private final SnapshotFiles snapshots;
   private final Map<Integer, StateChunk> received = new TreeMap<>();
   private final long[] recentSyncs = new long[3];
-private int nextSync;
-private volatile long syncNanos;
-private long receivingIndex;
+  private int nextSync;
+  private volatile long syncNanos;
+  private long receivingIndex;
   private boolean writingSnapshot;
   private @Nullable Snapshot waitingSnapshot;
 
@@ -128,16 +128,19 @@ private long receivingIndex;
   @Override
   public void flush() {
     boolean syncs = !log.isFlushed();
-long start = thread.scheduler().nanoTime();
-thread.runOrThrow(log::flush);
-if (syncs) { recentSyncs[nextSync] = thread.scheduler().nanoTime() - start;
-nextSync = (nextSync + 1) % recentSyncs.length;
-syncNanos = Math.min(recentSyncs[0], Math.min(recentSyncs[1], recentSyncs[2])); }
-}
+    long start = thread.scheduler().nanoTime();
+    thread.runOrThrow(log::flush);
+    if (syncs) {
+      recentSyncs[nextSync] = thread.scheduler().nanoTime() - start;
+      nextSync = (nextSync + 1) % recentSyncs.length;
+      syncNanos = Math.min(recentSyncs[0], Math.min(recentSyncs[1], recentSyncs[2]));
+    }
+  }
 
-/** For any thread: the quickest of the last three syncs, so that one stall does not count. */
-long syncNanos() { return syncNanos; }
-
+  /** For any thread: the quickest of the last three syncs, so that one stall does not count. */
+  long syncNanos() {
+    return syncNanos;
+  }
 
   @Override
   public void truncateLogEntriesUntil(long index) {

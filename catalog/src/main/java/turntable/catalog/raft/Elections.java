@@ -106,9 +106,12 @@ final class Elections {
   }
 
   /** Stops leading, and lets the others try first. */
-void standAside() { node.toFollower(state.term()); nextAttemptTick = ticks + TickClock.SILENCE_TICKS; }
+  void standAside() {
+    node.toFollower(state.term());
+    nextAttemptTick = ticks + TickClock.SILENCE_TICKS;
+  }
 
-private void stand(Standing self, List<Standing> others) {
+  private void stand(Standing self, List<Standing> others) {
     // A refused pre-vote does not pass on its higher term, so the newest log could otherwise be
     // passed over for ever.
     int term = highestTerm(others);

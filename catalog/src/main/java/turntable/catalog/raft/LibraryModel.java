@@ -135,8 +135,9 @@ final class LibraryModel {
               .setLastLogIndex(m.lastIndex())
               .setSticky(m.roster().isEmpty())
               .build();
-      case Message.Resigned _ -> throw new IllegalArgumentException("not for the library: " + envelope);
-case Message.Voted m ->
+      case Message.Resigned _ ->
+          throw new IllegalArgumentException("not for the library: " + envelope);
+      case Message.Voted m ->
           MODEL
               .createVoteResponseBuilder()
               .setGroupId(GROUP)

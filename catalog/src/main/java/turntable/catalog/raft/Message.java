@@ -56,6 +56,6 @@ sealed interface Message {
 
   record Want(long snapshotIndex, int chunkIndex) implements Message {}
 
-/** The leader has stepped down, so the others need not wait out its silence. */
-record Resigned() implements Message {}
+  /** The leader has stepped down, so the others need not wait out its silence. */
+  record Resigned() implements Message {}
 }

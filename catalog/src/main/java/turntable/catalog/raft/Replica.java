@@ -1,7 +1,5 @@
 package turntable.catalog.raft;
 
-import java.time.Duration;
-
 import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
@@ -12,6 +10,7 @@ import io.microraft.model.log.BaseLogEntry;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.report.RaftTerm;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalInt;
@@ -57,7 +56,7 @@ public final class Replica {
   private final Suspicion suspicion;
   private final Elections elections;
   private final Resignation resignation;
-private final Peers peers;
+  private final Peers peers;
   private final Proposals proposals;
   private final CompletableFuture<Method.Nothing> ready = new CompletableFuture<>();
   private final Set<Long> rejoining = new HashSet<>();
@@ -109,7 +108,7 @@ private final Peers peers;
     suspicion = new Suspicion(incarnation, state);
     elections = new Elections(node, clock, suspicion, machine.random());
     resignation = new Resignation(thread.scheduler());
-peers = new Peers(transport, thread, elections::gone);
+    peers = new Peers(transport, thread, elections::gone);
     proposals = new Proposals(node, thread);
   }
 
@@ -134,10 +133,12 @@ peers = new Peers(transport, thread, elections::gone);
 
   private void receive(Envelope arrived) throws IOException {
     if (arrived.message() instanceof Message.Resigned) {
- if (arrived.term() == state.term()) { elections.gone(arrived.from()); }
- return;
-}
-for (Envelope envelope : suspicion.admit(arrived)) {
+      if (arrived.term() == state.term()) {
+        elections.gone(arrived.from());
+      }
+      return;
+    }
+    for (Envelope envelope : suspicion.admit(arrived)) {
       Message message = guard.admit(envelope);
       if (message != null) {
         node.handle(LibraryModel.toLibrary(envelope.with(message)));
@@ -170,8 +171,10 @@ for (Envelope envelope : suspicion.admit(arrived)) {
     logEnd = state.log().lastLogOrSnapshotEntry();
     List<Address> others = members().stream().filter(member -> !member.equals(self)).toList();
     List<Standing> answering = peers.of(others);
-    if (resignation.isDue(standing(), answering)) { resign(others); }
-elections.tick(standing(), answering);
+    if (resignation.isDue(standing(), answering)) {
+      resign(others);
+    }
+    elections.tick(standing(), answering);
     if (servingTerm().isPresent()) {
       answering.stream().filter(each -> each.trust() == Trust.SUSPECT).forEach(this::offerRejoin);
     }
@@ -181,13 +184,18 @@ elections.tick(standing(), answering);
   }
 
   /** An ordinary election follows, so nothing here bears on safety. */
-private void resign(List<Address> others) {
-  LOG.warn("{} takes {} ms to sync its disk, and makes way for a quicker leader", self, Duration.ofNanos(store.syncNanos()).toMillis());
-  elections.standAside();
-  others.forEach(other -> transport.send(other, Envelope.METHOD, new Envelope(self, state.term(), new Message.Resigned())));
-}
+  private void resign(List<Address> others) {
+    LOG.warn(
+        "{} takes {} ms to sync its disk, and makes way for a quicker leader",
+        self,
+        Duration.ofNanos(store.syncNanos()).toMillis());
+    elections.standAside();
+    others.forEach(other ->
+        transport.send(
+            other, Envelope.METHOD, new Envelope(self, state.term(), new Message.Resigned())));
+  }
 
-/**
+  /**
    * Offered again for as long as the member is suspect, since it may pass the entry by in a
    * snapshot.
    */
@@ -280,7 +288,8 @@ private void resign(List<Address> others) {
         term.getTerm(),
         leader == null ? null : Seat.addressOf(leader),
         end.getTerm(),
-        end.getIndex(), store.syncNanos(),
+        end.getIndex(),
+        store.syncNanos(),
         members());
   }
 

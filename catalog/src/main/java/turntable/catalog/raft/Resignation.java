@@ -1,16 +1,20 @@
 package turntable.catalog.raft;
 
-import turntable.net.Deadline;
 import java.time.Duration;
 import java.util.List;
-import turntable.catalog.protocol.Protocol;
 import turntable.catalog.host.Scheduler;
+import turntable.catalog.protocol.Protocol;
 import turntable.catalog.protocol.Standing;
+import turntable.net.Deadline;
 
-/** Decides when a leader should make way because its disk is much slower than the others'. It syncs on its only thread, so every commit waits for that disk. */
+/**
+ * Decides when a leader should make way because its disk is much slower than the others'. It syncs
+ * on its only thread, so every commit waits for that disk.
+ */
 final class Resignation {
   /** Below this a commit is quick enough, whatever the others' disks could do. */
   private static final long SLOW_SYNC_NANOS = Duration.ofMillis(10).toNanos();
+
   private static final int SLOWER_BY = 4;
 
   /** Outlasts a hiccup, and old reports from members that share the disk. */
@@ -31,12 +35,20 @@ final class Resignation {
 
   /** To be asked at each tick. {@code others} holds the other members that answer. */
   boolean isDue(Standing self, List<Standing> others) {
-    if (!self.leads() || self.syncNanos() < SLOW_SYNC_NANOS
-        || others.stream().filter(other -> other.trust() == Standing.Trust.TRUSTED && other.syncNanos() * SLOWER_BY < self.syncNanos()).count() < Protocol.majorityOf(self.members().size())) {
+    if (!self.leads()
+        || self.syncNanos() < SLOW_SYNC_NANOS
+        || others.stream()
+                .filter(other ->
+                    other.trust() == Standing.Trust.TRUSTED
+                        && other.syncNanos() * SLOWER_BY < self.syncNanos())
+                .count()
+            < Protocol.majorityOf(self.members().size())) {
       due = scheduler.after(SLOW_FOR);
       return false;
     }
-    if (!scheduler.passed(due) || !scheduler.passed(restUntil)) { return false; }
+    if (!scheduler.passed(due) || !scheduler.passed(restUntil)) {
+      return false;
+    }
     restUntil = scheduler.after(REST);
     return true;
   }

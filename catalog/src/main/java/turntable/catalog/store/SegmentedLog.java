@@ -52,9 +52,12 @@ public final class SegmentedLog implements Closeable {
     }
   }
 
-  public boolean isFlushed() { return unflushed.isEmpty(); }
+  public boolean isFlushed() {
+    return unflushed.isEmpty();
+  }
 
-public void flush() throws IOException { if (isFlushed()) {
+  public void flush() throws IOException {
+    if (isFlushed()) {
       return;
     }
     Disk.Output file = output == null || written >= segmentBytes ? nextSegment() : output;

@@ -4,6 +4,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
@@ -39,6 +40,8 @@ final class Head {
    */
   private static final long OUTCOME_WAIT_NANOS = 500_000;
 
+  private static final int STRIPES = 32;
+
   /** What is at a key, and the link that put it there if that may not be committed. */
   record Seen(@Nullable Row row, @Nullable Link link) {}
 
@@ -59,9 +62,11 @@ final class Head {
   /** What one statement has seen of the head. */
   final class Sight {
     private final long disturbancesAtStart = disturbances.get();
+    private long linksAtFirstLook = Long.MAX_VALUE;
     private @Nullable Link newest;
 
     @Nullable Row find(RowKey key) {
+      linksAtFirstLook = Math.min(linksAtFirstLook, links);
       Seen seen = look(key);
       if (seen.link() != null) {
         dependOn(seen.link());
@@ -106,6 +111,12 @@ final class Head {
   /** Counts the times that a row may have changed other than through the chain. */
   private final AtomicLong disturbances = new AtomicLong();
 
+  /** For each stripe of keys, the value of {@code links} once a link last wrote there. */
+  private final long[] lastLinked = new long[STRIPES];
+
+  /** How many links have reached the overlay, in any chain. */
+  private volatile long links;
+
   private volatile Committed committed;
   private long chain;
   private long nextLink;
@@ -143,7 +154,8 @@ final class Head {
 
   private Link link(Append append) {
     Sight sight = append.sight();
-    if (sight.disturbancesAtStart != disturbances.get()) {
+    if (sight.disturbancesAtStart != disturbances.get()
+        || mayHaveLinkedSince(sight.linksAtFirstLook, append.rows().keySet())) {
       boolean sawLostLink =
           sight.newest != null && sight.newest.chain() != chain && !sight.newest.committed();
       if (sawLostLink || !append.expectations().holdIn(key -> look(key).row())) {
@@ -160,7 +172,29 @@ final class Head {
             chain, nextLink++, append.stamp(), append.change(), append.rows().keySet(), outcome);
     append.rows().forEach((key, row) -> overlay.put(key, new Seen(row, link)));
     pending.add(link);
+    long count = links + 1;
+    for (RowKey key : link.keys()) {
+      lastLinked[stripeOf(key)] = count;
+    }
+    links = count;
     return link;
+  }
+
+  /**
+   * A statement can lose its locks while it runs, as when its proxy falls silent. The catalog does
+   * not check a chain against itself, so that is done here.
+   */
+  private boolean mayHaveLinkedSince(long count, Set<RowKey> keys) {
+    for (RowKey key : keys) {
+      if (lastLinked[stripeOf(key)] > count) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static int stripeOf(RowKey key) {
+    return (int) key.hash() & (STRIPES - 1);
   }
 
   /**

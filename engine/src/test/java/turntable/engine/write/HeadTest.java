@@ -266,4 +266,16 @@ class HeadTest {
         .as("the lock outlives the copy that was given up")
         .containsExactly(key);
   }
+
+  @Test
+  void aStatementThatLostItsLockDoesNotOverwriteTheNextHoldersLink() {
+    Head.Append overtaken = increment(head, 1);
+    Head.Append alsoOvertaken = increment(head, 1);
+    var _ = head.append(increment(head, 1));
+    assertThatThrownBy(() -> head.append(overtaken).join()).isInstanceOf(AgainException.class);
+    deliverAll();
+    head.settle();
+    assertThatThrownBy(() -> head.append(alsoOvertaken).join()).isInstanceOf(AgainException.class);
+    assertThat(committedValue(1)).isEqualTo(1);
+  }
 }

@@ -38,10 +38,13 @@ import turntable.table.TailFlusher;
  * that every limit is reached.
  */
 final class Cluster {
-  /** {@code large} is for a table of thousands of rows, and {@code cramped} for a catalog that soon forgets ids and keys. */
-record Shape(boolean large, boolean relays, boolean cramped) {}
+  /**
+   * {@code large} is for a table of thousands of rows, and {@code cramped} for a catalog that soon
+   * forgets ids and keys.
+   */
+  record Shape(boolean large, boolean relays, boolean cramped) {}
 
-/** What runs in a proxy's process once its dispatcher is there. */
+  /** What runs in a proxy's process once its dispatcher is there. */
   interface Clients {
     void start(Dispatcher dispatcher, Threads.Group process);
   }
@@ -59,7 +62,8 @@ record Shape(boolean large, boolean relays, boolean cramped) {}
 
   Cluster(World world, Weather weather, Journal journal, Shape shape, Clients clients) {
     this.world = world;
-    threads = new Threads(world, weather); Hooks.install(threads);
+    threads = new Threads(world, weather);
+    Hooks.install(threads);
     this.journal = journal;
     wires = new Wires(world, weather);
     store = new SlowStore(world, weather);
@@ -73,7 +77,8 @@ record Shape(boolean large, boolean relays, boolean cramped) {}
             world.anyOf(List.of(1_000, 1 << 20)));
     Tuning tuning =
         new Tuning(
-            !shape.cramped() ? new Limits(5_000, 1_000, 1 << 20, 4 << 20)
+            !shape.cramped()
+                ? new Limits(5_000, 1_000, 1 << 20, 4 << 20)
                 : new Limits(150, 6, 8_000, 20_000),
             world.anyOf(List.of(60, 2_000)),
             1 << 20,
@@ -125,12 +130,13 @@ record Shape(boolean large, boolean relays, boolean cramped) {}
   }
 
   void mend() {
- wires.heal(); store.setDown(false);
- members.values().forEach(member -> member.syncWithin(CatalogMember.USUAL_SYNC));
- boxes.forEach(box -> box.process().thaw());
-}
+    wires.heal();
+    store.setDown(false);
+    members.values().forEach(member -> member.syncWithin(CatalogMember.USUAL_SYNC));
+    boxes.forEach(box -> box.process().thaw());
+  }
 
-/** Runs a task on a new proxy that no fault strikes. */
+  /** Runs a task on a new proxy that no fault strikes. */
   void visit(String name, BiConsumer<Catalog, Dispatcher> task) {
     new Box(
             new Address(name, 1),

@@ -25,7 +25,7 @@ class ClusterSimulationTest {
   void promisesHoldUnderFaultsAndASeedReplaysExactly() throws Exception {
     long first = Long.getLong("simulation.first", 0);
     long count = Long.getLong("simulation.count", 100);
-    List<String> report = simulate(first, count);
+    List<String> report = simulate(Seeds.class, first, count);
     report.forEach(System.out::println);
     assertThat(report.getFirst()).startsWith("0 of " + count + " seeds failed");
     if (count >= 100) {
@@ -39,12 +39,31 @@ class ClusterSimulationTest {
               "LOSE_DATA")
           .doesNotContain("deleted=0", "over=0");
     }
-    assertThat(simulate(first + count - 1, 1).getLast())
+    assertThat(simulate(Seeds.class, first + count - 1, 1).getLast())
         .as("the last seed alone, in a new JVM")
         .isEqualTo(report.getLast());
   }
 
-  private List<String> simulate(long first, long count) throws IOException, InterruptedException {
+  @Test
+  void oneFaultStallsClientsOnlyBriefly() throws Exception {
+    List<String> report =
+        simulate(
+            Drills.class,
+            Long.getLong("simulation.first", 0),
+            Long.getLong("simulation.drills", 1));
+    report.forEach(System.out::println);
+    assertThat(report)
+        .isNotEmpty()
+        .allSatisfy(line -> {
+          assertThat(line).matches("\\w+ \\w+ \\d+ \\d+");
+          String[] words = line.split(" ", -1);
+          assertThat(Integer.parseInt(words[2])).isLessThan(words[0].equals("KILL") ? 500 : 1_500);
+          assertThat(Integer.parseInt(words[3])).isLessThan(200);
+        });
+  }
+
+  private List<String> simulate(Class<?> main, long first, long count)
+      throws IOException, InterruptedException {
     Path agent = agentJar();
     Path output = directory.resolve("output");
     Process jvm =
@@ -64,14 +83,14 @@ class ClusterSimulationTest {
                 "-Dorg.slf4j.simpleLogger.defaultLogLevel=off",
                 "-cp",
                 System.getProperty("java.class.path"),
-                Seeds.class.getName(),
+                main.getName(),
                 String.valueOf(first),
                 String.valueOf(count))
             .redirectOutput(output.toFile())
             .redirectError(directory.resolve("errors").toFile())
             .start();
     try {
-      assertThat(jvm.waitFor(300 + 5 * count, TimeUnit.SECONDS) && jvm.exitValue() == 0)
+      assertThat(jvm.waitFor(300 + 60 * count, TimeUnit.SECONDS) && jvm.exitValue() == 0)
           .as(Files.readString(directory.resolve("errors")))
           .isTrue();
     } finally {

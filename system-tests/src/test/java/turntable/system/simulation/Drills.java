@@ -1,33 +1,55 @@
 package turntable.system.simulation;
 
-import java.util.function.Consumer;
 import java.time.Duration;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
-
 import turntable.catalog.api.Member.Role;
 import turntable.catalog.simulation.World;
-/** One lasting fault at a time on an otherwise healthy cluster. It prints the longest stall of each, in simulated time: the protocol's share, without the machine's. */
+
+/**
+ * One lasting fault at a time on an otherwise healthy cluster. It prints the longest stall of each,
+ * and the longest once the cluster has had time to adapt. Both are milliseconds of simulated time:
+ * the protocol's share, without the machine's.
+ */
 public final class Drills {
-  enum Fault { KILL, FREEZE, ISOLATE, CUT_FROM_LEADER, CUT_FROM_FOLLOWERS, SLOW_DISK }
-  enum Victim { LEADER, FOLLOWER, ENGINE_A, ENGINE_B, PROXY, RELAY }
+  enum Fault {
+    KILL,
+    FREEZE,
+    ISOLATE,
+    CUT_FROM_LEADER,
+    CUT_FROM_FOLLOWERS,
+    SLOW_DISK
+  }
+
+  enum Victim {
+    LEADER,
+    FOLLOWER,
+    ENGINE_A,
+    ENGINE_B,
+    PROXY,
+    RELAY
+  }
 
   private static final Duration SETTLING = Duration.ofMillis(1_600);
-  private static final Duration LASTING = Duration.ofSeconds(4);
+  private static final Duration LASTING = Duration.ofSeconds(3);
 
   private Drills() {}
 
   public static void main(String[] arguments) {
+    long first = Long.parseLong(arguments[0]);
     for (Fault fault : Fault.values()) {
       for (Victim victim : Victim.values()) {
         if (applies(fault, victim)) {
           long stall = 0;
           long late = 0;
-          for (long seed = 0; seed < Long.parseLong(arguments[0]); seed++) {
+          for (long seed = first; seed < first + Long.parseLong(arguments[1]); seed++) {
             Run run = Run.fair(seed, victim == Victim.RELAY);
             Run.Report report = run.run((world, cluster) -> drill(world, cluster, fault, victim));
             System.out.print(report.broken());
             stall = Math.max(stall, run.longestStallMicros(0));
-            late = Math.max(late, run.longestStallMicros(SETTLING.plusSeconds(3).toNanos() / 1_000));
+            late =
+                Math.max(
+                    late, run.longestStallMicros(SETTLING.plusMillis(2_500).toNanos() / 1_000));
           }
           System.out.println(fault + " " + victim + " " + stall / 1_000 + " " + late / 1_000);
         }
@@ -47,15 +69,26 @@ public final class Drills {
     world.runFor(SETTLING.plusMillis(world.random.nextInt(100)));
     Predicate<Box> leads = box -> box.role == Role.CATALOG && cluster.members.get(box).leads();
     Predicate<Box> follows = box -> box.role == Role.CATALOG && !leads.test(box);
-    Box victim = world.anyOf(cluster.boxes.stream().filter(switch (which) {
-      case LEADER -> leads;
-      case FOLLOWER -> follows;
-      case ENGINE_A, ENGINE_B, PROXY, RELAY -> box -> box.role == Role.valueOf(which.name());
-    }).toList());
-    Consumer<Predicate<Box>> cutFrom = far -> cluster.boxes.stream().filter(far).filter(other -> !other.equals(victim)).forEach(other -> {
-      cluster.wires.cut(victim.address, other.address);
-      cluster.wires.cut(other.address, victim.address);
-    });
+    Box victim =
+        world.anyOf(
+            cluster.boxes.stream()
+                .filter(
+                    switch (which) {
+                      case LEADER -> leads;
+                      case FOLLOWER -> follows;
+                      case ENGINE_A, ENGINE_B, PROXY, RELAY ->
+                          box -> box.role == Role.valueOf(which.name());
+                    })
+                .toList());
+    Consumer<Predicate<Box>> cutFrom =
+        far ->
+            cluster.boxes.stream()
+                .filter(far)
+                .filter(other -> !other.equals(victim))
+                .forEach(other -> {
+                  cluster.wires.cut(victim.address, other.address);
+                  cluster.wires.cut(other.address, victim.address);
+                });
     switch (fault) {
       case KILL -> victim.kill();
       case FREEZE -> victim.process().freeze();
@@ -64,7 +97,9 @@ public final class Drills {
       case CUT_FROM_FOLLOWERS -> cutFrom.accept(follows);
       case SLOW_DISK -> cluster.members.get(victim).syncWithin(Duration.ofMillis(200));
     }
-    if (fault.compareTo(Fault.ISOLATE) <= 0) { victim.process().excuse(); }
+    if (fault.compareTo(Fault.ISOLATE) <= 0) {
+      victim.process().excuse();
+    }
     world.runFor(LASTING);
   }
 }

@@ -18,7 +18,8 @@ final class Loop implements Scheduler {
   Loop(World world, Threads.Group process) {
     this.world = world;
     this.process = process;
-    timerRate = world.oneIn(process.weather().skewedTimer()) ? world.random.nextDouble(0.5, 1.3) : 1;
+    timerRate =
+        world.oneIn(process.weather().skewedTimer()) ? world.random.nextDouble(0.5, 1.3) : 1;
     process.start(this::run);
   }
 

@@ -26,7 +26,7 @@ final class Mischief {
 
   private static final Duration STORM = Duration.ofSeconds(3);
 
-private final World world;
+  private final World world;
   private final Cluster cluster;
   private final Journal journal;
   private final List<Kind> kinds = new ArrayList<>(List.of(Kind.KILL));

@@ -1,14 +1,13 @@
 package turntable.system.simulation;
 
-import java.util.function.BiConsumer;
-import java.util.HashMap;
-
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -41,7 +40,7 @@ final class Run {
   record Report(String broken, Map<String, Long> counts, long fingerprint) {}
 
   private static final Duration STEP = Duration.ofMillis(50);
-  
+
   private static final Duration PATIENCE = Duration.ofSeconds(30);
   private static final int CLIENTS_PER_PROXY = 3;
 
@@ -54,14 +53,22 @@ final class Run {
   private final Cluster cluster;
   private final boolean large;
   private final int longestRestMillis;
-  private final List<Script.Kind> kinds; private final Map<Attempt, Threads.Group> underWay = new LinkedHashMap<>();
+  private final List<Script.Kind> kinds;
+  private final Map<Attempt, Threads.Group> underWay = new LinkedHashMap<>();
   private final List<Threads.Group> sessions = new ArrayList<>();
   private long attempts;
   private boolean filled;
   private boolean stopped;
 
-  private Run(World world, Weather weather, Cluster.Shape shape, List<Script.Kind> kinds, int longestRestMillis) {
-    this.world = world; this.kinds = kinds; this.longestRestMillis = longestRestMillis;
+  private Run(
+      World world,
+      Weather weather,
+      Cluster.Shape shape,
+      List<Script.Kind> kinds,
+      int longestRestMillis) {
+    this.world = world;
+    this.kinds = kinds;
+    this.longestRestMillis = longestRestMillis;
     large = shape.large();
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> journal.crashed(failure));
     cluster = new Cluster(world, weather, journal, shape, this::startClients);
@@ -71,30 +78,45 @@ final class Run {
   static Report stormy(long seed) {
     World world = new World(seed);
     Cluster.Shape shape = new Cluster.Shape(world.oneIn(16), world.oneIn(4), world.oneIn(2));
-    List<Script.Kind> kinds = new ArrayList<>(List.of(Script.Kind.APPEND, Script.Kind.READ, Script.Kind.FLIP));
+    List<Script.Kind> kinds =
+        new ArrayList<>(List.of(Script.Kind.APPEND, Script.Kind.READ, Script.Kind.FLIP));
     for (Script.Kind kind : Script.Kind.values()) {
       boolean rare = kind.compareTo(Script.Kind.SLOW_WRITE) >= 0 && kind != Script.Kind.FLIP;
-      kinds.addAll(Collections.nCopies(world.anyOf(rare ? List.of(0, 0, 1) : List.of(0, 2, 6)), kind));
+      kinds.addAll(
+          Collections.nCopies(world.anyOf(rare ? List.of(0, 0, 1) : List.of(0, 2, 6)), kind));
     }
-    if (shape.large()) { kinds.add(Script.Kind.SWEEP); }
+    if (shape.large()) {
+      kinds.add(Script.Kind.SWEEP);
+    }
     Run run = new Run(world, Weather.any(world), shape, kinds, world.anyOf(List.of(30, 100, 200)));
     return run.run((_, cluster) -> new Mischief(world, cluster, run.journal).rage());
   }
 
   /** Short work that never pauses, on a cluster with no troubles of its own. */
   static Run fair(long seed, boolean relays) {
-    return new Run(new World(seed), Weather.FAIR, new Cluster.Shape(false, relays, false), List.of(Script.Kind.APPEND, Script.Kind.UPSERT, Script.Kind.PAYMENT), 60);
+    return new Run(
+        new World(seed),
+        Weather.FAIR,
+        new Cluster.Shape(false, relays, false),
+        List.of(Script.Kind.APPEND, Script.Kind.UPSERT, Script.Kind.PAYMENT),
+        60);
   }
 
-  /** The longest wait from a client's first try to its answer, through refusals, among those that began after {@code sinceMicros}. */
+  /**
+   * The longest wait from a client's first try to its answer, through refusals, among those that
+   * began after {@code sinceMicros}.
+   */
   long longestStallMicros(long sinceMicros) {
     Map<Integer, Long> firstTries = new HashMap<>();
     long longest = 0;
     for (Event event : journal.events) {
-      if (event instanceof Event.Read(Call call, var _) && !sessions.get(call.session()).isExcused()) {
+      if (event instanceof Event.Read(Call call, var _)
+          && !sessions.get(call.session()).isExcused()) {
         long firstTry = firstTries.merge(call.session(), call.start(), Math::min);
         longest = firstTry < sinceMicros ? longest : Math.max(longest, call.end() - firstTry);
-        if (call.outcome() == Call.Outcome.DONE) { firstTries.remove(call.session()); }
+        if (call.outcome() == Call.Outcome.DONE) {
+          firstTries.remove(call.session());
+        }
       }
     }
     return longest;
@@ -160,7 +182,8 @@ final class Run {
 
   private void startClients(Dispatcher dispatcher, Threads.Group process) {
     for (int i = 0; i < CLIENTS_PER_PROXY; i++) {
-      int session = sessions.size(); sessions.add(process);
+      int session = sessions.size();
+      sessions.add(process);
       // One only reads, and so goes on while writers are stuck, when a stale answer is likeliest.
       boolean reader = i == 0;
       process.start(() -> {

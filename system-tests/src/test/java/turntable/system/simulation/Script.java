@@ -26,7 +26,9 @@ final class Script {
     COPY_VALUE,
     UPSERT,
     CLAIM,
-    PAYMENT, TRANSFER, SAVEPOINT,
+    PAYMENT,
+    TRANSFER,
+    SAVEPOINT,
     LOCK_THEN_WRITE,
     READ_THEN_WRITE,
     SLOW_WRITE,
@@ -70,8 +72,14 @@ final class Script {
       case COPY_VALUE -> copyValue(ledger);
       case UPSERT -> upsert();
       case CLAIM -> claim();
-      case PAYMENT -> { attempt.begin(Isolation.READ_COMMITTED); append(Ledger.ACCOUNTS, key()); Pause.upTo(world, 10); append(Ledger.SAVINGS, key()); attempt.commit(); }
-case TRANSFER -> {
+      case PAYMENT -> {
+        attempt.begin(Isolation.READ_COMMITTED);
+        append(Ledger.ACCOUNTS, key());
+        Pause.upTo(world, 10);
+        append(Ledger.SAVINGS, key());
+        attempt.commit();
+      }
+      case TRANSFER -> {
         transfer(ledger, other);
         attempt.commit();
       }
@@ -269,8 +277,10 @@ case TRANSFER -> {
   }
 
   private void writeAcrossForcedFlip(Ledger ledger) {
-    attempt.begin(Isolation.READ_COMMITTED);
+    Transaction transaction = attempt.begin(Isolation.READ_COMMITTED);
     append(ledger, key());
+    // Otherwise a lost lock may have the proxy compute it all again, on the trusted engine.
+    transaction.rollbackTo(transaction.savepoint());
     if (flip(ledger, true).epoch() < head(ledger).route().trustedSince()) {
       attempt.expectNoEffect();
     }

@@ -14,7 +14,8 @@ final class SlowStore extends MemoryStore {
   private final World world;
   private boolean down;
 
-  SlowStore(World world, Weather weather) { this.weather = weather;
+  SlowStore(World world, Weather weather) {
+    this.weather = weather;
     this.world = world;
   }
 

@@ -37,7 +37,9 @@ final class Threads implements Hooks.Host {
   private long drawnAt;
   private long draws;
 
-  Threads(World world, Weather weather) { this.world = world; this.weather = weather;
+  Threads(World world, Weather weather) {
+    this.world = world;
+    this.weather = weather;
   }
 
   /** The threads of one process. Each belongs to the process that started it. */
@@ -45,13 +47,23 @@ final class Threads implements Hooks.Host {
     private final List<Runnable> held = new ArrayList<>();
     private final List<Thread> started = new ArrayList<>();
     private boolean frozen;
-    private boolean dead; private boolean excused;
+    private boolean dead;
+    private boolean excused;
 
     /** Its own clients' stalls do not count, since it is the node at fault. */
-void excuse() { excused = true; }
-boolean isExcused() { return excused; }
-Weather weather() { return weather; }
-boolean isDead() {
+    void excuse() {
+      excused = true;
+    }
+
+    boolean isExcused() {
+      return excused;
+    }
+
+    Weather weather() {
+      return weather;
+    }
+
+    boolean isDead() {
       return dead;
     }
 
@@ -91,7 +103,8 @@ boolean isDead() {
     private void soon(Runnable turn) {
       world.at(
           world.now()
-              + world.random.nextLong(world.oneIn(weather.stalledThread()) ? STALL_NANOS : WAKE_UP_NANOS),
+              + world.random.nextLong(
+                  world.oneIn(weather.stalledThread()) ? STALL_NANOS : WAKE_UP_NANOS),
           () -> {
             if (frozen) {
               held.add(turn);

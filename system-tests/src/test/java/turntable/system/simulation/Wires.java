@@ -34,7 +34,9 @@ final class Wires {
   private final Map<Link, Wire> wires = new LinkedHashMap<>();
   private final Map<Address, Endpoint> endpoints = new LinkedHashMap<>();
 
-  Wires(World world, Weather weather) { this.world = world; this.weather = weather;
+  Wires(World world, Weather weather) {
+    this.world = world;
+    this.weather = weather;
   }
 
   Transport attach(Address address, Threads.Group process) {
@@ -90,7 +92,8 @@ final class Wires {
             wire.lastArrival,
             world.now()
                 + 1
-                + world.random.nextLong(world.oneIn(weather.lateMessage()) ? 300_000_000 : weather.latencyNanos()));
+                + world.random.nextLong(
+                    world.oneIn(weather.lateMessage()) ? 300_000_000 : weather.latencyNanos()));
     world.at(wire.lastArrival, arrival);
   }
 

@@ -23,13 +23,13 @@ public record Mishap(Kind kind, Target target) {
     DEAFEN,
     /** Cut off from about half of the others. */
     SPLIT,
-/** Cut off from the catalog's leader alone. */
-CUT_FROM_LEADER,
-/** Cut off from the catalog's followers, but not from its leader. */
-CUT_FROM_FOLLOWERS,
-/** Cut off from one node of each engine. */
-CUT_FROM_ENGINES,
-/** Kills, freezes and partitions that overlap, with no time to recover between them. */
+    /** Cut off from the catalog's leader alone. */
+    CUT_FROM_LEADER,
+    /** Cut off from the catalog's followers, but not from its leader. */
+    CUT_FROM_FOLLOWERS,
+    /** Cut off from one node of each engine. */
+    CUT_FROM_ENGINES,
+    /** Kills, freezes and partitions that overlap, with no time to recover between them. */
     STORM;
 
     public boolean partitions() {
@@ -44,8 +44,9 @@ CUT_FROM_ENGINES,
     ENGINE_A,
     ENGINE_B,
     PROXY,
-    CONTROLLER, RELAY,
- /** The catalog's leader, a blob node, a node of each engine and a proxy. */
+    CONTROLLER,
+    RELAY,
+    /** The catalog's leader, a blob node, a node of each engine and a proxy. */
     ONE_OF_EACH,
     ALL_CATALOGS,
     ALL_BLOBS,
@@ -75,10 +76,14 @@ CUT_FROM_ENGINES,
   }
 
   private boolean isWorthTrying() {
- if (kind == Kind.CUT_FROM_ENGINES) { return target == Target.PROXY; }
- if (kind == Kind.CUT_FROM_LEADER || kind == Kind.CUT_FROM_FOLLOWERS) {
-   return Set.of(Target.CATALOG_FOLLOWER, Target.ENGINE_A, Target.ENGINE_B, Target.PROXY, Target.RELAY).contains(target);
- }
+    if (kind == Kind.CUT_FROM_ENGINES) {
+      return target == Target.PROXY;
+    }
+    if (kind == Kind.CUT_FROM_LEADER || kind == Kind.CUT_FROM_FOLLOWERS) {
+      return Set.of(
+              Target.CATALOG_FOLLOWER, Target.ENGINE_A, Target.ENGINE_B, Target.PROXY, Target.RELAY)
+          .contains(target);
+    }
 
     return switch (target) {
       case CATALOG_LEADER, CATALOG_FOLLOWER, BLOB, ONE_OF_EACH -> kind != Kind.STORM;

@@ -98,8 +98,7 @@ public final class Saboteur {
   private List<Site> victims(Target target, Random random) {
     return switch (target) {
       case CATALOG_LEADER -> where(this::leads);
-      case CATALOG_FOLLOWER ->
-          one(where(this::follows), random);
+      case CATALOG_FOLLOWER -> one(where(this::follows), random);
       case BLOB, ENGINE_A, ENGINE_B, PROXY, CONTROLLER, RELAY ->
           one(where(site -> site.role().equals(Mishap.label(target))), random);
       case ONE_OF_EACH ->
@@ -122,9 +121,11 @@ public final class Saboteur {
     return cluster.statusOf(site).path("leader").asBoolean();
   }
 
-  private boolean follows(Site site) { return site.role().equals("catalog") && !leads(site); }
+  private boolean follows(Site site) {
+    return site.role().equals("catalog") && !leads(site);
+  }
 
-private List<Site> where(Predicate<Site> test) {
+  private List<Site> where(Predicate<Site> test) {
     return cluster.sites().stream().filter(test).toList();
   }
 
@@ -163,16 +164,21 @@ private List<Site> where(Predicate<Site> test) {
       }
       case STORM -> storm(victims, random);
       case ISOLATE, MUTE, DEAFEN -> partition(kind, victims, _ -> true, length);
-case SPLIT -> partition(kind, victims, _ -> random.nextBoolean(), length);
-case CUT_FROM_LEADER -> partition(kind, victims, this::leads, length);
-case CUT_FROM_FOLLOWERS -> partition(kind, victims, this::follows, length);
-case CUT_FROM_ENGINES -> partition(kind, victims, site -> site.name().matches("engine-.-1"), length);
-} }
+      case SPLIT -> partition(kind, victims, _ -> random.nextBoolean(), length);
+      case CUT_FROM_LEADER -> partition(kind, victims, this::leads, length);
+      case CUT_FROM_FOLLOWERS -> partition(kind, victims, this::follows, length);
+      case CUT_FROM_ENGINES ->
+          partition(kind, victims, site -> site.name().matches("engine-.-1"), length);
+    }
+  }
 
-private void partition(Kind kind, List<Site> victims, Predicate<Site> farSide, Duration length) {
-  for (Site other : where(site -> !victims.contains(site) && farSide.test(site))) { victims.forEach(victim -> cut(kind, victim, other)); }
-  Workload.pause(length); cluster.forwarders().heal();
-}
+  private void partition(Kind kind, List<Site> victims, Predicate<Site> farSide, Duration length) {
+    for (Site other : where(site -> !victims.contains(site) && farSide.test(site))) {
+      victims.forEach(victim -> cut(kind, victim, other));
+    }
+    Workload.pause(length);
+    cluster.forwarders().heal();
+  }
 
   /**
    * No disk is touched, so any mix of these must be survived. No proxy is frozen, so no long wait

@@ -1,18 +1,23 @@
 package turntable.bench.faults.inject;
 
-import java.util.stream.Stream;
-
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
- * Where one node is. The others call {@code forwardingPort}, which is the node's own port if there are
- * no forwarders.
+ * Where one node is. The others call {@code forwardingPort}, which is the node's own port if there
+ * are no forwarders.
  */
 record Site(
-    String name, String role, String host, int port, int forwardingPort, int sqlPort, int memoryMb) {
+    String name,
+    String role,
+    String host,
+    int port,
+    int forwardingPort,
+    int sqlPort,
+    int memoryMb) {
   private record Group(String role, int count, int memoryMb) {}
 
   private static final List<Group> GROUPS =
@@ -30,7 +35,10 @@ record Site(
    * A cluster of the default size, within a hundred ports. The first two are the endpoint's and the
    * console's.
    */
-  static List<Site> layOut(int firstPort, int relays, boolean forwarded) { List<Site> sites = new ArrayList<>(); for (Group group : Stream.concat(GROUPS.stream(), Stream.of(new Group("relay", relays, 128))).toList()) {
+  static List<Site> layOut(int firstPort, int relays, boolean forwarded) {
+    List<Site> sites = new ArrayList<>();
+    for (Group group :
+        Stream.concat(GROUPS.stream(), Stream.of(new Group("relay", relays, 128))).toList()) {
       for (int number = 1; number <= group.count(); number++) {
         int index = sites.size() + 2;
         int port = firstPort + index;
