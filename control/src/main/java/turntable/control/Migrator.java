@@ -19,6 +19,7 @@ import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryChange;
+import turntable.catalog.api.Member;
 import turntable.catalog.api.TableHead;
 import turntable.controlapi.ControlProtocol;
 import turntable.controlapi.DriftReport;
@@ -91,7 +92,11 @@ final class Migrator {
             .toList();
     Survey survey = to == Engine.B ? surveyor.apply(Set.copyOf(elsewhere)) : Survey.EMPTY;
     Set<Long> held = survey.held();
-    long rehearsed = to == Engine.B ? stage.rehearse(elsewhere.size()) : 0;
+    long rehearsed =
+        to == Engine.B
+            ? stage.rehearse(
+                elsewhere.size(), catalog.fleet().withRole(Member.Role.ENGINE_B).size())
+            : 0;
     String evidence =
         to == Engine.B
             ? survey.shapes()

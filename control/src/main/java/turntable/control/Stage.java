@@ -1,6 +1,8 @@
 package turntable.control;
 
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -13,9 +15,13 @@ import turntable.net.Deadline;
  */
 final class Stage {
   /** About what the compiler needs before it optimises a statement's path. */
-  private static final long ENOUGH_STATEMENTS = 30_000;
+  private static final long ENOUGH_STATEMENTS_PER_NODE = 15_000;
 
-  private static final Duration MAX_TIME = Duration.ofSeconds(15);
+  /** The more nodes share the statements, the longer each takes to see enough of them. */
+  private static final Duration TIME_PER_NODE = Duration.ofMillis(500);
+
+  private static final Duration LEAST_MAX_TIME = Duration.ofSeconds(15);
+  private static final Duration MAX_TIME = Duration.ofSeconds(60);
 
   /** Traffic that is this light warms nothing, and an engine with more is warm already. */
   private static final long FEW_STATEMENTS = 100L * ControlProtocol.TRAFFIC_WINDOW_SECONDS;
@@ -40,7 +46,7 @@ final class Stage {
   }
 
   /** Returns how many statements were tried. */
-  long rehearse(int tables) {
+  long rehearse(int tables, int nodes) {
     ControlProtocol.Traffic now = traffic.recent();
 
     if (tables < FEW_TABLES
@@ -50,8 +56,9 @@ final class Stage {
     }
     rehearsed.set(0);
     rehearsing = true;
-    for (Deadline end = Deadline.after(MAX_TIME);
-        rehearsed.get() < ENOUGH_STATEMENTS && !end.passed(); ) {
+    Duration allowed = Collections.max(List.of(LEAST_MAX_TIME, TIME_PER_NODE.multipliedBy(nodes)));
+    for (Deadline end = Deadline.after(allowed).atMost(MAX_TIME);
+        rehearsed.get() < ENOUGH_STATEMENTS_PER_NODE * nodes && !end.passed(); ) {
       LockSupport.parkNanos(POLL_NANOS);
     }
     rehearsing = false;

@@ -21,7 +21,7 @@ import turntable.net.RpcException.Reason;
  */
 final class Peer {
   private static final long SWEEP_MILLIS = 10;
-  private static final long IDLE_MINUTES = 5;
+  private static final long IDLE_MINUTES = 30;
 
   /** Requests that may wait for a connection to open; more than a node ever has under way. */
   private static final int MAX_UNSENT = 100_000;

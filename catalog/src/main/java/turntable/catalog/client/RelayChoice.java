@@ -24,12 +24,14 @@ final class RelayChoice {
   /** Longer than an election, which a thousand nodes dialling the members would only delay. */
   private static final Duration MEMBERS_SPARED = Duration.ofMillis(2_500);
 
-  /** A node with relays asks one member at a time, this often, and keeps to it for a few questions. */
-private static final Duration MEMBER_SPACING = Duration.ofMillis(500);
+  /**
+   * A node with relays asks one member at a time, this often, and keeps to it for a few questions.
+   */
+  private static final Duration MEMBER_SPACING = Duration.ofMillis(500);
 
-private static final int QUESTIONS_PER_MEMBER = 8;
+  private static final int QUESTIONS_PER_MEMBER = 8;
 
-/** The way without a relay. */
+  /** The way without a relay. */
   interface Direct {
     List<Address> members();
 
@@ -51,8 +53,8 @@ private static final int QUESTIONS_PER_MEMBER = 8;
   // Only the client's thread uses the rest.
   private Deadline nextHomeCheck;
   private Deadline membersSparedUntil;
-private Deadline nextMemberQuestion;
-private int memberQuestions;
+  private Deadline nextMemberQuestion;
+  private int memberQuestions;
 
   RelayChoice(
       Transport transport,
@@ -69,7 +71,7 @@ private int memberQuestions;
     chosen = home;
     relaysSilentAt = scheduler.after(MEMBERS_SPARED);
     nextMemberQuestion = scheduler.after(Duration.ZERO);
-nextHomeCheck = scheduler.after(HOME_CHECK);
+    nextHomeCheck = scheduler.after(HOME_CHECK);
     membersSparedUntil = scheduler.after(MEMBERS_SPARED);
   }
 
@@ -81,8 +83,11 @@ nextHomeCheck = scheduler.after(HOME_CHECK);
     }
     if (troubled && isBlocked()) {
       relays.forEach(this::ask);
-      if (home == null) { direct.members().forEach(this::ask); }
-else if (scheduler.passed(relaysSilentAt) || scheduler.passed(membersSparedUntil)) { askOneMember(); }
+      if (home == null) {
+        direct.members().forEach(this::ask);
+      } else if (scheduler.passed(relaysSilentAt) || scheduler.passed(membersSparedUntil)) {
+        askOneMember();
+      }
     } else {
       membersSparedUntil = scheduler.after(MEMBERS_SPARED);
       relaysSilentAt = scheduler.after(Probes.PATIENCE);
@@ -98,22 +103,22 @@ else if (scheduler.passed(relaysSilentAt) || scheduler.passed(membersSparedUntil
   }
 
   /** While the catalog starts, every node of the cluster is here at once. */
-private void askOneMember() {
-if (scheduler.passed(nextMemberQuestion)) {
-nextMemberQuestion = scheduler.after(MEMBER_SPACING);
-List<Address> members = direct.members();
-int turn = relays.hashCode() + memberQuestions++ / QUESTIONS_PER_MEMBER;
-Address member = members.get(Math.floorMod(turn, members.size()));
-if (probes.isSilent(member) && scheduler.passed(relaysSilentAt)) {
-// Nobody answers at all, not even to say that there is no leader.
-memberQuestions += QUESTIONS_PER_MEMBER;
-member = members.get(Math.floorMod(turn + 1, members.size()));
-}
-ask(member);
-}
-}
+  private void askOneMember() {
+    if (scheduler.passed(nextMemberQuestion)) {
+      nextMemberQuestion = scheduler.after(MEMBER_SPACING);
+      List<Address> members = direct.members();
+      int turn = relays.hashCode() + memberQuestions++ / QUESTIONS_PER_MEMBER;
+      Address member = members.get(Math.floorMod(turn, members.size()));
+      if (probes.isSilent(member) && scheduler.passed(relaysSilentAt)) {
+        // Nobody answers at all, not even to say that there is no leader.
+        memberQuestions += QUESTIONS_PER_MEMBER;
+        member = members.get(Math.floorMod(turn + 1, members.size()));
+      }
+      ask(member);
+    }
+  }
 
-/** The leader has answered this node itself. */
+  /** The leader has answered this node itself. */
   void leaderHeard() {
     if (home == null && !direct.isBlocked()) {
       choose(null);
