@@ -1,5 +1,8 @@
 package turntable.cli.cluster;
 
+import java.time.Instant;
+import turntable.catalog.api.ReadPoint;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -38,14 +41,15 @@ import turntable.net.Transport;
  */
 final class CatalogLoad {
   private static final int TABLES = 40_000;
-  private static final Duration STEP = Duration.ofSeconds(10);
+  private static final long FIRST_TABLE = 1L << 50;
+private static final Duration STEP = Duration.ofSeconds(10);
   private static final int VERSIONS_PER_FLUSH = 16;
   private static final byte[] NO_CHECKPOINT = {};
 
   private final List<Catalog> proxies;
   private final List<Catalog> engines;
   private final IdSource ids;
-  private final long firstTable;
+  
   private final Histogram reads = new ConcurrentHistogram(2);
   private final Histogram commits = new ConcurrentHistogram(2);
 
@@ -53,11 +57,11 @@ final class CatalogLoad {
     proxies = nodes.subList(0, nodes.size() / 5);
     engines = nodes.subList(proxies.size(), nodes.size());
     ids = new IdSource(nodes.getFirst());
-    firstTable = ids.range(TABLES);
+    
   }
 
-  /** The arguments are DIR HOST NODES relays|direct RATE..., where HOST is this machine's name. */
-  public static void main(String[] arguments) throws IOException {
+  /** The arguments are DIR HOST:PORT NODES relays|direct START RATE... The nodes listen from that address up, and start at that Unix time. */
+  public static void main(String[] arguments) throws IOException, InterruptedException {
     ClusterDirectory directory = new ClusterDirectory(Path.of(arguments[0]));
     ClusterDescription cluster = directory.description();
     List<Address> relays =
@@ -66,14 +70,16 @@ final class CatalogLoad {
             : List.of();
     Credentials credentials = directory.credentials();
     List<Catalog> nodes = new ArrayList<>();
+Address first = Address.parse(arguments[1]);
     for (int number = 0; number < Integer.parseInt(arguments[2]); number++) {
-      Network network = new Network(new Address(arguments[1], 0), credentials);
+      Address address = new Address(first.host(), first.port() + number);
+Network network = new Network(address, credentials);
       CatalogClient client =
           CatalogClient.connect(
               network,
               cluster.catalogAddresses(),
-              relays.isEmpty() ? relays : List.of(relays.get(number % relays.size())));
-      Address address = new Address(arguments[1], network.address().port());
+              relays.isEmpty() ? relays : List.of(relays.get(Math.floorMod(first.hashCode() + number, relays.size()))));
+      
       client.join(
           new Member(address.toString(), Member.Role.PROXY, address, "load", 1),
           () -> Long.MAX_VALUE);
@@ -82,7 +88,8 @@ final class CatalogLoad {
     }
     CatalogLoad load = new CatalogLoad(nodes);
     load.createTables();
-    Arrays.stream(arguments).skip(4).mapToInt(Integer::parseInt).forEach(load::hold);
+    Thread.sleep(Duration.between(Instant.now(), Instant.ofEpochSecond(Long.parseLong(arguments[4]))));
+Arrays.stream(arguments).skip(5).mapToInt(Integer::parseInt).forEach(load::hold);
   }
 
   private static Deadline deadline() {
@@ -91,8 +98,10 @@ final class CatalogLoad {
 
   private void createTables() {
     Catalog catalog = proxies.getFirst();
+ReadPoint point = Transport.await(catalog.readPoint(new long[] {FIRST_TABLE}, deadline()));
+if (!point.tables().isEmpty()) { return; }
     List<EntryChange> tables =
-        LongStream.range(firstTable, firstTable + TABLES)
+        LongStream.range(FIRST_TABLE, FIRST_TABLE + TABLES)
             .<EntryChange>mapToObj(id ->
                 new EntryChange.Create(
                     new Entry(
@@ -104,8 +113,7 @@ final class CatalogLoad {
                     Engine.A))
             .toList();
     CommitId id =
-        new CommitId(
-            Transport.await(catalog.readPoint(new long[0], deadline())).position(), ids.next());
+        new CommitId(point.position(), ids.next());
     if (!(Transport.await(catalog.commit(new Commit(id, List.of(), tables), deadline()))
         instanceof Outcome.Committed)) {
       throw new IllegalStateException("the tables were not created");
@@ -137,8 +145,8 @@ final class CatalogLoad {
 
   private void statement(long number, long due) {
     ThreadLocalRandom random = ThreadLocalRandom.current();
-    long table = firstTable + (long) Math.pow(TABLES, random.nextDouble()) - 1;
-    Catalog engine = engines.get((int) (table % engines.size()));
+    long table = FIRST_TABLE + (long) Math.pow(TABLES, random.nextDouble()) - 1;
+    Catalog engine = engines.get(random.nextInt(engines.size()));
     var _ =
         proxies
             .get(random.nextInt(proxies.size()))
