@@ -1,11 +1,9 @@
 package turntable.cli.cluster;
 
-import java.time.Instant;
-import turntable.catalog.api.ReadPoint;
-
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -27,6 +25,7 @@ import turntable.catalog.api.IdSource;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.Outcome;
 import turntable.catalog.api.Part;
+import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableHead;
 import turntable.net.Address;
 import turntable.net.Credentials;
@@ -42,14 +41,14 @@ import turntable.net.Transport;
 final class CatalogLoad {
   private static final int TABLES = 40_000;
   private static final long FIRST_TABLE = 1L << 50;
-private static final Duration STEP = Duration.ofSeconds(10);
+  private static final Duration STEP = Duration.ofSeconds(10);
   private static final int VERSIONS_PER_FLUSH = 16;
   private static final byte[] NO_CHECKPOINT = {};
 
   private final List<Catalog> proxies;
   private final List<Catalog> engines;
   private final IdSource ids;
-  
+
   private final Histogram reads = new ConcurrentHistogram(2);
   private final Histogram commits = new ConcurrentHistogram(2);
 
@@ -57,10 +56,12 @@ private static final Duration STEP = Duration.ofSeconds(10);
     proxies = nodes.subList(0, nodes.size() / 5);
     engines = nodes.subList(proxies.size(), nodes.size());
     ids = new IdSource(nodes.getFirst());
-    
   }
 
-  /** The arguments are DIR HOST:PORT NODES relays|direct START RATE... The nodes listen from that address up, and start at that Unix time. */
+  /**
+   * The arguments are DIR HOST:PORT NODES relays|direct START RATE... The nodes listen from that
+   * address up, and start at that Unix time.
+   */
   public static void main(String[] arguments) throws IOException, InterruptedException {
     ClusterDirectory directory = new ClusterDirectory(Path.of(arguments[0]));
     ClusterDescription cluster = directory.description();
@@ -70,16 +71,18 @@ private static final Duration STEP = Duration.ofSeconds(10);
             : List.of();
     Credentials credentials = directory.credentials();
     List<Catalog> nodes = new ArrayList<>();
-Address first = Address.parse(arguments[1]);
+    Address first = Address.parse(arguments[1]);
     for (int number = 0; number < Integer.parseInt(arguments[2]); number++) {
       Address address = new Address(first.host(), first.port() + number);
-Network network = new Network(address, credentials);
+      Network network = new Network(address, credentials);
       CatalogClient client =
           CatalogClient.connect(
               network,
               cluster.catalogAddresses(),
-              relays.isEmpty() ? relays : List.of(relays.get(Math.floorMod(first.hashCode() + number, relays.size()))));
-      
+              relays.isEmpty()
+                  ? relays
+                  : List.of(relays.get(Math.floorMod(first.hashCode() + number, relays.size()))));
+
       client.join(
           new Member(address.toString(), Member.Role.PROXY, address, "load", 1),
           () -> Long.MAX_VALUE);
@@ -88,8 +91,9 @@ Network network = new Network(address, credentials);
     }
     CatalogLoad load = new CatalogLoad(nodes);
     load.createTables();
-    Thread.sleep(Duration.between(Instant.now(), Instant.ofEpochSecond(Long.parseLong(arguments[4]))));
-Arrays.stream(arguments).skip(5).mapToInt(Integer::parseInt).forEach(load::hold);
+    Thread.sleep(
+        Duration.between(Instant.now(), Instant.ofEpochSecond(Long.parseLong(arguments[4]))));
+    Arrays.stream(arguments).skip(5).mapToInt(Integer::parseInt).forEach(load::hold);
   }
 
   private static Deadline deadline() {
@@ -98,8 +102,10 @@ Arrays.stream(arguments).skip(5).mapToInt(Integer::parseInt).forEach(load::hold)
 
   private void createTables() {
     Catalog catalog = proxies.getFirst();
-ReadPoint point = Transport.await(catalog.readPoint(new long[] {FIRST_TABLE}, deadline()));
-if (!point.tables().isEmpty()) { return; }
+    ReadPoint point = Transport.await(catalog.readPoint(new long[] {FIRST_TABLE}, deadline()));
+    if (!point.tables().isEmpty()) {
+      return;
+    }
     List<EntryChange> tables =
         LongStream.range(FIRST_TABLE, FIRST_TABLE + TABLES)
             .<EntryChange>mapToObj(id ->
@@ -112,8 +118,7 @@ if (!point.tables().isEmpty()) { return; }
                         new byte[300]),
                     Engine.A))
             .toList();
-    CommitId id =
-        new CommitId(point.position(), ids.next());
+    CommitId id = new CommitId(point.position(), ids.next());
     if (!(Transport.await(catalog.commit(new Commit(id, List.of(), tables), deadline()))
         instanceof Outcome.Committed)) {
       throw new IllegalStateException("the tables were not created");
