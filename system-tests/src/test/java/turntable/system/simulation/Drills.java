@@ -17,8 +17,7 @@ public final class Drills {
     FREEZE,
     ISOLATE,
     CUT_FROM_LEADER,
-    CUT_FROM_FOLLOWERS,
-    SLOW_DISK
+    CUT_FROM_FOLLOWERS, CUT_FROM_ENGINES, SLOW_DISK
   }
 
   enum Victim {
@@ -39,7 +38,7 @@ public final class Drills {
     long first = Long.parseLong(arguments[0]);
     for (Fault fault : Fault.values()) {
       for (Victim victim : Victim.values()) {
-        if (applies(fault, victim)) {
+        if (applies(fault, victim) && (fault + " " + victim).matches(System.getProperty("simulation.only", ".*"))) {
           long stall = 0;
           long late = 0;
           for (long seed = first; seed < first + Long.parseLong(arguments[1]); seed++) {
@@ -61,7 +60,8 @@ public final class Drills {
     return switch (fault) {
       case KILL, FREEZE, ISOLATE -> true;
       case CUT_FROM_LEADER, CUT_FROM_FOLLOWERS -> victim != Victim.LEADER;
-      case SLOW_DISK -> victim == Victim.LEADER || victim == Victim.FOLLOWER;
+      case CUT_FROM_ENGINES -> victim == Victim.PROXY;
+case SLOW_DISK -> victim == Victim.LEADER || victim == Victim.FOLLOWER;
     };
   }
 
@@ -95,7 +95,8 @@ public final class Drills {
       case ISOLATE -> cutFrom.accept(_ -> true);
       case CUT_FROM_LEADER -> cutFrom.accept(leads);
       case CUT_FROM_FOLLOWERS -> cutFrom.accept(follows);
-      case SLOW_DISK -> cluster.members.get(victim).syncWithin(Duration.ofMillis(200));
+      case CUT_FROM_ENGINES -> cutFrom.accept(box -> box.address.toString().matches("ENGINE_.:1"));
+case SLOW_DISK -> cluster.members.get(victim).syncWithin(Duration.ofMillis(200));
     }
     if (fault.compareTo(Fault.ISOLATE) <= 0) {
       victim.process().excuse();
