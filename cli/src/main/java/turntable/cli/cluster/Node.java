@@ -105,6 +105,10 @@ public final class Node implements AutoCloseable {
         catalog.join(member, () -> Long.MAX_VALUE);
       }
       case ENGINE_A, ENGINE_B -> {
+        // Where no peer serves meanwhile, joining at once is the shorter stall.
+        if (self.engine() == null && hasPeer(catalog, member)) {
+          WarmUp.run(member, standIn(Resources.serial()));
+        }
         EngineNode engine =
             own(
                 new EngineNode(
@@ -179,6 +183,15 @@ public final class Node implements AutoCloseable {
     }
   }
 
+  private static boolean hasPeer(Catalog catalog, Member member) {
+    Deadline patience = Deadline.after(MAX_FLEET_WAIT);
+    while (catalog.fleet().version() == 0 && !patience.passed()) {
+      LockSupport.parkNanos(FLEET_POLL.toNanos());
+    }
+    return catalog.fleet().withRole(member.role()).stream()
+        .anyMatch(other -> !other.name().equals(member.name()));
+  }
+
   private void startCatalog(Member member, Path data) {
     CatalogNode node =
         own(
@@ -220,7 +233,10 @@ public final class Node implements AutoCloseable {
     if (self.engine() != null) {
       return InstalledEngines.start(self.engine(), scratch);
     }
-    Resources resources = Resources.ofMachine(scratch);
+    return standIn(Resources.ofMachine(scratch));
+  }
+
+  private QueryEngine standIn(Resources resources) {
     return self.memberRole() == Member.Role.ENGINE_A
         ? new StandInA(resources)
         : new StandInB(resources);

@@ -22,7 +22,7 @@ final class Attempt {
   final List<Touch> touches = new ArrayList<>();
   final List<Scan> scans = new ArrayList<>();
   private final World world;
-  private final Books books;
+  final Books books;
   private final Journal journal;
   private final String kind;
   private final int session;

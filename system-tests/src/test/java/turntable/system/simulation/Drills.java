@@ -17,7 +17,9 @@ public final class Drills {
     FREEZE,
     ISOLATE,
     CUT_FROM_LEADER,
-    CUT_FROM_FOLLOWERS, CUT_FROM_ENGINES, SLOW_DISK
+    CUT_FROM_FOLLOWERS,
+    CUT_FROM_ENGINE,
+    SLOW_DISK
   }
 
   enum Victim {
@@ -38,7 +40,8 @@ public final class Drills {
     long first = Long.parseLong(arguments[0]);
     for (Fault fault : Fault.values()) {
       for (Victim victim : Victim.values()) {
-        if (applies(fault, victim) && (fault + " " + victim).matches(System.getProperty("simulation.only", ".*"))) {
+        if (applies(fault, victim)
+            && (fault + " " + victim).matches(System.getProperty("simulation.only", ".*"))) {
           long stall = 0;
           long late = 0;
           for (long seed = first; seed < first + Long.parseLong(arguments[1]); seed++) {
@@ -60,8 +63,8 @@ public final class Drills {
     return switch (fault) {
       case KILL, FREEZE, ISOLATE -> true;
       case CUT_FROM_LEADER, CUT_FROM_FOLLOWERS -> victim != Victim.LEADER;
-      case CUT_FROM_ENGINES -> victim == Victim.PROXY;
-case SLOW_DISK -> victim == Victim.LEADER || victim == Victim.FOLLOWER;
+      case CUT_FROM_ENGINE -> victim == Victim.PROXY;
+      case SLOW_DISK -> victim == Victim.LEADER || victim == Victim.FOLLOWER;
     };
   }
 
@@ -95,8 +98,8 @@ case SLOW_DISK -> victim == Victim.LEADER || victim == Victim.FOLLOWER;
       case ISOLATE -> cutFrom.accept(_ -> true);
       case CUT_FROM_LEADER -> cutFrom.accept(leads);
       case CUT_FROM_FOLLOWERS -> cutFrom.accept(follows);
-      case CUT_FROM_ENGINES -> cutFrom.accept(box -> box.address.toString().matches("ENGINE_.:1"));
-case SLOW_DISK -> cluster.members.get(victim).syncWithin(Duration.ofMillis(200));
+      case CUT_FROM_ENGINE -> cutFrom.accept(box -> box.address.toString().equals("ENGINE_A:2"));
+      case SLOW_DISK -> cluster.members.get(victim).syncWithin(Duration.ofMillis(200));
     }
     if (fault.compareTo(Fault.ISOLATE) <= 0) {
       victim.process().excuse();

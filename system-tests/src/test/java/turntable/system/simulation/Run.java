@@ -162,7 +162,8 @@ final class Run {
     List<EntryChange> tables =
         Books.LEDGERS.stream()
             .<EntryChange>map(ledger ->
-                new EntryChange.Create(Books.entry(ledger), world.anyOf(List.of(Engine.values()))))
+                new EntryChange.Create(
+                    books.tables.entry(ledger.table()), world.anyOf(List.of(Engine.values()))))
             .toList();
     catalog
         .commit(new Commit(new CommitId(0, -1), List.of(), tables), Deadline.after(PATIENCE))
@@ -230,7 +231,7 @@ final class Run {
       auditSweeps(dispatcher);
     }
     for (Ledger ledger : Books.LEDGERS) {
-      for (TableLog.Version version : persist(() -> dispatcher.history(Books.id(ledger)))) {
+      for (TableLog.Version version : persist(() -> dispatcher.history(books.id(ledger)))) {
         journal.events.add(
             new Event.Commit(
                 version.operation(),

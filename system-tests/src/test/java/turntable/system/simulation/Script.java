@@ -263,16 +263,18 @@ final class Script {
   private TableHead head(Ledger ledger) {
     return attempt
         .dispatcher
-        .readPoint(new long[] {Books.id(ledger)})
+        .readPoint(new long[] {attempt.books.id(ledger)})
         .tables()
-        .get(Books.id(ledger));
+        .get(attempt.books.id(ledger));
   }
 
   /** Returns the route that it moved from. */
   private Route flip(Ledger ledger, boolean force) {
     Route route = head(ledger).route();
     attempt.dispatcher.flip(
-        new long[] {Books.id(ledger)}, route.engine() == Engine.A ? Engine.B : Engine.A, force);
+        new long[] {attempt.books.id(ledger)},
+        route.engine() == Engine.A ? Engine.B : Engine.A,
+        force);
     return route;
   }
 
@@ -291,8 +293,10 @@ final class Script {
   private void redefine(Ledger ledger) {
     long definedAt = head(ledger).definedAt();
     Transaction transaction = attempt.begin(Isolation.READ_COMMITTED);
-    transaction.lockTable(Books.relation(ledger), definedAt, new Cancellation());
-    transaction.stage(new EntryChange.Replace(Books.entry(ledger), definedAt));
+    transaction.lockTable(
+        attempt.books.tables.relation(ledger.table()), definedAt, new Cancellation());
+    transaction.stage(
+        new EntryChange.Replace(attempt.books.tables.entry(ledger.table()), definedAt));
     attempt.commit();
   }
 }
