@@ -190,11 +190,11 @@ final class RowWrite {
     }
   }
 
-  private @Nullable RowKey conflict(Row row, @Nullable String arbiter) {
+  private @Nullable RowKey conflict(Row row, @Nullable List<Integer> arbiter) {
     for (RowKey key : layout.keys(row)) {
       Definition.Key constraint = layout.constraint(key.constraint());
       if (constraint != null
-          && (arbiter == null || arbiter.equals(constraint.name()))
+          && (arbiter == null || arbiter.equals(constraint.columnIds()))
           && rows.take(key).row() != null) {
         return key;
       }

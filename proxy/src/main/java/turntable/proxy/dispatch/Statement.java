@@ -116,6 +116,11 @@ public final class Statement {
     return hash;
   }
 
+  /** Saves computing it, when this differs from {@code other} only in its tables. */
+  public void takePlanHashOf(Statement other) {
+    planHash = other.planHash();
+  }
+
   byte[] slots() {
     byte[] encoded = slots;
     if (encoded == null) {

@@ -83,6 +83,11 @@ public final class CachedPlan {
     return statement.bound();
   }
 
+  /** As it was bound. */
+  BoundStatement written() {
+    return sessionValues.statement();
+  }
+
   /** Stands for this plan without keeping it alive. */
   Object stamp() {
     return stamp;

@@ -11,6 +11,7 @@ import turntable.proxy.mirror.Item;
 import turntable.proxy.spi.SystemCatalog;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.schema.Definition;
 import turntable.sql.schema.Namespace;
 import turntable.sql.schema.Relation;
 
@@ -49,6 +50,21 @@ public final class Names implements Namespace {
       throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is an index");
     }
     return item == null ? null : new Relation(item.id(), schema, name, item.rel().definition());
+  }
+
+  /** What a name in a statement means, if that is a stored table. */
+  @Nullable Relation findTable(@Nullable String schema, String name) {
+    try {
+      for (String each : schema == null ? searchPath() : List.of(schema)) {
+        Relation found = find(each, name);
+        if (found != null) {
+          return found.definition() instanceof Definition.Table ? found : null;
+        }
+      }
+    } catch (SqlException _) {
+      // Binding reports it, with its place in the text.
+    }
+    return null;
   }
 
   @Override

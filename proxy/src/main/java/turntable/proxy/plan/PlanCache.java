@@ -29,17 +29,21 @@ public final class PlanCache {
   /** An estimate of what trees cost, with their rewritten form. */
   private static final int TREE_BYTES_PER_CHARACTER = 50;
 
+  private static final int SHARED_BYTES_PER_CHARACTER = 2;
+
   /** Longer statements are bulk inserts, which seldom come twice. */
   private static final int MAX_TEXT_LENGTH = 1 << 16;
 
   private record Weighed(CachedPlan plan, int bytes) {}
 
   private final Cache<Key, Weighed> plans;
+  private final Templates templates;
   private final Interner<Program<Plan>> programs = Interner.newWeakInterner();
   private final Interner<List<Source>> sources = Interner.newWeakInterner();
   private final Interner<List<BoundStatement.ResultColumn>> results = Interner.newWeakInterner();
 
   public PlanCache(long maxBytes) {
+    templates = new Templates(maxBytes / 4, TREE_BYTES_PER_CHARACTER);
     plans =
         Caffeine.newBuilder()
             .executor(Runnable::run)
@@ -56,6 +60,18 @@ public final class PlanCache {
   public @Nullable CachedPlan find(Key key) {
     Weighed entry = plans.getIfPresent(key);
     return entry == null ? null : entry.plan();
+  }
+
+  /**
+   * Caches the plan that the same statement on similar tables shows it to have. Null if it has to
+   * be bound.
+   */
+  public @Nullable CachedPlan addLikeOthers(Key key, Names names) {
+    CachedPlan plan = templates.apply(key, names);
+    if (plan != null) {
+      put(key, plan, SHARED_BYTES_PER_CHARACTER);
+    }
+    return plan;
   }
 
   /**
@@ -77,8 +93,15 @@ public final class PlanCache {
             bound.volatility(),
             bound.uses());
     CachedPlan plan = new CachedPlan(new StatementText.Plain(key.text()), shared, names);
-    int perCharacter = program == bound.program() ? TREE_BYTES_PER_CHARACTER : 2;
-    plans.put(key, new Weighed(plan, BYTES_PER_PLAN + perCharacter * key.text().length()));
+    put(
+        key,
+        plan,
+        program == bound.program() ? TREE_BYTES_PER_CHARACTER : SHARED_BYTES_PER_CHARACTER);
+    templates.learn(key, plan, names);
     return plan;
+  }
+
+  private void put(Key key, CachedPlan plan, int bytesPerCharacter) {
+    plans.put(key, new Weighed(plan, BYTES_PER_PLAN + bytesPerCharacter * key.text().length()));
   }
 }

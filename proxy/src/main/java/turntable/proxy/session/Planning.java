@@ -49,7 +49,11 @@ final class Planning {
    * says to parse it.
    */
   @Nullable Planned find(String text, List<SqlType> declared) {
-    CachedPlan plan = cache.find(new PlanCache.Key(text, declared, session.scope()));
+    PlanCache.Key key = new PlanCache.Key(text, declared, session.scope());
+    CachedPlan plan = cache.find(key);
+    if (plan == null && !declared.isEmpty() && PlanCache.admits(text)) {
+      plan = cache.addLikeOthers(key, session.names(transaction.entries(), List.of()));
+    }
     if (plan != null) {
       // Every session that prepares it then shares one copy of the text.
       String shared = plan.statement().text();
@@ -183,6 +187,12 @@ final class Planning {
     if (cached != null) {
       return cached;
     }
+    PlanCache.Key key = key(recipe);
+    CachedPlan alike =
+        key == null ? null : cache.addLikeOthers(key, session.names(entries, List.of()));
+    if (alike != null) {
+      return alike;
+    }
     Names names = session.names(entries, recipe.aliases());
     BoundStatement bound =
         switch (recipe.form()) {
@@ -199,7 +209,6 @@ final class Planning {
                   names,
                   recipe.declared());
         };
-    PlanCache.Key key = key(recipe);
     return key == null ? new CachedPlan(recipe.form(), bound, names) : cache.add(key, bound, names);
   }
 

@@ -1,6 +1,7 @@
 package turntable.sql.bind;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -22,7 +23,7 @@ final class ConflictBinder {
 
   static Program.OnConflict<Plan> bind(
       Modification.ConflictClause clause, WriteTarget target, CommonTables tables) {
-    String arbiter = arbiter(clause, target);
+    List<Integer> arbiter = arbiter(clause, target);
     if (clause.updates().isEmpty()) {
       return new Program.OnConflict<>(arbiter, null);
     }
@@ -62,14 +63,16 @@ final class ConflictBinder {
         arbiter, tables.around(binding.project(scope.filter(conflicts, clause.where()), changes)));
   }
 
-  private static @Nullable String arbiter(Modification.ConflictClause clause, WriteTarget target) {
+  private static @Nullable List<Integer> arbiter(
+      Modification.ConflictClause clause, WriteTarget target) {
     Definition.Table table = target.table();
     Stream<Definition.Key> keys =
         Stream.concat(Stream.ofNullable(table.primaryKey()), table.uniqueKeys().stream());
     String name = clause.constraint();
     if (name != null) {
-      if (keys.anyMatch(key -> key.name().equals(name))) {
-        return name;
+      Optional<Definition.Key> named = keys.filter(key -> key.name().equals(name)).findFirst();
+      if (named.isPresent()) {
+        return named.get().columnIds();
       }
       throw table.checks().stream().anyMatch(check -> check.name().equals(name))
           ? new SqlException(
@@ -92,7 +95,7 @@ final class ConflictBinder {
             .collect(Collectors.toSet());
     return keys.filter(key -> Set.copyOf(key.columnIds()).equals(ids))
         .findFirst()
-        .map(Definition.Key::name)
+        .map(Definition.Key::columnIds)
         .orElseThrow(() ->
             new SqlException(
                 SqlState.INVALID_COLUMN_REFERENCE,

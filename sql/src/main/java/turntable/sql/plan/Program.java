@@ -104,8 +104,9 @@ public sealed interface Program<Q> {
   /**
    * What to do with an inserted row whose key is taken.
    *
-   * @param arbiter the name of the key constraint, or null for any
+   * @param arbiter the ids of the key's columns, or null for any key. Its name would keep similar
+   *     tables from sharing the plan.
    * @param update over CONFLICTS, with the columns of {@code changes}; null for DO NOTHING
    */
-  record OnConflict<Q>(@Nullable String arbiter, @Nullable Q update) {}
+  record OnConflict<Q>(@Nullable List<Integer> arbiter, @Nullable Q update) {}
 }
