@@ -12,6 +12,7 @@
     <module>sql</module>
     <module>catalog</module>
     <module>blob</module>
+    <module>s3</module>
     <module>kernel</module>
     <module>table</module>
     <module>dialect-b</module>

@@ -51,6 +51,11 @@
       <artifactId>iceberg</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>turntable</groupId>
+      <artifactId>s3</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
   <build>
     <plugins>

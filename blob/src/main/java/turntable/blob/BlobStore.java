@@ -3,7 +3,7 @@ package turntable.blob;
 import java.util.List;
 
 /** Where table files live. Calls block, retry within a deadline, and then throw BlobException. */
-public interface BlobStore {
+public interface BlobStore extends AutoCloseable {
   /** Returns once the object is durable. A name is never used for two contents. */
   void put(String name, byte[] contents);
 
@@ -21,4 +21,7 @@ public interface BlobStore {
 
   /** Only clean-up deletes, and only behind the horizon. */
   void delete(String name);
+
+  @Override
+  default void close() {}
 }

@@ -37,7 +37,10 @@ public final class Seeding {
     }
   }
 
-  /** Makes the catalog name these nodes in place of the old cluster's. */
+  /**
+   * Makes the catalog name these nodes in place of the old cluster's. If that had none, the nodes
+   * will make the same placement when they start.
+   */
   public void placeIn(CatalogImage catalog) {
     catalog.redefine(PlacementEntry.NAME, PlacementEntry.encode(placement));
   }

@@ -72,12 +72,12 @@ public final class CatalogImage {
     state.apply(new Command.AdvanceHorizon(state.position()), 0);
   }
 
-  /** Replaces an entry's definition. */
+  /** Replaces an entry's definition, if there is such an entry. */
   public void redefine(Entry.Name name, byte[] definition) {
-    Entry old =
-        state
-            .entry(name)
-            .orElseThrow(() -> new IllegalStateException("the catalog has no " + name.name()));
+    Entry old = state.entry(name).orElse(null);
+    if (old == null) {
+      return;
+    }
     // Ids from IdSource are positive, so this one has not been used at this position or any other.
     CommitId id = new CommitId(state.position(), -state.position());
     EntryChange change =

@@ -8,6 +8,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
+import turntable.blob.BlobStore;
 import turntable.cli.backup.BackupInfo;
 import turntable.cli.backup.BackupWriter;
 import turntable.cli.cluster.LocalCluster;
@@ -26,8 +27,8 @@ final class BackupCommand implements Callable<Integer> {
     LocalCluster cluster = where.cluster();
     BackupInfo info =
         cluster.withCatalog((transport, catalog) -> {
-          try {
-            return new BackupWriter(transport, catalog, target).write(cluster.description());
+          try (BlobStore store = where.directory().openStore(transport, catalog)) {
+            return new BackupWriter(catalog, store, target).write(cluster.description());
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }

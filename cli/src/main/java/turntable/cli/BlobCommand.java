@@ -56,6 +56,10 @@ final class BlobCommand {
   /** The controller runs the same rounds, so the move goes on if this command is interrupted. */
   private static int move(DirectoryOption where, Consumer<BlobRepair> change, String done)
       throws IOException {
+    if (where.directory().description().s3() != null) {
+      throw new IllegalArgumentException(
+          "this cluster keeps its files in S3, and has no blob nodes");
+    }
     return where
         .cluster()
         .withCatalog((transport, catalog) -> {

@@ -6,7 +6,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import turntable.blob.BlobRepair;
-import turntable.blob.ReplicatedStore;
+import turntable.blob.BlobStore;
 import turntable.catalog.api.Catalog;
 import turntable.net.Transport;
 import turntable.table.TableCheck;
@@ -20,10 +20,20 @@ final class CheckCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    return where.cluster().withCatalog(CheckCommand::check);
+    boolean replicated = where.directory().description().s3() == null;
+    return where
+        .cluster()
+        .withCatalog((transport, catalog) -> {
+          try (BlobStore store = where.directory().openStore(transport, catalog)) {
+            boolean copiesSound = !replicated || checkCopies(transport, catalog);
+            boolean sound = checkTables(catalog, store) && copiesSound;
+            System.out.println(sound ? "All is sound." : "The check failed.");
+            return sound ? 0 : 1;
+          }
+        });
   }
 
-  private static int check(Transport transport, Catalog catalog) {
+  private static boolean checkCopies(Transport transport, Catalog catalog) {
     BlobRepair repair = new BlobRepair(transport, catalog);
     int damaged = repair.scrubAll();
     BlobRepair.Report copies = repair.repair();
@@ -40,8 +50,11 @@ final class CheckCommand implements Callable<Integer> {
           copies.shortGroups(),
           copies.nodesDown());
     }
-    TableCheck.Report tables =
-        new TableCheck(catalog, new ReplicatedStore(transport, catalog)).checkAll();
+    return copies.shortGroups() == 0;
+  }
+
+  private static boolean checkTables(Catalog catalog, BlobStore store) {
+    TableCheck.Report tables = new TableCheck(catalog, store).checkAll();
     System.out.printf(
         Locale.ROOT,
         "Tables: %,d, with %,d files and %,d stored rows.%n",
@@ -49,8 +62,6 @@ final class CheckCommand implements Callable<Integer> {
         tables.files(),
         tables.rows());
     tables.problems().forEach(problem -> System.out.println("Problem: " + problem));
-    boolean sound = copies.shortGroups() == 0 && tables.problems().isEmpty();
-    System.out.println(sound ? "All is sound." : "The check failed.");
-    return sound ? 0 : 1;
+    return tables.problems().isEmpty();
   }
 }

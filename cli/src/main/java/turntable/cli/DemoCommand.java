@@ -22,7 +22,9 @@ import turntable.cli.cluster.ClusterDirectory;
 import turntable.cli.cluster.FreePorts;
 import turntable.cli.cluster.LocalCluster;
 import turntable.cli.cluster.LocalSize;
+import turntable.cli.cluster.S3Access;
 import turntable.cli.demo.PlantedDrift;
+import turntable.s3.Bucket;
 
 @Command(
     name = "demo",
@@ -64,6 +66,10 @@ final class DemoCommand implements Callable<Integer> {
     // After the run, so that it takes nothing from the timed traffic.
     passed.set(showPlantedDrift(directory.root()) && report.passed());
     System.out.println(report.text());
+    Bucket s3 = cluster.description().s3();
+    if (s3 != null) {
+      System.out.println("Its files are left in " + new S3Access(directory, s3).folder());
+    }
     return passed.get() ? 0 : 1;
   }
 

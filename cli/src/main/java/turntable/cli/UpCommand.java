@@ -10,6 +10,8 @@ import picocli.CommandLine.Option;
 import turntable.cli.cluster.ClusterDirectory;
 import turntable.cli.cluster.LocalCluster;
 import turntable.cli.cluster.LocalSize;
+import turntable.cli.cluster.S3Access;
+import turntable.s3.Bucket;
 
 @Command(
     name = "up",
@@ -52,7 +54,7 @@ final class UpCommand implements Callable<Integer> {
           engineB.applyTo(
               description == null
                   ? size.describe(port == null ? DEFAULT_PORT : port)
-                  : ClusterDirectory.readDescription(description)));
+                  : ClusterDirectory.readDescription(description).withS3(size.bucket())));
     }
     LocalCluster cluster = where.cluster();
     int actual = cluster.description().endpointPort();
@@ -69,6 +71,16 @@ final class UpCommand implements Callable<Integer> {
           "the cluster in "
               + directory.root()
               + " has another engine B; to change it, see docs/spark.md");
+    }
+    Bucket s3 = cluster.description().s3();
+    if (size.bucket() != null && !size.bucket().equals(s3)) {
+      throw new IllegalArgumentException(
+          "the cluster in "
+              + directory.root()
+              + " keeps its files elsewhere; to move them, back it up and restore it with --s3");
+    }
+    if (s3 != null && directory.machine().isEmpty()) {
+      new S3Access(directory, s3).takeKey(System.getenv());
     }
     if (!detach) {
       AtExit.run(cluster::down);

@@ -9,6 +9,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import turntable.blob.BlobException;
 import turntable.blob.BlobStore;
+import turntable.blob.ReplicatedStore;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.IdSource;
@@ -64,8 +65,11 @@ public final class ControllerNode implements AutoCloseable {
     every(Duration.ofSeconds(30), "saving shapes", archive::saveIfChanged);
     storage = new StorageChores(transport, catalog, store);
     every(StorageChores.FLUSH_PAUSE, "flushing tails", storage::flush);
-    every(StorageChores.REPAIR_PAUSE, "blob repair", storage::repair);
-    every(StorageChores.SCRUB_PAUSE, "scrubbing", storage::scrub);
+    // Any other store looks after its own copies.
+    if (store instanceof ReplicatedStore) {
+      every(StorageChores.REPAIR_PAUSE, "blob repair", storage::repair);
+      every(StorageChores.SCRUB_PAUSE, "scrubbing", storage::scrub);
+    }
     every(StorageChores.CLEAN_UP_PAUSE, "clean-up", () -> storage.cleanUp(Instant.now()));
   }
 

@@ -62,6 +62,7 @@ class BlobFaultsTest {
               old.endpointPort(),
               old.consolePort(),
               old.icebergPort(),
+              old.s3(),
               Stream.concat(old.nodes().stream(), Stream.of(spare)).toList()));
       assertThat(cluster.turntable("blob", "add", "blob-4").output()).contains("start it first");
       cluster.turntable("node", "start", "blob-4").checked();

@@ -22,6 +22,7 @@ class ModuleDependenciesTest {
           "dialectb",
           "table",
           "kernel",
+          "s3",
           "blob",
           "catalog",
           "sql",
@@ -40,7 +41,7 @@ class ModuleDependenciesTest {
 
   @Test
   void proxyKnowsNoEngineAndNoDataFile() {
-    forbid("proxy", List.of("engine", "dialectb", "table", "blob"));
+    forbid("proxy", List.of("engine", "dialectb", "table", "s3", "blob"));
   }
 
   @Test

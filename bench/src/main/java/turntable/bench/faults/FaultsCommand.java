@@ -90,6 +90,18 @@ public final class FaultsCommand implements Callable<Integer> {
   @Option(names = "--count", description = "Stop after this many faults.")
   private @Nullable Integer count;
 
+  @Option(
+      names = "--s3",
+      paramLabel = "s3://BUCKET/PREFIX",
+      description = "Keep the files here, as for up, and cause no faults of blob nodes.")
+  private @Nullable String s3;
+
+  @Option(names = "--s3-endpoint", paramLabel = "URL", description = "As for up.")
+  private String s3Endpoint = "";
+
+  @Option(names = "--s3-region", paramLabel = "REGION", description = "As for up.")
+  private String s3Region = "us-east-1";
+
   private @Nullable Path temporary;
 
   @Override
@@ -143,7 +155,13 @@ public final class FaultsCommand implements Callable<Integer> {
   }
 
   private void sabotage(History history) throws IOException, SQLException {
-    List<Mishap> mishaps = Mishap.matching(faults, relays > 0);
+    List<Mishap> mishaps =
+        Mishap.matching(faults, relays > 0).stream()
+            .filter(mishap -> s3 == null || !mishap.needsBlobNodes())
+            .toList();
+    if (mishaps.isEmpty()) {
+      throw new IllegalArgumentException("with --s3 there are no blob nodes to strike");
+    }
     Path root = directory;
     if (root == null) {
       root = Files.createTempDirectory("turntable-faults");
@@ -151,7 +169,13 @@ public final class FaultsCommand implements Callable<Integer> {
     }
     try (Cluster cluster =
         new Cluster(
-            root, port, relays, mishaps.stream().anyMatch(mishap -> mishap.kind().partitions()))) {
+            root,
+            port,
+            relays,
+            mishaps.stream().anyMatch(mishap -> mishap.kind().partitions()),
+            s3 == null
+                ? List.of()
+                : List.of("--s3", s3, "--s3-endpoint", s3Endpoint, "--s3-region", s3Region))) {
       Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
       System.out.println("Starting a cluster in " + root);
       cluster.create();

@@ -13,12 +13,14 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import turntable.blob.BlobStore;
 import turntable.blob.Seeding;
 import turntable.catalog.CatalogImage;
 import turntable.catalog.api.Member;
 import turntable.cli.cluster.ClusterDescription;
 import turntable.cli.cluster.ClusterDirectory;
 import turntable.cli.cluster.NodeDescription;
+import turntable.cli.cluster.S3Access;
 
 /** A finished backup, every byte of which has been checked. */
 public final class Backup {
@@ -106,7 +108,8 @@ public final class Backup {
 
   /**
    * Gives the catalog members and blob nodes among {@code nodes} the disks of a new cluster that
-   * goes on from this backup. Each disk gets its name only when it is whole.
+   * goes on from this backup. Each disk gets its name only when it is whole. With S3, the
+   * controller's machine uploads the files.
    */
   public void restore(
       ClusterDirectory directory, ClusterDescription cluster, List<NodeDescription> nodes)
@@ -125,24 +128,24 @@ public final class Backup {
         catalogDisks.put(node.name(), draft);
       }
     }
-    Seeding blobs =
-        new Seeding(
-            cluster.withRole(Member.Role.BLOB).stream().map(node -> node.member(0)).toList(),
-            blobDisks);
-    BackupFiles.sideBySide(
-        objects,
-        name ->
-            blobs.put(
-                name.substring(BackupFiles.OBJECTS.length()),
-                Files.readAllBytes(files.root().resolve(name))));
-
     CatalogImage catalog;
     try (InputStream in =
         new BufferedInputStream(Files.newInputStream(files.root().resolve(BackupFiles.CATALOG)))) {
       catalog = CatalogImage.read(in);
     }
     catalog.forgetPast();
-    blobs.placeIn(catalog);
+    if (cluster.s3() == null) {
+      Seeding blobs =
+          new Seeding(
+              cluster.withRole(Member.Role.BLOB).stream().map(node -> node.member(0)).toList(),
+              blobDisks);
+      copyObjects(blobs::put);
+      blobs.placeIn(catalog);
+    } else if (nodes.contains(cluster.withRole(Member.Role.CONTROLLER).getFirst())) {
+      try (BlobStore store = new S3Access(directory, cluster.s3()).open()) {
+        copyObjects(store::put);
+      }
+    }
     for (Path disk : catalogDisks.values()) {
       catalog.found(disk, cluster.catalogAddresses());
     }
@@ -152,6 +155,19 @@ public final class Backup {
         BackupFiles.publish(disk.getValue(), directory.dataDirectory(cluster.node(disk.getKey())));
       }
     }
+  }
+
+  private interface Destination {
+    void put(String name, byte[] contents) throws IOException;
+  }
+
+  private void copyObjects(Destination destination) throws IOException {
+    BackupFiles.sideBySide(
+        objects,
+        name ->
+            destination.put(
+                name.substring(BackupFiles.OBJECTS.length()),
+                Files.readAllBytes(files.root().resolve(name))));
   }
 
   /**
@@ -169,6 +185,7 @@ public final class Backup {
             layout.endpointPort(),
             layout.consolePort(),
             layout.icebergPort(),
+            layout.s3(),
             layout.nodes());
     directory.create(cluster, password, () -> restore(directory, cluster, cluster.nodes()));
   }

@@ -15,7 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import turntable.blob.BlobException;
-import turntable.blob.ReplicatedStore;
+import turntable.blob.BlobStore;
 import turntable.catalog.CatalogClient;
 import turntable.catalog.CatalogImage;
 import turntable.catalog.api.TableLog;
@@ -23,7 +23,6 @@ import turntable.cli.cluster.ClusterDescription;
 import turntable.cli.cluster.ClusterDirectory;
 import turntable.control.ControllerNode;
 import turntable.net.Deadline;
-import turntable.net.Transport;
 import turntable.table.BackupHold;
 import turntable.table.TableFiles;
 
@@ -38,13 +37,13 @@ public final class BackupWriter {
   private static final Duration MAX_CATALOG_WAIT = Duration.ofMinutes(2);
 
   private final CatalogClient catalog;
-  private final ReplicatedStore store;
+  private final BlobStore store;
   private final BackupFiles files;
   private final Map<String, String> copied = new ConcurrentHashMap<>();
 
-  public BackupWriter(Transport transport, CatalogClient catalog, Path target) {
+  public BackupWriter(CatalogClient catalog, BlobStore store, Path target) {
     this.catalog = catalog;
-    store = new ReplicatedStore(transport, catalog);
+    this.store = store;
     files = new BackupFiles(target);
   }
 

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Member;
 import turntable.net.Address;
+import turntable.s3.Bucket;
 
 /**
  * What cluster.json holds.
@@ -18,6 +19,7 @@ import turntable.net.Address;
  * @param endpointPort the port that clients connect to, which the proxies on one machine share
  * @param consolePort the controller's port for browsers
  * @param icebergPort the controller's port for Iceberg's readers, if they are served
+ * @param s3 where the files are, if not on blob nodes
  */
 public record ClusterDescription(
     int format,
@@ -27,6 +29,7 @@ public record ClusterDescription(
     int endpointPort,
     int consolePort,
     @Nullable Integer icebergPort,
+    @Nullable Bucket s3,
     List<NodeDescription> nodes) {
   static final int FORMAT = 1;
 
@@ -44,7 +47,7 @@ public record ClusterDescription(
     if (nodes.stream().map(NodeDescription::name).distinct().count() != nodes.size()) {
       throw new IllegalArgumentException("nodes must have different names");
     }
-    for (String role : List.of("catalog", "blob", "proxy")) {
+    for (String role : List.of("catalog", s3 == null ? "blob" : "controller", "proxy")) {
       if (nodes.stream().noneMatch(node -> node.role().equals(role))) {
         throw new IllegalArgumentException("nodes has no " + role);
       }
@@ -61,6 +64,9 @@ public record ClusterDescription(
             || nodes.stream().noneMatch(node -> node.role().equals("controller")))) {
       throw new IllegalArgumentException(
           "iceberg_port must be from 1 to 65535, and needs a controller");
+    }
+    if (s3 != null && nodes.stream().anyMatch(node -> node.role().equals("blob"))) {
+      throw new IllegalArgumentException("a cluster has s3 or blob nodes, not both");
     }
     if (endpointHost != null) {
       NodeDescription.requireHostName("endpoint_host", endpointHost);
@@ -82,7 +88,24 @@ public record ClusterDescription(
             endpointPort,
             consolePort,
             icebergPort,
+            s3,
             nodes.stream().map(node -> node.withEngineB(engine)).toList());
+  }
+
+  /** The same cluster with a bucket in place of its blob nodes. Null changes nothing. */
+  public ClusterDescription withS3(@Nullable Bucket bucket) {
+    return bucket == null
+        ? this
+        : new ClusterDescription(
+            format,
+            database,
+            administrator,
+            endpointHost,
+            endpointPort,
+            consolePort,
+            icebergPort,
+            bucket,
+            nodes.stream().filter(node -> node.memberRole() != Member.Role.BLOB).toList());
   }
 
   public List<NodeDescription> withRole(Member.Role role) {

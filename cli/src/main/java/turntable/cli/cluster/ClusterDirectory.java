@@ -14,6 +14,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,9 +30,14 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
+import turntable.blob.BlobStore;
+import turntable.blob.ReplicatedStore;
 import turntable.catalog.CatalogNode;
+import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Member;
 import turntable.net.Credentials;
+import turntable.net.Transport;
+import turntable.s3.Bucket;
 
 /** The files of one cluster on one machine. Only the directory's owner can read any of them. */
 public record ClusterDirectory(Path root) {
@@ -110,6 +116,9 @@ public record ClusterDirectory(Path root) {
 
   /** Keeps the secrets that are already there. */
   void makeSecrets(ClusterDescription description) throws IOException {
+    if (description.s3() != null) {
+      new S3Access(this, description.s3()).establish(System.getenv());
+    }
     for (String name : List.of(SECRET, PASSWORD)) {
       if (!has(name)) {
         write(name, randomText());
@@ -139,6 +148,16 @@ public record ClusterDirectory(Path root) {
 
   public void describe(ClusterDescription description) throws IOException {
     write(DESCRIPTION, JSON.writeValueAsString(description) + "\n");
+  }
+
+  /** Where the cluster's files are. */
+  public BlobStore openStore(Transport transport, Catalog catalog) {
+    try {
+      Bucket s3 = description().s3();
+      return s3 == null ? new ReplicatedStore(transport, catalog) : new S3Access(this, s3).open();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Which of the cluster's machines this is. Empty if all nodes run here. */

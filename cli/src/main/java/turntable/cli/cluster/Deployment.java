@@ -58,6 +58,13 @@ public record Deployment(ClusterDescription cluster, ClusterDirectory out) {
     if (servesClients) {
       directory.write(ClusterDirectory.PASSWORD, out.firstPassword());
     }
+    if (cluster.s3() != null
+        && nodes.stream()
+            .anyMatch(node ->
+                Set.of(Member.Role.ENGINE_A, Member.Role.ENGINE_B, Member.Role.CONTROLLER)
+                    .contains(node.memberRole()))) {
+      new S3Access(out, cluster.s3()).copyTo(directory);
+    }
     Authority.Issued issued =
         authority.issue(
             Stream.of(machine, servesClients ? cluster.clientHost() : machine).distinct().toList());

@@ -4,9 +4,12 @@ import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import turntable.catalog.CatalogNode;
 import turntable.catalog.api.Member.Role;
+import turntable.s3.Bucket;
 
 /** The size of a new cluster on this machine. */
 public final class LocalSize {
@@ -42,7 +45,14 @@ public final class LocalSize {
           "Heap for all nodes of a new cluster together; 0 for half of this machine's memory.")
   long memoryMb;
 
+  @Mixin private S3Options s3 = new S3Options();
+
   private record Group(Role role, int count, int memoryWeight) {}
+
+  /** Null unless the options ask for S3. */
+  public @Nullable Bucket bucket() {
+    return s3.bucket();
+  }
 
   /**
    * Takes the ports from {@code port} up: the endpoint, the console, the Iceberg catalog, then each
@@ -62,7 +72,7 @@ public final class LocalSize {
     List<Group> groups =
         List.of(
             new Group(Role.CATALOG, catalogs, 3),
-            new Group(Role.BLOB, blobs, 2),
+            new Group(Role.BLOB, bucket() == null ? blobs : 0, 2),
             new Group(Role.ENGINE_A, enginesA, 16),
             new Group(Role.ENGINE_B, enginesB, 16),
             new Group(Role.PROXY, proxies, 8),
@@ -99,6 +109,14 @@ public final class LocalSize {
       }
     }
     return new ClusterDescription(
-        ClusterDescription.FORMAT, "turntable", "admin", null, port, port + 1, port + 2, nodes);
+        ClusterDescription.FORMAT,
+        "turntable",
+        "admin",
+        null,
+        port,
+        port + 1,
+        port + 2,
+        bucket(),
+        nodes);
   }
 }

@@ -18,7 +18,6 @@ import org.slf4j.LoggerFactory;
 import turntable.bench.client.Endpoint;
 import turntable.blob.BlobNode;
 import turntable.blob.BlobStore;
-import turntable.blob.ReplicatedStore;
 import turntable.catalog.CatalogClient;
 import turntable.catalog.CatalogNode;
 import turntable.catalog.api.Catalog;
@@ -114,7 +113,7 @@ public final class Node implements AutoCloseable {
                 new EngineNode(
                     transport,
                     catalog,
-                    tables(catalog, new ReplicatedStore(transport, catalog)),
+                    tables(catalog, own(directory.openStore(transport, catalog))),
                     queryEngine(data),
                     EngineNode.Settings.defaults(member)));
         monitor.add(page -> Metrics.ofEngine(page, engine));
@@ -142,7 +141,7 @@ public final class Node implements AutoCloseable {
         monitor.add(page -> Metrics.ofProxy(page, proxy));
       }
       case CONTROLLER -> {
-        BlobStore store = new ReplicatedStore(transport, catalog);
+        BlobStore store = own(directory.openStore(transport, catalog));
         own(new ControllerNode(transport, catalog, store, member));
         if (cluster.icebergPort() != null) {
           own(

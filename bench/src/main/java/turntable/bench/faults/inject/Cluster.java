@@ -38,11 +38,16 @@ public final class Cluster implements AutoCloseable {
   private final Path directory;
   private final int port;
   private final List<Site> sites;
+
+  /** For {@code up}, which then leaves out the blob nodes. */
+  private final List<String> s3Options;
+
   private volatile JsonNode status = json.missingNode();
   private boolean closed;
 
   /** Its disks will be wiped and damaged, so the directory must hold nothing yet. */
-  public Cluster(Path directory, int port, int relays, boolean forwarded) throws IOException {
+  public Cluster(Path directory, int port, int relays, boolean forwarded, List<String> s3Options)
+      throws IOException {
     try (Stream<Path> present = Files.list(Files.createDirectories(directory))) {
       if (present.findAny().isPresent()) {
         throw new IllegalArgumentException(
@@ -53,6 +58,7 @@ public final class Cluster implements AutoCloseable {
     this.directory = directory;
     this.port = port;
     this.sites = Site.layOut(port, relays, forwarded);
+    this.s3Options = s3Options;
   }
 
   public void create() throws IOException {
@@ -73,7 +79,12 @@ public final class Cluster implements AutoCloseable {
             "nodes",
             sites.stream().map(Site::description).toList()));
     openForwarders();
-    turntable("up", "--detach", "--description", description.toString()).checked();
+    turntable(
+            Stream.concat(
+                    Stream.of("up", "--detach", "--description", description.toString()),
+                    s3Options.stream())
+                .toArray(String[]::new))
+        .checked();
   }
 
   public Endpoint endpoint() throws IOException {
@@ -92,7 +103,9 @@ public final class Cluster implements AutoCloseable {
   }
 
   List<Site> sites() {
-    return sites;
+    return sites.stream()
+        .filter(site -> s3Options.isEmpty() || !site.role().equals("blob"))
+        .toList();
   }
 
   Forwarders forwarders() {
@@ -160,7 +173,7 @@ public final class Cluster implements AutoCloseable {
   }
 
   private void openForwarders() throws IOException {
-    for (Site site : sites) {
+    for (Site site : sites()) {
       if (site.forwarded()) {
         forwarders.open(site.advertised(), site.listening());
       }

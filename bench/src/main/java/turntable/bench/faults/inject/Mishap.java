@@ -75,6 +75,10 @@ public record Mishap(Kind kind, Target target) {
         .toList();
   }
 
+  public boolean needsBlobNodes() {
+    return target == Target.BLOB || target == Target.ALL_BLOBS;
+  }
+
   private boolean isWorthTrying() {
     if (kind == Kind.CUT_FROM_ENGINES) {
       return target == Target.PROXY;

@@ -130,7 +130,7 @@ public final class Saboteur {
   }
 
   private static List<Site> one(List<Site> sites, Random random) {
-    return List.of(sites.get(random.nextInt(sites.size())));
+    return sites.isEmpty() ? sites : List.of(sites.get(random.nextInt(sites.size())));
   }
 
   private interface DiskChange {

@@ -1,0 +1,342 @@
+package turntable.s3;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import java.io.ByteArrayInputStream;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.ResponseBytes;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.http.apache5.ProxyConfiguration;
+import software.amazon.awssdk.profiles.ProfileFile;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.retries.api.BackoffStrategy;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.utils.Md5Utils;
+import turntable.blob.BlobException;
+import turntable.blob.BlobException.Reason;
+import turntable.blob.BlobStore;
+
+/**
+ * Objects in a bucket. Each is one PUT, which S3 makes visible whole or not at all, so no upload is
+ * ever left half done.
+ */
+public final class S3Store implements BlobStore {
+  /** An access key. */
+  public record Key(String id, String secret) {
+    @Override
+    public String toString() {
+      return "Key";
+    }
+  }
+
+  /** Leaves a statement time to fail before its ten seconds are up. */
+  private static final Duration PATIENCE = Duration.ofSeconds(6);
+
+  /** A server that has just started may hold its first uploads. */
+  private static final Duration PROBE_PATIENCE = Duration.ofSeconds(30);
+
+  /** S3's slow requests are quick when tried again, so a silent connection is given up early. */
+  private static final Duration MAX_SILENCE = Duration.ofSeconds(2);
+
+  private static final long SLOWEST_BYTES_PER_SECOND = 4 << 20;
+  private static final BackoffStrategy BACKOFF =
+      BackoffStrategy.exponentialDelay(Duration.ofMillis(50), Duration.ofSeconds(1));
+
+  /** Their pauses fit into the patience, so a quick failure is reported in its own words. */
+  private static final int MAX_ATTEMPTS = 10;
+
+  private static final int MAX_CONNECTIONS = 256;
+  private static final int MAX_KEYS_PER_PAGE = 1_000;
+
+  /**
+   * S3 serves one range a request. Fetching a gap of this size takes less time than another
+   * request.
+   */
+  private static final int MAX_GAP_BYTES = 512 << 10;
+
+  private static final int RANGES_AT_ONCE = 8;
+
+  /** Bytes of an object from {@code start}. */
+  private record Piece(int start, byte[] bytes) {}
+
+  private record Span(int start, int end) {}
+
+  private final Bucket bucket;
+  private final S3Client client;
+
+  /** Makes no request. */
+  public S3Store(Bucket bucket, Key key) {
+    this.bucket = bucket;
+    client =
+        S3Client.builder()
+            .endpointOverride(URI.create(bucket.endpoint()))
+            .region(Region.of(bucket.region()))
+            .credentialsProvider(
+                StaticCredentialsProvider.create(
+                    AwsBasicCredentials.create(key.id(), key.secret())))
+            // Each of these would otherwise come from the environment, and the mode could ask a
+            // metadata service.
+            .defaultsMode(DefaultsMode.STANDARD)
+            .dualstackEnabled(false)
+            .fipsEnabled(false)
+            .forcePathStyle(true)
+            // Not every service that speaks S3 knows the newer checksums. Content-MD5 and our own
+            // cover the same ground.
+            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+            .serviceConfiguration(
+                s3 -> s3.chunkedEncodingEnabled(false).expectContinueEnabled(false))
+            .httpClientBuilder(
+                Apache5HttpClient.builder()
+                    .maxConnections(MAX_CONNECTIONS)
+                    .connectionTimeout(MAX_SILENCE)
+                    .socketTimeout(MAX_SILENCE)
+                    .proxyConfiguration(
+                        ProxyConfiguration.builder()
+                            .useSystemPropertyValues(false)
+                            .useEnvironmentVariableValues(false)
+                            .build()))
+            .overrideConfiguration(calls ->
+                calls
+                    .defaultProfileFile(ProfileFile.aggregator().build())
+                    .apiCallTimeout(PATIENCE)
+                    .retryStrategy(
+                        AwsRetryStrategy.standardRetryStrategy().toBuilder()
+                            .maxAttempts(MAX_ATTEMPTS)
+                            .circuitBreakerEnabled(false)
+                            .backoffStrategy(BACKOFF)
+                            .throttlingBackoffStrategy(BACKOFF)
+                            .build()))
+            .build();
+  }
+
+  /**
+   * Tries each kind of request that the store makes, so that a wrong setting or a missing right
+   * shows at once.
+   */
+  public void probe() {
+    String name = "probe-" + UUID.randomUUID();
+    put(name, new byte[1], PROBE_PATIENCE);
+    get(name, 0, 1);
+    list("", 1);
+    delete(name);
+  }
+
+  /** Loads the client's classes and opens a connection, so that no statement waits for that. */
+  public S3Store warmingUp() {
+    Thread.startVirtualThread(() -> {
+      try {
+        list("", 1);
+      } catch (BlobException _) { // Whoever needs the store will be told.
+      }
+    });
+    return this;
+  }
+
+  @Override
+  public void put(String name, byte[] contents) {
+    put(name, contents, patienceFor(contents.length));
+  }
+
+  private void put(String name, byte[] contents, Duration patience) {
+    String md5 = Md5Utils.md5AsBase64(contents);
+    Map<String, String> metadata =
+        Map.of(BlockSums.METADATA_KEY, BlockSums.of(name, contents).text());
+    call(
+        "store " + name,
+        () ->
+            client.putObject(
+                put ->
+                    put.bucket(bucket.bucket())
+                        .key(bucket.keyOf(name))
+                        .contentMD5(md5)
+                        .metadata(metadata)
+                        .overrideConfiguration(call -> call.apiCallTimeout(patience)),
+                RequestBody.fromContentProvider(
+                    () -> new ByteArrayInputStream(contents),
+                    contents.length,
+                    "application/octet-stream")));
+  }
+
+  private static Duration patienceFor(long bytes) {
+    return PATIENCE.plusSeconds(bytes / SLOWEST_BYTES_PER_SECOND);
+  }
+
+  @Override
+  public byte[] get(String name, int[] offsets, int[] lengths) {
+    List<Span> spans = spansOf(offsets, lengths);
+    NavigableMap<Integer, Piece> pieces = new TreeMap<>();
+    Iterator<Piece> fetched =
+        (spans.size() == 1
+                ? Stream.of(fetch(name, spans.getFirst(), BlockSums.LEAST_BLOCK_BYTES))
+                : spans.stream()
+                    .gather(
+                        Gatherers.mapConcurrent(
+                            RANGES_AT_ONCE,
+                            span -> fetch(name, span, BlockSums.LEAST_BLOCK_BYTES))))
+            .toList()
+            .iterator();
+    spans.forEach(span -> pieces.put(span.start(), fetched.next()));
+    ByteBuffer out = ByteBuffer.allocate(Arrays.stream(lengths).sum());
+    for (int i = 0; i < offsets.length; i++) {
+      if (lengths[i] > 0) {
+        Piece piece = requireNonNull(pieces.floorEntry(offsets[i])).getValue();
+        out.put(piece.bytes(), offsets[i] - piece.start(), lengths[i]);
+      }
+    }
+    return out.array();
+  }
+
+  private static List<Span> spansOf(int[] offsets, int[] lengths) {
+    List<Span> spans = new ArrayList<>();
+    IntStream.range(0, offsets.length)
+        .filter(i -> lengths[i] > 0)
+        .mapToObj(i -> new Span(offsets[i], offsets[i] + lengths[i]))
+        .sorted(Comparator.comparingInt(Span::start))
+        .forEachOrdered(next -> {
+          Span last =
+              spans.isEmpty() || next.start() - spans.getLast().end() > MAX_GAP_BYTES
+                  ? next
+                  : spans.removeLast();
+          spans.add(new Span(last.start(), Math.max(last.end(), next.end())));
+        });
+    return spans;
+  }
+
+  /** Fetches whole blocks. Only the answer tells that a large object has larger ones. */
+  private Piece fetch(String name, Span span, int blockBytes) {
+    int start = span.start() / blockBytes * blockBytes;
+    long end = Math.ceilDiv(span.end(), blockBytes) * (long) blockBytes;
+    ResponseBytes<GetObjectResponse> got =
+        request(name, "bytes=" + start + "-" + (end - 1), end - start);
+    BlockSums sums = sumsOf(name, got);
+    if (sums.blockBytes() > blockBytes) {
+      return fetch(name, span, sums.blockBytes());
+    }
+    byte[] bytes = got.asByteArrayUnsafe();
+    if (!sums.match(name, start, end, bytes) || start + bytes.length < span.end()) {
+      throw damaged(name);
+    }
+    return new Piece(start, bytes);
+  }
+
+  @Override
+  public byte[] getWhole(String name) {
+    ResponseBytes<GetObjectResponse> got = request(name, null, 0);
+    if (!sumsOf(name, got).match(name, 0, Integer.MAX_VALUE, got.asByteArrayUnsafe())) {
+      throw damaged(name);
+    }
+    return got.asByteArrayUnsafe();
+  }
+
+  private ResponseBytes<GetObjectResponse> request(
+      String name, @Nullable String range, long bytes) {
+    return call(
+        "read " + name,
+        () ->
+            client.getObjectAsBytes(get ->
+                get.bucket(bucket.bucket())
+                    .key(bucket.keyOf(name))
+                    .range(range)
+                    .overrideConfiguration(call -> call.apiCallTimeout(patienceFor(bytes)))));
+  }
+
+  private static BlockSums sumsOf(String name, ResponseBytes<GetObjectResponse> got) {
+    return BlockSums.parse(name, got.response().metadata().get(BlockSums.METADATA_KEY));
+  }
+
+  private static BlobException damaged(String name) {
+    return new BlobException(
+        Reason.MISSING,
+        "could not read " + name + ": the object in S3 is too short, or fails its checksum");
+  }
+
+  /** A page may be short, or even empty, without being the last. */
+  @Override
+  public List<String> list(String after, int limit) {
+    String folder = bucket.keyOf("");
+    return call(
+        "list objects",
+        () ->
+            client
+                .listObjectsV2Paginator(list ->
+                    list.bucket(bucket.bucket())
+                        .prefix(folder)
+                        .startAfter(after.isEmpty() ? null : folder + after)
+                        .maxKeys(Math.min(limit, MAX_KEYS_PER_PAGE)))
+                .stream()
+                .flatMap(page -> page.contents().stream())
+                .map(object -> object.key().substring(folder.length()))
+                .limit(limit)
+                .toList());
+  }
+
+  @Override
+  public void delete(String name) {
+    call(
+        "delete " + name,
+        () ->
+            client.deleteObject(delete -> delete.bucket(bucket.bucket()).key(bucket.keyOf(name))));
+  }
+
+  private <T> T call(String what, Supplier<T> request) {
+    String failure = "could not " + what + " in " + bucket + ": ";
+    try {
+      return request.get();
+    } catch (S3Exception e) {
+      // The service's own words may quote the key's id or the signature.
+      String code =
+          e.awsErrorDetails() == null
+              ? ""
+              : requireNonNullElse(e.awsErrorDetails().errorCode(), "");
+      // A missing bucket is a 404 too, and says nothing about the object.
+      Reason reason =
+          code.equals("NoSuchKey") || code.equals("InvalidRange")
+              ? Reason.MISSING
+              : code.equals("QuotaExceeded") || e.statusCode() == 507
+                  ? Reason.FULL
+                  : Reason.UNAVAILABLE;
+      throw new BlobException(reason, failure + "S3 answered " + e.statusCode() + " " + code);
+    } catch (SdkException e) {
+      throw new BlobException(
+          Reason.UNAVAILABLE,
+          failure
+              + (e instanceof ApiCallTimeoutException
+                  ? bucket.endpoint() + " did not serve it in time"
+                  : e.getMessage()));
+    }
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+}

@@ -1,0 +1,234 @@
+package turntable.s3;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Queue;
+import java.util.Random;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import turntable.blob.BlobException;
+import turntable.blob.BlobException.Reason;
+
+/**
+ * What S3's documentation allows and a healthy server seldom does, from a server that is told to.
+ */
+final class S3StoreTest {
+  private static final String SUMS = "x-amz-meta-" + BlockSums.METADATA_KEY;
+
+  private record Stored(byte[] bytes, String sums) {}
+
+  private final NavigableMap<String, Stored> objects = new ConcurrentSkipListMap<>();
+  private final Queue<String> failures = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger requests = new AtomicInteger();
+  private HttpServer server;
+  private S3Store store;
+
+  @BeforeEach
+  void start() throws IOException {
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            answer(exchange);
+          }
+        });
+    server.start();
+    store =
+        new S3Store(
+            new Bucket(
+                "http://127.0.0.1:" + server.getAddress().getPort(), "us-east-1", "bucket", "a/b"),
+            new S3Store.Key("the-id", "the-secret"));
+  }
+
+  @AfterEach
+  void stop() {
+    store.close();
+    server.stop(0);
+  }
+
+  private void answer(HttpExchange exchange) throws IOException {
+    requests.incrementAndGet();
+    byte[] body = exchange.getRequestBody().readAllBytes();
+    String key = exchange.getRequestURI().getPath().replaceFirst("/bucket/?", "");
+    String failure = failures.poll();
+    if ("cut".equals(failure)) {
+      exchange.sendResponseHeaders(200, 10);
+    } else if (failure != null) {
+      send(
+          exchange,
+          Integer.parseInt(failure.substring(0, 3)),
+          "<Error><Code>" + failure.substring(4) + "</Code><Message>the-id</Message></Error>");
+    } else if (exchange.getRequestMethod().equals("PUT")) {
+      objects.put(key, new Stored(body, exchange.getRequestHeaders().getFirst(SUMS)));
+      exchange.sendResponseHeaders(200, -1);
+    } else if (key.isEmpty()) {
+      list(exchange);
+    } else {
+      Stored object = objects.get(key);
+      String[] range =
+          requireNonNullElse(
+                  exchange.getRequestHeaders().getFirst("Range"),
+                  "bytes=0-" + object.bytes().length)
+              .split("[=-]", -1);
+      byte[] part =
+          Arrays.copyOfRange(
+              object.bytes(),
+              Integer.parseInt(range[1]),
+              Math.min(object.bytes().length, Integer.parseInt(range[2]) + 1));
+      exchange.getResponseHeaders().set(SUMS, object.sums());
+      exchange.sendResponseHeaders(206, part.length);
+      exchange.getResponseBody().write(part);
+    }
+  }
+
+  /** Pages of two keys, and every other page empty. */
+  private void list(HttpExchange exchange) throws IOException {
+    Map<String, String> query =
+        Arrays.stream(exchange.getRequestURI().getQuery().split("&", -1))
+            .map(pair -> pair.split("=", 2))
+            .collect(Collectors.toMap(pair -> pair[0], pair -> pair[1]));
+    String after = query.getOrDefault("continuation-token", query.getOrDefault("start-after", "a"));
+    List<String> rest =
+        objects.tailMap(after, false).keySet().stream()
+            .filter(key -> key.startsWith(query.get("prefix")))
+            .toList();
+    List<String> page = rest.stream().limit(requests.get() % 2 * 2L).toList();
+    boolean more = page.size() < rest.size();
+    send(
+        exchange,
+        200,
+        "<ListBucketResult><IsTruncated>"
+            + more
+            + "</IsTruncated>"
+            + page.stream()
+                .map(key -> "<Contents><Key>" + key + "</Key></Contents>")
+                .collect(Collectors.joining())
+            + (more
+                ? "<NextContinuationToken>"
+                    + (page.isEmpty() ? after : page.getLast())
+                    + "</NextContinuationToken>"
+                : "")
+            + "</ListBucketResult>");
+  }
+
+  private static void send(HttpExchange exchange, int status, String xml) throws IOException {
+    exchange.sendResponseHeaders(status, xml.length());
+    exchange.getResponseBody().write(xml.getBytes(UTF_8));
+  }
+
+  private byte[] putRandom(String name, int size) {
+    byte[] bytes = new byte[size];
+    new Random(size).nextBytes(bytes);
+    store.put(name, bytes);
+    return bytes;
+  }
+
+  private static void assertFails(Runnable action, Reason reason, String words) {
+    assertThatThrownBy(action::run)
+        .isInstanceOfSatisfying(
+            BlobException.class, failure -> assertThat(failure.reason()).isEqualTo(reason))
+        .hasMessageContaining(words)
+        .hasMessageNotContaining("the-id");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 65_536, 65_537, 3_000_000, 40_000_000})
+  void anyRangesComeBackInTheOrderAsked(int size) {
+    byte[] bytes = putRandom("x", size);
+    assertThat(objects.get("a/b/x").sums()).hasSizeLessThan(2_000);
+    assertThat(Arrays.equals(store.getWhole("x"), bytes)).isTrue();
+    Random random = new Random(size);
+    for (int round = 0; round < 10; round++) {
+      int[] offsets = random.ints(round, 0, size).toArray();
+      int[] lengths =
+          Arrays.stream(offsets)
+              .map(offset -> Math.min(size - offset, random.nextInt(3) * random.nextInt(200_000)))
+              .toArray();
+      ByteArrayOutputStream expected = new ByteArrayOutputStream();
+      IntStream.range(0, round).forEach(i -> expected.write(bytes, offsets[i], lengths[i]));
+      assertThat(store.get("x", offsets, lengths)).isEqualTo(expected.toByteArray());
+    }
+  }
+
+  @Test
+  void passingFailuresAreTriedAgain() {
+    failures.addAll(List.of("503 SlowDown", "500 InternalError", "400 RequestTimeout"));
+    byte[] bytes = putRandom("x", 100);
+    failures.addAll(List.of("cut", "503 SlowDown"));
+    assertThat(store.get("x", 0, 100)).isEqualTo(bytes);
+    assertThat(requests).hasValue(7);
+  }
+
+  @Test
+  void onlyAMissingKeyMeansThatTheObjectIsGone() {
+    failures.addAll(
+        List.of(
+            "404 NoSuchKey",
+            "404 NoSuchBucket",
+            "403 AccessDenied",
+            "301 PermanentRedirect",
+            "403 QuotaExceeded"));
+    assertFails(() -> store.get("x", 0, 1), Reason.MISSING, "NoSuchKey");
+    for (String code : List.of("NoSuchBucket", "AccessDenied", "PermanentRedirect")) {
+      assertFails(() -> store.get("x", 0, 1), Reason.UNAVAILABLE, code);
+    }
+    assertFails(() -> store.put("x", new byte[1]), Reason.FULL, "QuotaExceeded");
+  }
+
+  @Test
+  void wrongBytesAreNeverReturned() {
+    byte[] bytes = putRandom("x", 200_000);
+    Stored good = objects.get("a/b/x");
+    objects.put("a/b/y", good);
+    assertFails(() -> store.get("y", 0, 1), Reason.MISSING, "checksum");
+    objects.put("a/b/x", new Stored(Arrays.copyOf(bytes, 131_072), good.sums()));
+    assertFails(() -> store.getWhole("x"), Reason.MISSING, "checksum");
+    objects.put("a/b/x", new Stored(bytes, "2" + good.sums().substring(1)));
+    assertFails(() -> store.getWhole("x"), Reason.UNAVAILABLE, "format");
+    objects.put("a/b/x", good);
+    good.bytes()[70_000] ^= 1;
+    assertThat(store.get("x", 5, 1)).containsExactly(bytes[5]);
+    assertFails(() -> store.get("x", 69_999, 2), Reason.MISSING, "checksum");
+  }
+
+  @Test
+  void listsGoOnPastShortAndEmptyPagesAndStayInTheFolder() {
+    List.of("1", "2", "3", "4", "5", "6", "7").forEach(name -> putRandom(name, 1));
+    objects.put("a/bc/8", new Stored(new byte[1], ""));
+    assertThat(store.list("1", 5)).containsExactly("2", "3", "4", "5", "6");
+    assertThat(store.list("5", 100)).containsExactly("6", "7");
+    assertThat(store.list("7", 100)).isEmpty();
+  }
+
+  @Test
+  void unsafeSettingsAreRefused() {
+    assertThatThrownBy(() -> new Bucket("http://s3.example", "r", "bucket", null))
+        .hasMessageContaining("https://");
+    assertThatThrownBy(() -> new Bucket("https://id:secret@s3.example", "r", "bucket", null))
+        .hasMessageNotContaining("secret");
+    assertThatThrownBy(() -> new Bucket("https://s3.example", "r", "fast--use1-az4--x-s3", null))
+        .hasMessageContaining("general purpose");
+  }
+}
