@@ -8,6 +8,9 @@ import io.netty.util.concurrent.FastThreadLocalThread;
 import io.netty.util.internal.ThreadExecutorMap;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.AbstractOwnableSynchronizer;
 import java.util.concurrent.locks.Condition;
@@ -25,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class EagerThreads {
 
   private static final long LONG_TURN_NANOS = 2_000_000;
+  private static final Duration LENT = Duration.ofNanos(150_000);
   private static final Executor POOL;
   private static final Constructor<?> BUILDER;
   private static final FastThreadLocal<Host> HOSTS =
@@ -74,32 +78,42 @@ public final class EagerThreads {
   }
 
   /**
-   * A network thread as a host. It takes one turn at a time, and lends at most half of its time.
+   * A network thread as a host. Between two looks at its sockets it runs turns for a short while,
+   * and passes the rest to the pool. So the pool sleeps under light load, and takes most of the
+   * work under heavy load.
    */
   private static final class Host {
     private final @Nullable EventExecutor loop;
-    private boolean taken;
-    private long creditNanos;
-    private long countedAt = System.nanoTime();
+    private final Queue<Runnable> turns = new ArrayDeque<>();
+    private boolean posted;
 
     Host(@Nullable EventExecutor loop) {
       this.loop = loop;
     }
 
-    boolean take(Scheduler scheduler, Runnable turn) {
-      long now = System.nanoTime();
-      creditNanos = Math.min(LONG_TURN_NANOS, creditNanos + (now - countedAt) / 2);
-      countedAt = now;
-      if (taken || creditNanos <= 0 || loop == null || loop.isShuttingDown()) {
+    boolean take(Runnable turn) {
+      if (loop == null || loop.isShuttingDown()) {
         return false;
       }
-      taken = true;
-      // As a task of its own, because a carrier must hold no monitor and the caller may.
-      loop.execute(() -> {
-        creditNanos -= scheduler.run(turn);
-        taken = false;
-      });
+      turns.add(turn);
+      if (!posted) {
+        posted = true;
+        // As a task of its own, because a carrier must hold no monitor and the caller may.
+        loop.execute(this::runTurns);
+      }
       return true;
+    }
+
+    private void runTurns() {
+      Deadline lent = Deadline.after(LENT);
+      for (Runnable turn = turns.poll(); turn != null; turn = turns.poll()) {
+        if (lent.passed()) {
+          POOL.execute(turn);
+        } else {
+          turn.run();
+        }
+      }
+      posted = false;
     }
   }
 
@@ -125,7 +139,7 @@ public final class EagerThreads {
       } else if (lastTurnWasLong
           || !(Thread.currentThread() instanceof FastThreadLocalThread)
           || awaitsLock()
-          || !HOSTS.get().take(this, turn)) {
+          || !HOSTS.get().take(() -> run(turn))) {
         POOL.execute(() -> run(turn));
       }
     }
@@ -136,12 +150,10 @@ public final class EagerThreads {
       return blocker instanceof AbstractOwnableSynchronizer || blocker instanceof Condition;
     }
 
-    long run(Runnable turn) {
+    private void run(Runnable turn) {
       long start = System.nanoTime();
       turn.run();
-      long took = System.nanoTime() - start;
-      lastTurnWasLong = took > LONG_TURN_NANOS;
-      return took;
+      lastTurnWasLong = System.nanoTime() - start > LONG_TURN_NANOS;
     }
   }
 }

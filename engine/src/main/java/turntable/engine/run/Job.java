@@ -23,6 +23,9 @@ public final class Job {
   /** How long work keeps a processor before it lets short statements run. */
   private static final long TIME_SLICE_NANOS = 500_000;
 
+  /** The first slice is mostly on a network thread, where it holds up every request. */
+  private static final long FIRST_SLICE_NANOS = 200_000;
+
   private enum Commit {
     UNDECIDED,
     SENT,
@@ -39,7 +42,7 @@ public final class Job {
   private volatile boolean cancelled;
   private volatile boolean abandoned;
   private volatile boolean idle;
-  private volatile long sliceStart = arrived;
+  private volatile long sliceStart = arrived + FIRST_SLICE_NANOS - TIME_SLICE_NANOS;
 
   public Job(Request request) {
     this.id = request.id();

@@ -2,7 +2,6 @@ package turntable.proxy.plan;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -109,22 +108,18 @@ final class Templates {
   }
 
   private static @Nullable Use use(PlanCache.Key statement, Names names) {
-    Stencil stencil = Stencil.of(statement.text());
-    if (stencil == null) {
-      return null;
-    }
-    List<Relation> tables = new ArrayList<>();
-    List<Structure> structures = new ArrayList<>();
-    for (Stencil.Table name : stencil.tables()) {
-      Relation relation = names.findTable(name.schema(), name.name());
-      if (relation == null) {
-        return null;
-      }
-      tables.add(relation);
-      structures.add(Structure.of((Definition.Table) relation.definition()));
-    }
-    return new Use(
-        new Key(stencil.text(), statement.declared(), statement.scope(), structures), tables);
+    Stencil stencil = Stencil.of(statement.text(), names::findTable);
+    return stencil == null
+        ? null
+        : new Use(
+            new Key(
+                stencil.text(),
+                statement.declared(),
+                statement.scope(),
+                stencil.tables().stream()
+                    .map(table -> Structure.of((Definition.Table) table.definition()))
+                    .toList()),
+            stencil.tables());
   }
 
   /** The template's statement with other tables in the place of its own. */

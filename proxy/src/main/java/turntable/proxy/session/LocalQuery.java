@@ -16,6 +16,7 @@ import turntable.kernel.Restriction;
 import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.BatchStream;
 import turntable.kernel.vector.Batches;
+import turntable.net.EagerThreads;
 import turntable.proxy.dispatch.Result;
 import turntable.proxy.dispatch.Result.Chunk;
 import turntable.proxy.plan.CachedPlan;
@@ -54,6 +55,9 @@ final class LocalQuery {
   }
 
   RowSource open(List<@Nullable Object> arguments, List<Field> fields) {
+    if (confirmed.plan().needsProxy()) {
+      EagerThreads.giveWay();
+    }
     IntFunction<DataSource> data = slot -> sources.computeIfAbsent(slot, this::source);
     BatchStream batches =
         confirmed

@@ -7,6 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.ReadPoint;
 import turntable.engineapi.StatementText;
+import turntable.net.EagerThreads;
 import turntable.proxy.dispatch.Runner;
 import turntable.proxy.mirror.Entries;
 import turntable.proxy.plan.CachedPlan;
@@ -193,6 +194,7 @@ final class Planning {
     if (alike != null) {
       return alike;
     }
+    EagerThreads.giveWay();
     Names names = session.names(entries, recipe.aliases());
     BoundStatement bound =
         switch (recipe.form()) {

@@ -3,22 +3,26 @@ package turntable.sql.parse;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.parse.Token.Kind;
+import turntable.sql.schema.Relation;
 
 /**
  * A statement with the names of its tables cut out, so that the same statement on other tables can
  * be recognised without parsing it. A name is cut only if it follows a word that introduces a
- * table, does so once, and otherwise appears only as a column's qualifier. Whether it really names
- * a table is for the binder to confirm.
+ * table, does so once, and otherwise appears only as a column's qualifier. Whether it stands for
+ * the table there is for the binder to confirm.
  *
  * @param text not SQL: a NUL and a number stand where each name was
  */
-public record Stencil(String text, List<Table> tables) {
-  /** {@code schema} is null for a bare name. */
-  public record Table(@Nullable String schema, String name) {}
+public record Stencil(String text, List<Relation> tables) {
+  /** Gives the stored table of a name, or null. {@code schema} is null for a bare name. */
+  public interface Tables {
+    @Nullable Relation find(@Nullable String schema, String name);
+  }
 
   private static final Set<String> BEFORE_TABLE = Keywords.words("from join update into using");
 
@@ -26,11 +30,11 @@ public record Stencil(String text, List<Table> tables) {
   private static final Set<String> IMPLICIT_QUALIFIERS =
       Keywords.words("excluded pg_catalog information_schema turntable");
 
-  /** The tokens from {@code first} to {@code last} name the table, or qualify a column with it. */
-  private record Mention(int first, int last, Table table, boolean introduces) {}
+  /** The tokens from {@code first} to {@code last} name a table, or with none qualify a column. */
+  private record Mention(int first, int last, String name, @Nullable Relation table) {}
 
   /** Null if no name can be cut. */
-  public static @Nullable Stencil of(String source) {
+  public static @Nullable Stencil of(String source, Tables tables) {
     List<Token> tokens = new ArrayList<>();
     try {
       Lexer lexer = new Lexer(source);
@@ -43,11 +47,11 @@ public record Stencil(String text, List<Table> tables) {
     // A constraint's name belongs to one table.
     return tokens.stream().anyMatch(token -> token.is("constraint"))
         ? null
-        : cut(source, tokens, mentions(tokens));
+        : cut(source, tokens, mentions(tokens, tables));
   }
 
   /** In order, and only those of the names that can be cut. */
-  private static List<Mention> mentions(List<Token> tokens) {
+  private static List<Mention> mentions(List<Token> tokens, Tables tables) {
     List<Mention> mentions = new ArrayList<>();
     Set<String> introduced = new HashSet<>();
     Set<String> usedOtherwise = new HashSet<>(IMPLICIT_QUALIFIERS);
@@ -58,37 +62,40 @@ public record Stencil(String text, List<Table> tables) {
       }
       Token before = tokens.get(i - 1);
       int last = isDot(tokens, i + 1) && i + 2 < tokens.size() ? i + 2 : i;
-      if (BEFORE_TABLE.contains(before.symbol())
-          && isPlainName(token)
-          && isPlainName(tokens.get(last))
-          && !isDot(tokens, last + 1)) {
-        Table table = new Table(last == i ? null : token.text(), tokens.get(last).text());
-        mentions.add(new Mention(i, last, table, true));
+      Relation table =
+          BEFORE_TABLE.contains(before.symbol())
+                  && isPlainName(token)
+                  && isPlainName(tokens.get(last))
+                  && !isDot(tokens, last + 1)
+              ? tables.find(last == i ? null : token.text(), tokens.get(last).text())
+              : null;
+      if (table != null) {
+        mentions.add(new Mention(i, last, table.name(), table));
         if (!introduced.add(table.name())) {
           usedOtherwise.add(table.name());
         }
         i = last;
       } else if (last > i && !before.is(".") && !isDot(tokens, last + 1) && isPlainName(token)) {
-        mentions.add(new Mention(i, i, new Table(null, token.text()), false));
+        mentions.add(new Mention(i, i, token.text(), null));
       } else {
         usedOtherwise.add(token.text());
       }
     }
     introduced.removeIf(usedOtherwise::contains);
-    mentions.removeIf(mention -> !introduced.contains(mention.table().name()));
+    mentions.removeIf(mention -> !introduced.contains(mention.name()));
     return mentions;
   }
 
   private static @Nullable Stencil cut(String source, List<Token> tokens, List<Mention> mentions) {
-    List<Table> tables = mentions.stream().filter(Mention::introduces).map(Mention::table).toList();
-    List<String> names = tables.stream().map(Table::name).toList();
+    List<Relation> tables = mentions.stream().map(Mention::table).filter(Objects::nonNull).toList();
+    List<String> names = tables.stream().map(Relation::name).toList();
     StringBuilder text = new StringBuilder(source.length());
     int copied = 0;
     for (Mention mention : mentions) {
       text.append(source, copied, tokens.get(mention.first()).start())
           .append('\0')
-          .append(names.indexOf(mention.table().name()))
-          .append(mention.introduces() ? 't' : 'q');
+          .append(names.indexOf(mention.name()))
+          .append(mention.table() != null ? 't' : 'q');
       copied = tokens.get(mention.last()).end();
     }
     return tables.isEmpty()
