@@ -32,6 +32,11 @@ final class Conversions {
     if (from == Simple.VOID) {
       return new Typed(new Expr.Constant(null, to.inMemory()), to);
     }
+    if (Times.isTimestamp(from) && Times.isTimestamp(to)) {
+      // It changes nothing in UTC. As a call it takes the place in the plan that it has on engine
+      // A.
+      return Formula.apply("relabel", value, to, micros -> micros);
+    }
     if (keepsForm(from, to)) {
       return value.as(to);
     }
@@ -71,8 +76,7 @@ final class Conversions {
     boolean widens =
         (from.isInteger() && to.isInteger())
             || (Coercions.isFloating(from) && Coercions.isFloating(to));
-    return (widens && ((Simple) from).compareTo((Simple) to) < 0)
-        || (Times.isTimestamp(from) && Times.isTimestamp(to));
+    return widens && ((Simple) from).compareTo((Simple) to) < 0;
   }
 
   /** The integer that was cast to this decimal without any risk of overflow, or else the value. */

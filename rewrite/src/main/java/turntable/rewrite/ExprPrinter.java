@@ -57,6 +57,18 @@ record ExprPrinter(Context context, Scope scope) {
     };
   }
 
+  /**
+   * Prints the condition of a join. NULL counts as false there too, but Spark's NOT IN is wrong
+   * there.
+   */
+  Sql joinCondition(Expr condition) {
+    return switch (condition) {
+      case Expr.And(var terms) -> connect(terms, " AND ", "TRUE", this::joinCondition);
+      case Expr.CompareSubquery compare when !compare.all() -> filter(compare);
+      default -> print(condition);
+    };
+  }
+
   List<Sql> print(List<Expr> exprs) {
     List<Sql> printed = new ArrayList<>(exprs.size());
     for (Expr expr : exprs) {

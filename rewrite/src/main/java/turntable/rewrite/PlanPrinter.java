@@ -201,7 +201,7 @@ record PlanPrinter(Context context, Scope outer) {
     }
     Map<Integer, Sql> columns = new LinkedHashMap<>(left.columns());
     columns.putAll(right.columns());
-    Sql condition = new ExprPrinter(context, outer.with(columns)).print(join.condition());
+    Sql condition = new ExprPrinter(context, outer.with(columns)).joinCondition(join.condition());
     String kind = join.kind() == Plan.JoinKind.INNER ? "" : " " + join.kind();
     return new Select(
             context,

@@ -16,6 +16,9 @@ public enum Rule {
   REPEATED_HOUR(
       "When clocks go back, PostgreSQL reads a local time as the later instant and Spark as the earlier. The offset of the next day is tried first. Both read a skipped hour alike.",
       "SELECT local_at AT TIME ZONE 'Europe/London' FROM payments"),
+  FIRST_DATE(
+      "PostgreSQL fails on a time before 24 November 4714 BC, and Spark goes on. A step back and forward again overflows for just those times.",
+      "SELECT date_trunc('year', local_at) FROM payments"),
   DATE_FIELD(
       "Spark has a function for each field, and counts weekdays from one.",
       "SELECT extract(dow FROM booked_on) FROM payments"),

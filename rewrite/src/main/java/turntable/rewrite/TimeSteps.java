@@ -39,6 +39,7 @@ record TimeSteps(ExprPrinter exprs) {
       List.of("timestamp_micros(9223372036854775807L)", "timestamp_micros(-9223372036854775808L)");
 
   private static final Set<String> DAY_UNITS = Set.of("year", "quarter", "month", "week", "day");
+  private static final Set<String> LONG_UNITS = Set.of("year", "quarter", "month");
   private static final Set<String> CLOCK_UNITS = Set.of("hour", "minute", "second");
   private static final Map<String, String> FIELDS =
       Map.of(
@@ -153,7 +154,8 @@ record TimeSteps(ExprPrinter exprs) {
         yield zone == null
             ? null
             : new Step(
-                arguments.get(1), isInstant(arguments.get(1)) ? zone::toClock : zone::toInstant);
+                arguments.get(1),
+                zone.checked(isInstant(arguments.get(1)) ? zone::toClock : zone::toInstant));
       }
       case "date_trunc" ->
           truncate(
@@ -174,11 +176,11 @@ record TimeSteps(ExprPrinter exprs) {
       return new Step(operand, UnaryOperator.identity());
     }
     Zone zone = zone(exprs.context().zone());
-    return new Step(
-        operand,
+    UnaryOperator<String> change =
         isInstant(operand)
             ? zone::toClock
-            : operand.type().kind() == TypeKind.DATE ? zone::midnightToInstant : zone::toInstant);
+            : operand.type().kind() == TypeKind.DATE ? zone::midnightToInstant : zone::toInstant;
+    return new Step(operand, to == TypeKind.DATE ? change : zone.checked(change));
   }
 
   private static @Nullable Step truncate(String unit, Expr operand, @Nullable Zone zone) {
@@ -191,11 +193,13 @@ record TimeSteps(ExprPrinter exprs) {
           String clock = zone.toClock(value);
           String truncated = "date_trunc('" + unit + "', " + clock + ")";
           if (DAY_UNITS.contains(unit) || zone.isUtc()) {
-            return zone.midnightToInstant(truncated);
+            String start = zone.midnightToInstant(truncated);
+            return zone.isUtc() && !LONG_UNITS.contains(unit) ? start : zone.inRange(start);
           }
           // Within a day PostgreSQL keeps the operand's own offset, even in a repeated hour.
-          return "timestampadd(MICROSECOND, unix_micros(%s) - unix_micros(%s), %s)"
-              .formatted(truncated, clock, value);
+          return zone.inRange(
+              "timestampadd(MICROSECOND, unix_micros(%s) - unix_micros(%s), %s)"
+                  .formatted(truncated, clock, value));
         });
   }
 

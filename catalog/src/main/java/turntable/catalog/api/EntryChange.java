@@ -16,4 +16,7 @@ public sealed interface EntryChange {
 
   /** Changes nothing, but makes the commit depend on an entry. */
   record Require(long id, long expectedDefinedAt) implements EntryChange {}
+
+  /** Changes nothing, but the entry must be the parent of nothing. */
+  record RequireNoChildren(long id) implements EntryChange {}
 }

@@ -139,7 +139,7 @@ public final class CatalogState {
         case EntryChange.Replace replace ->
             tables.updateIfPresent(replace.entry().id(), table -> table.redefined(position));
         case EntryChange.Drop drop -> tables.remove(drop.id());
-        case EntryChange.Create _, EntryChange.Require _ -> {}
+        case EntryChange.Create _, EntryChange.Require _, EntryChange.RequireNoChildren _ -> {}
       }
     }
     return new Outcome.Committed(position, versions);

@@ -27,6 +27,9 @@ public final class NodeLauncher {
           "-XX:+UseCompactObjectHeaders",
           "-XX:+ExitOnOutOfMemoryError",
           "-XX:-UsePerfData",
+          // The rewrite of a statement at the limit of nesting is up to three times as deep. A
+          // stack takes memory only as it is used.
+          "-Xss8m",
           "--enable-native-access=ALL-UNNAMED",
           "--add-opens=java.base/java.lang=ALL-UNNAMED",
           // Idle or slow HTTP clients must not use up a node's sockets.

@@ -39,7 +39,7 @@ public record Comparer(Comparison comparison, TypeCodec codec, boolean plainEqua
     }
     for (int row = 0; row < size; row++) {
       if (nulls[row]) {
-        results[row] = holds(left.isNull(row) == right.isNull(row) ? 0 : 1);
+        results[row] = comparison.holds(left.isNull(row) == right.isNull(row) ? 0 : 1);
       }
     }
     return new Vector.Booleans(results, null, size);
@@ -52,22 +52,11 @@ public record Comparer(Comparison comparison, TypeCodec codec, boolean plainEqua
     for (Object candidate : candidates) {
       if (value == null || candidate == null) {
         unknown = true;
-      } else if (holds(codec.compare(value, candidate)) != all) {
+      } else if (comparison.holds(codec.compare(value, candidate)) != all) {
         return !all;
       }
     }
     return unknown ? null : all;
-  }
-
-  private boolean holds(int order) {
-    return switch (comparison) {
-      case EQUAL, NOT_DISTINCT -> order == 0;
-      case NOT_EQUAL, DISTINCT -> order != 0;
-      case LESS -> order < 0;
-      case LESS_OR_EQUAL -> order <= 0;
-      case GREATER -> order > 0;
-      case GREATER_OR_EQUAL -> order >= 0;
-    };
   }
 
   private boolean[] compareValues(Vector left, Vector right, boolean @Nullable [] nulls) {
@@ -85,10 +74,10 @@ public record Comparer(Comparison comparison, TypeCodec codec, boolean plainEqua
     }
     boolean[] results = new boolean[size];
     if (plainEquality
-        && holds(-1) == holds(1)
+        && comparison.holds(-1) == comparison.holds(1)
         && left instanceof Vector.Boxed a
         && right instanceof Vector.Boxed b) {
-      boolean wanted = holds(0);
+      boolean wanted = comparison.holds(0);
       for (int row = 0; row < size; row++) {
         results[row] = Objects.equals(a.get(row), b.get(row)) == wanted;
       }
@@ -96,7 +85,7 @@ public record Comparer(Comparison comparison, TypeCodec codec, boolean plainEqua
     }
     RowOrder order = RowOrder.of(left, right, codec);
     for (int row = 0; row < size; row++) {
-      results[row] = (nulls == null || !nulls[row]) && holds(order.compare(row, row));
+      results[row] = (nulls == null || !nulls[row]) && comparison.holds(order.compare(row, row));
     }
     return results;
   }

@@ -1,6 +1,5 @@
 package turntable.kernel.eval;
 
-import java.time.ZoneId;
 import turntable.sql.function.Functions;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.type.Environment;
@@ -9,7 +8,7 @@ import turntable.sql.type.Environment;
  * Serves a batch's calls of nextval from one request, for exactly as many steps as the batch has
  * rows.
  */
-final class SequenceBlock implements Environment {
+final class SequenceBlock implements Environment.Forwarding {
   private final Environment base;
   private final int rows;
   private long first;
@@ -37,17 +36,7 @@ final class SequenceBlock implements Environment {
   }
 
   @Override
-  public ZoneId timeZone() {
-    return base.timeZone();
-  }
-
-  @Override
-  public long transactionTime() {
-    return base.transactionTime();
-  }
-
-  @Override
-  public long statementTime() {
-    return base.statementTime();
+  public Environment base() {
+    return base;
   }
 }

@@ -94,7 +94,15 @@ final class JoinBlock {
         term,
         node -> {
           Plan query = Exprs.subquery(node);
-          return query != null && Terms.reads(query, allColumns);
+          // Engine B looks for the NULLs of a row's IN with a correlated subquery.
+          boolean ofRow =
+              node instanceof Expr.CompareSubquery in
+                  && in.values().size() > 1
+                  && !node.equals(term);
+          return query != null
+              && (ofRow
+                  ? Terms.reads(node).intersects(allColumns)
+                  : Terms.reads(query, allColumns));
         });
   }
 

@@ -160,11 +160,30 @@ public final class NodePlanner {
     List<Assignment> assignments = new ArrayList<>(project.assignments());
     assignments.removeIf(it -> !needed.get(it.column().id()) && !Terms.isVolatile(it.value()));
     BitSet read = Terms.with(new BitSet(), assignments.stream().map(Assignment::value).toList());
-    Planned projected =
-        project(plan(project.input(), new Demand(pushed, read, demand.firstBy())), assignments);
-    return here.isEmpty()
-        ? projected
-        : filter(projected, here, demand.columns(), Terms.isOrdered(project));
+    Planned input = plan(project.input(), new Demand(pushed, read, demand.firstBy()));
+    if (here.isEmpty()) {
+      return project(input, assignments);
+    }
+    if (assignments.stream().anyMatch(it -> Terms.isVolatile(it.value()))) {
+      return filter(project(input, assignments), here, demand.columns(), Terms.isOrdered(project));
+    }
+    // What the terms do not read is computed only for the rows that pass them.
+    BitSet tested = Terms.with(new BitSet(), here);
+    List<Assignment> first =
+        assignments.stream()
+            .filter(it -> tested.get(it.column().id()) && !Terms.passesOn(it))
+            .toList();
+    assignments.replaceAll(it ->
+        first.contains(it) ? new Assignment(it.column(), new Expr.Reference(it.column())) : it);
+    assignments.removeIf(it -> !demand.columns().get(it.column().id()));
+    BitSet kept = Terms.with(new BitSet(), assignments.stream().map(Assignment::value).toList());
+    return project(
+        filter(
+            project(input, Terms.concat(Plans.passOn(input.layout()), first)),
+            here,
+            kept,
+            Terms.isOrdered(project)),
+        assignments);
   }
 
   /**

@@ -22,7 +22,7 @@ import turntable.sql.plan.Plans;
  * outer join's NULLs.
  */
 final class Normalizer {
-  /** Bounds how much a value that reads no column may grow by being copied to each use. */
+  /** Bounds how much a value may grow by being copied to each use. */
   private static final int MAX_COPIED_NODES = 32;
 
   private final Int2IntOpenHashMap uses = new Int2IntOpenHashMap();
@@ -143,9 +143,11 @@ final class Normalizer {
       return false;
     }
     int[] nodes = {0};
+    // As in PostgreSQL, a value that may fail is computed where it is used, and so only if it is
+    // needed.
     return uses.get(column.id()) <= 1
-        || !Exprs.any(
-            value, node -> node instanceof Expr.Reference || ++nodes[0] > MAX_COPIED_NODES);
+        || (!Exprs.any(value, _ -> ++nodes[0] > MAX_COPIED_NODES)
+            && (Terms.reads(value).isEmpty() || Terms.mayFail(value)));
   }
 
   private static Plan extend(Plan input, List<Assignment> more) {
@@ -165,7 +167,12 @@ final class Normalizer {
             ? padded(join.right())
             : normalize(join.right());
     boolean lateral = join.lateral() && Terms.reads(right, Terms.ids(left.output()));
-    return new Plan.Join(kind, left, right, rewrite(join.condition()), lateral);
+    Expr condition = rewrite(join.condition());
+    // Above the join its subqueries can become joins themselves. Engine B's text has them there
+    // too.
+    return kind == Plan.JoinKind.INNER && Terms.hasSubquery(condition)
+        ? new Plan.Filter(new Plan.Join(kind, left, right, Exprs.TRUE, lateral), condition)
+        : new Plan.Join(kind, left, right, condition, lateral);
   }
 
   /** A side that an outer join may replace by NULLs has to compute its own values. */

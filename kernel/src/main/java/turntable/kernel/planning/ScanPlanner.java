@@ -58,8 +58,7 @@ final class ScanPlanner {
             later,
             term ->
                 !Exprs.any(
-                    term,
-                    node -> Exprs.subquery(node) != null && Terms.reads(node).intersects(own)));
+                    term, node -> Terms.asksSubquery(node) && Terms.reads(node).intersects(own)));
     Traits traits = traits(key(), terms);
     boolean readsAll = traits.cost() >= traits.tableRows() && source.role() != Source.Role.SYSTEM;
     Planned indexed =

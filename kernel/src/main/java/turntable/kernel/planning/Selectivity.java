@@ -34,6 +34,9 @@ final class Selectivity {
       case Expr.Or or -> Math.min(1, or.terms().stream().mapToDouble(Selectivity::of).sum());
       case Expr.Not(var operand) -> Math.max(EQUALITY, 1 - of(operand));
       case Expr.InList in -> Math.min(OTHER, in.candidates().size() * EQUALITY);
+      // Engine B spells these two with NOT, and must come to the same plan.
+      case Expr.Call call when call.function().name().startsWith("!~") -> 1 - 2 * EQUALITY;
+      case Expr.CompareSubquery compare when compare.all() -> 1 - OTHER;
       case Expr.IsNull _, Expr.Call _ -> 2 * EQUALITY;
       default -> OTHER;
     };

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.eval.Compiler;
-import turntable.sql.function.ScalarFunction;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Expr.Comparison;
@@ -16,8 +15,6 @@ import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
 import turntable.sql.plan.SortKey;
-import turntable.sql.type.SqlType;
-import turntable.sql.type.TypeKind;
 
 /** Facts about expressions that the planner relies on. */
 final class Terms {
@@ -29,6 +26,14 @@ final class Terms {
 
   static boolean hasSubquery(Expr expr) {
     return Exprs.any(expr, node -> Exprs.subquery(node) != null);
+  }
+
+  /**
+   * Engine B spells a comparison with a subquery as a CASE, which must take the same place in a
+   * plan to meet the same errors.
+   */
+  static boolean asksSubquery(Expr node) {
+    return Exprs.subquery(node) != null || (node instanceof Expr.Case && hasSubquery(node));
   }
 
   static BitSet ids(List<Column> columns) {
@@ -83,18 +88,8 @@ final class Terms {
   static boolean canFailItself(Expr node) {
     return Exprs.subquery(node) != null
         || (node instanceof Expr.Call call
-            && !isTotal(call.function())
+            && !call.function().isTotal()
             && (Compiler.isVolatile(call) || !reads(call).isEmpty()));
-  }
-
-  private static boolean isTotal(ScalarFunction function) {
-    SqlType result = function.result();
-    return switch (function.intrinsic()) {
-      case IDENTITY -> true;
-      case ADD, SUBTRACT, MULTIPLY, NEGATE, CONVERT ->
-          result.kind() == TypeKind.NUMERIC && !result.hasModifier();
-      case NONE, DIVIDE, MODULO -> false;
-    };
   }
 
   /** Whether the condition cannot be true when all these columns are NULL. */
@@ -119,6 +114,13 @@ final class Terms {
               && (isNullWith(left, columns) || isNullWith(right, columns));
       case Expr.Not(var operand) -> isNullWith(operand, columns);
       case Expr.InList in -> isNullWith(in.value(), columns);
+      case Expr.Constant constant -> constant.value() == null;
+      case Expr.Case choice ->
+          isNullWith(choice.otherwise(), columns)
+              && choice.branches().stream()
+                  .allMatch(branch ->
+                      isNullWith(branch.result(), columns)
+                          || isNullWith(branch.condition(), columns));
       default -> false;
     };
   }

@@ -224,6 +224,7 @@ public final class Editor {
         new EntryChange.Create(
             new Entry(name, id, kind, 0, object.toBytes()),
             ClusterSettings.defaultEngine(entries())));
+    Claims.make(get(id), this);
     return get(id);
   }
 
@@ -238,10 +239,12 @@ public final class Editor {
     if (item.kind() == Entry.Kind.TABLE) {
       workspace.lock(item);
     }
+    Claims.settle(item, entries()).forEach(workspace::stage);
     long definedAt = item.entry().definedAt();
     workspace.stage(
         new EntryChange.Replace(
             new Entry(name, item.id(), item.kind(), definedAt, object.toBytes()), definedAt));
+    Claims.make(get(item.id()), this);
     return get(item.id());
   }
 
@@ -249,6 +252,8 @@ public final class Editor {
     if (item.kind() == Entry.Kind.TABLE) {
       workspace.lock(item);
     }
+    Claims.withdraw(item, entries()).forEach(workspace::stage);
+    Claims.settle(item, entries()).forEach(workspace::stage);
     workspace.stage(new EntryChange.Drop(item.id(), item.entry().definedAt()));
   }
 

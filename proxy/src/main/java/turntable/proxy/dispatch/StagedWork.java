@@ -97,7 +97,7 @@ final class StagedWork {
       }
       case EntryChange.Replace replace -> remember(step, latest, replace.entry().id(), change);
       case EntryChange.Drop drop -> remember(step, latest, drop.id(), change);
-      case EntryChange.Require _ -> {}
+      case EntryChange.Require _, EntryChange.RequireNoChildren _ -> {}
     }
   }
 

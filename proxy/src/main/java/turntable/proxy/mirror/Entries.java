@@ -100,6 +100,15 @@ public final class Entries {
         .stream();
   }
 
+  public Stream<Item> recordsUnder(long parent) {
+    return byName
+        .subMap(
+            new Entry.Name(Entry.Space.RECORD, parent, ""),
+            new Entry.Name(Entry.Space.RECORD, parent + 1, ""))
+        .values()
+        .stream();
+  }
+
   public String schemaName(Item relation) {
     return requireNonNull(byId(relation.parent())).name();
   }
@@ -156,7 +165,7 @@ public final class Entries {
             case EntryChange.Replace replace ->
                 result.put(new Item(replace.entry(), UnaryOperator.identity()));
             case EntryChange.Drop drop -> result.remove(drop.id());
-            case EntryChange.Require _ -> result;
+            case EntryChange.Require _, EntryChange.RequireNoChildren _ -> result;
           };
     }
     return result;

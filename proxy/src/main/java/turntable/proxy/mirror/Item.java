@@ -96,9 +96,11 @@ public final class Item {
   }
 
   /** The ids of what this entry relies on. */
-  List<Long> supports() {
+  public List<Long> supports() {
     List<Long> ids = new ArrayList<>();
-    ids.add(parent());
+    if (object != null) {
+      ids.add(parent());
+    }
     if (object instanceof StoredObject.Index index) {
       ids.add(index.tableId());
     } else if (object instanceof Rel rel && rel.definition() instanceof Definition.View view) {

@@ -16,6 +16,7 @@ import turntable.proxy.mirror.Entries;
 import turntable.proxy.mirror.Item;
 import turntable.proxy.wire.Replies.Field;
 import turntable.sql.plan.BoundStatement;
+import turntable.sql.plan.ConstantErrors;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Program;
 import turntable.sql.plan.SessionValues;
@@ -33,6 +34,7 @@ public final class CachedPlan {
   private final boolean needsProxy;
   private final SessionValues sessionValues;
   private final List<Field> fields;
+  private final ConstantErrors constantErrors;
 
   /** The stamp of the entries that last agreed, which spares most statements the look-ups. */
   private volatile Object agreedWith;
@@ -61,6 +63,7 @@ public final class CachedPlan {
           case StatementText.InsertInto insert ->
               Statement.insertInto(insert.table(), insert.query(), names.searchPath(), bound);
         };
+    constantErrors = new ConstantErrors(written.program());
     scope = names.scope();
     lookups = names.lookups();
     agreedWith = names.entries().stamp();
@@ -100,6 +103,10 @@ public final class CachedPlan {
 
   public SessionValues sessionValues() {
     return sessionValues;
+  }
+
+  public ConstantErrors constantErrors() {
+    return constantErrors;
   }
 
   public Scope scope() {

@@ -84,11 +84,12 @@ final class Queries {
     return confirmed;
   }
 
-  /** The values of all the plan's parameters. */
+  /** The values of all the plan's parameters. Throws if one of its constants fails with them. */
   List<@Nullable Object> arguments(
       Planned statement, Confirmed confirmed, List<@Nullable Object> parameters) {
     SessionValues values = confirmed.plan().sessionValues();
     List<@Nullable Object> own = statement.arguments(parameters);
+    confirmed.plan().constantErrors().raise(own);
     return values.calls().isEmpty()
         ? own
         : new StatementContext(session, confirmed.entries()).withSessionValues(own, values);

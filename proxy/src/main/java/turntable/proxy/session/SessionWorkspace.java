@@ -112,7 +112,7 @@ final class SessionWorkspace implements Workspace {
 
   @Override
   public BoundStatement bind(Query query) {
-    return Binder.bind(query, names(), types);
+    return Binder.bindAsWritten(query, names(), types);
   }
 
   @Override

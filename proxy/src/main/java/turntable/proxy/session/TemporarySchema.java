@@ -7,6 +7,7 @@ import org.slf4j.LoggerFactory;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryChange;
 import turntable.net.RpcException;
+import turntable.proxy.ddl.Claims;
 import turntable.proxy.ddl.Editor;
 import turntable.proxy.dispatch.StalePlanException;
 import turntable.proxy.dispatch.Transaction;
@@ -84,6 +85,10 @@ public final class TemporarySchema {
       Entries entries = services.mirror().confirmed(Services.deadline());
       Item schema = entries.schema(name);
       if (schema != null) {
+        entries
+            .dependents(schema.id())
+            .flatMap(item -> Claims.withdraw(item, entries))
+            .forEach(work::stage);
         Stream.concat(entries.dependents(schema.id()), Stream.of(schema))
             .forEach(item -> work.stage(new EntryChange.Drop(item.id(), item.entry().definedAt())));
         work.commit();

@@ -29,7 +29,9 @@ final class ZoneSetting {
     ZoneId zone = Zones.forSession(value);
     return value.matches("[+-]?[0-9.]+")
         ? posixName(zone)
-        : zone.getId().equalsIgnoreCase(value) ? zone.getId() : value.toUpperCase(Locale.ROOT);
+        : Zones.name(zone).equalsIgnoreCase(value)
+            ? Zones.name(zone)
+            : value.toUpperCase(Locale.ROOT);
   }
 
   /** Such as {@code <-07>+07}: a label, then the hours west. */

@@ -1,7 +1,7 @@
 package turntable.proxy.system;
 
-import java.time.ZoneId;
 import java.time.ZonedDateTime;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import turntable.sql.type.DateTimes;
@@ -65,19 +65,15 @@ final class TypeCatalogs {
         "pg_timezone_names",
         new Contents<>(
                 Contents.PER_SCHEMA,
-                _ ->
-                    ZoneId.getAvailableZoneIds().stream()
-                        .filter(id -> !id.startsWith("SystemV"))
-                        .sorted()
-                        .map(id -> ZonedDateTime.now(ZoneId.of(id))))
-            .with("name", now -> now.getZone().getId())
+                _ -> Zones.all().sorted(Comparator.comparing(Zones::name)).map(ZonedDateTime::now))
+            .with("name", now -> Zones.name(now.getZone()))
             .with(
                 "abbrev",
                 now -> Zones.abbreviationAt(DateTimes.micros(now.toInstant()), now.getZone()))
             .with(
                 "utc_offset",
                 now -> new Interval(0, 0, now.getOffset().getTotalSeconds() * DateTimes.SECOND))
-            .with("is_dst", now -> now.getZone().getRules().isDaylightSavings(now.toInstant())));
+            .with("is_dst", now -> Zones.isSummerTime(now.toInstant(), now.getZone())));
   }
 
   private static Contents<Map.Entry<String, Long>> listed(

@@ -61,7 +61,7 @@ final class AggregateBinder {
       if (known.equals(
               new AggregateCall(known.output(), function, converted, call.distinct(), filter, keys))
           && inputs.stream().noneMatch(binding::isVolatile)) {
-        return new Expr.Reference(known.output());
+        return result(known, kind, binding);
       }
     }
     block.aggregates.add(
@@ -72,7 +72,19 @@ final class AggregateBinder {
             call.distinct(),
             filter,
             keys));
-    return new Expr.Reference(block.aggregates.getLast().output());
+    return result(block.aggregates.getLast(), kind, binding);
+  }
+
+  private static Expr result(AggregateCall call, Functions.Kind kind, Binding binding) {
+    Expr value = new Expr.Reference(call.output());
+    if (kind != Functions.Kind.ORDERED_SET || call.arguments().size() == 1) {
+      return value;
+    }
+    Expr fraction = call.arguments().getLast();
+    boolean fits =
+        fraction.type().array()
+            || (fraction instanceof Expr.Constant(Double known, _) && known >= 0 && known <= 1);
+    return fits ? value : CallBinder.scalar(binding, "pg_percentile", List.of(value, fraction));
   }
 
   static AggregateFunction plain(String name, FunctionCall call, List<Expr> arguments) {

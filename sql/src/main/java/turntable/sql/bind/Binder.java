@@ -6,6 +6,7 @@ import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
+import turntable.sql.plan.Folding;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Program;
 import turntable.sql.schema.Definition;
@@ -32,6 +33,16 @@ public final class Binder {
    *     inferred
    */
   public static BoundStatement bind(
+      Statement.Plannable statement, Namespace namespace, List<SqlType> declared) {
+    return pruned(bindAsWritten(statement, namespace, declared));
+  }
+
+  private static BoundStatement pruned(BoundStatement statement) {
+    return statement.with(statement.program().map(Folding::prune), statement.parameters());
+  }
+
+  /** As {@link #bind}, but keeps what constants make needless, since a view depends on that too. */
+  public static BoundStatement bindAsWritten(
       Statement.Plannable statement, Namespace namespace, List<SqlType> declared) {
     return Binding.run(
         namespace,
@@ -70,10 +81,11 @@ public final class Binder {
    */
   public static BoundStatement bindInsertInto(
       Relation table, Query query, Namespace namespace, List<SqlType> declared) {
-    return Binding.run(
-        namespace,
-        declared,
-        scope -> scope.binding().write(InsertBinder.fill(table, query, scope)));
+    return pruned(
+        Binding.run(
+            namespace,
+            declared,
+            scope -> scope.binding().write(InsertBinder.fill(table, query, scope))));
   }
 
   /**

@@ -16,6 +16,7 @@ import turntable.sql.function.ScalarFunction;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
+import turntable.sql.plan.PlanningTime;
 import turntable.sql.plan.Plans;
 import turntable.sql.syntax.TypeName;
 import turntable.sql.type.Environment;
@@ -165,7 +166,7 @@ final class Coercions {
     if (value == null) {
       return nullOf(cast.result());
     }
-    if (cast.volatility() != ScalarFunction.Volatility.IMMUTABLE) {
+    if (!PlanningTime.computes(cast)) {
       return null;
     }
     try {

@@ -97,7 +97,9 @@ final class Conversions {
       case DATE -> (value, environment) -> DateTimes.date(local((Long) value, from, environment));
       case TIME -> (value, environment) -> toTime(value, from, to, environment);
       case TIMESTAMP ->
-          (value, environment) -> DateTimes.fit(local((Long) value, from, environment), to);
+          (value, environment) ->
+              DateTimes.fit(
+                  DateTimes.checkUnlessInfinite(local((Long) value, from, environment)), to);
       case TIMESTAMPTZ ->
           (value, environment) ->
               DateTimes.fit(

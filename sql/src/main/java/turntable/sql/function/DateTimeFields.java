@@ -205,7 +205,8 @@ final class DateTimeFields {
     if (unit.compareTo(TimeField.DAY) < 0) {
       long micros = microsIn(unit);
       LocalClock clock = new LocalClock(zone);
-      return moment -> moment - Math.floorMod(clock.toLocal(moment), micros);
+      return moment ->
+          DateTimes.checkTimestamp(moment - Math.floorMod(clock.toLocal(moment), micros));
     }
     return byLocalDate(zone, date -> startOf(unit, LocalDate.ofEpochDay(date), zone));
   }

@@ -36,7 +36,10 @@ final class DateTimeFunctions {
     registerIntervals(r);
     r.add(
         "timezone(text, timestamptz): timestamp",
-        Registry.Looping.of(a -> new LocalClock(Zones.parse(a.text(0)))::toLocal));
+        Registry.Looping.of(a -> {
+          LocalClock clock = new LocalClock(Zones.parse(a.text(0)));
+          return moment -> DateTimes.checkUnlessInfinite(clock.toLocal(moment));
+        }));
     r.add(
         "timezone(text, timestamp): timestamptz",
         Registry.Looping.of(a -> {
@@ -45,7 +48,7 @@ final class DateTimeFunctions {
         }));
     r.add(
         "timezone(interval, timestamptz): timestamp",
-        a -> DateTimes.toLocal(a.int8(1), zoneOf(a.interval(0))));
+        a -> DateTimes.checkUnlessInfinite(DateTimes.toLocal(a.int8(1), zoneOf(a.interval(0)))));
     r.add(
         "timezone(interval, timestamp): timestamptz",
         a -> DateTimes.toInstant(a.int8(1), zoneOf(a.interval(0))));

@@ -107,6 +107,12 @@ public final class Functions {
 
   private static final Registry REGISTRY = Library.build();
 
+  /**
+   * PostgreSQL also has these for a type that is missing here, which makes a call with only untyped
+   * arguments ambiguous.
+   */
+  private static final Set<String> RIVALLED = Set.of("trunc/1", "age/1", "?|/2");
+
   private Functions() {}
 
   /** Null if no function has this name. */
@@ -296,7 +302,10 @@ public final class Functions {
     }
     List<Signature> best =
         kind(name) == kind ? Overloads.choose(overloads.keySet(), arguments, operator) : List.of();
-    if (best.size() != 1) {
+    boolean rivalled =
+        RIVALLED.contains(name + "/" + arguments.size())
+            && arguments.stream().allMatch(SqlType.UNKNOWN::equals);
+    if (best.size() != 1 || rivalled) {
       throw operator
           ? unresolvedOperator(name, arguments, !best.isEmpty())
           : unresolvedFunction(name, arguments, !best.isEmpty());

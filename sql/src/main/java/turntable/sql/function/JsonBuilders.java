@@ -31,7 +31,8 @@ final class JsonBuilders {
       UnaryOperator<String> finish =
           text -> kind == TypeKind.JSON ? text : Json.parse(text, kind).text();
       r.showing(
-          "to_T(any): T".replace("T", type), a -> a.isNull(0) ? null : finish.apply(of(a, 0)));
+          "to_T(anyelement): T".replace("T", type),
+          a -> a.isNull(0) ? null : finish.apply(of(a, 0)));
       r.showing(
           "T_build_array(; any...): T".replace("T", type),
           a ->
@@ -43,7 +44,7 @@ final class JsonBuilders {
           "T_build_object(; any...): T".replace("T", type), a -> finish.apply(buildObject(a)));
       r.add("T_object(text[]; text[]): T".replace("T", type), a -> finish.apply(fromPairs(a)));
       r.aggregate(
-          "T_agg(any): T".replace("T", type),
+          "T_agg(anyelement): T".replace("T", type),
           types -> new Collecting(types, true, rows -> finish.apply(aggregate(rows))));
       r.aggregate(
           "T_object_agg(any, any): T".replace("T", type),

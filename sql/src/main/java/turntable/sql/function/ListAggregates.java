@@ -41,6 +41,8 @@ final class ListAggregates {
         types ->
             new Collecting(
                 types, true, rows -> SqlArrays.stack(column(rows, ListAggregates::subArray))));
+    r.nullAware("pg_percentile(anyelement, float8): anyelement", ListAggregates::ifFractionsFit);
+
     orderedSet(r, "mode(anyelement): anyelement", ListAggregates::mode);
     orderedSet(
         r,
@@ -119,6 +121,17 @@ final class ListAggregates {
         fraction -> fraction == null ? null : pick.apply(sorted, checked((Double) fraction));
     Object wanted = sorted.getFirst().nullable(1);
     return wanted instanceof List<?> fractions ? SqlArrays.map(fractions, one) : one.apply(wanted);
+  }
+
+  /**
+   * Passes a percentile on. Its aggregate never sees the fraction of a group without rows, where
+   * PostgreSQL still checks a single one.
+   */
+  private static @Nullable Object ifFractionsFit(Arguments a) {
+    if (!a.isNull(1)) {
+      checked(a.float8(1));
+    }
+    return a.nullable(0);
   }
 
   private static double checked(double fraction) {

@@ -29,6 +29,16 @@ public record ScalarFunction(
         || (volatility == Volatility.SESSION && SessionFunction.hasEffect(name));
   }
 
+  /** Whether no arguments make it fail. */
+  public boolean isTotal() {
+    return switch (intrinsic) {
+      case IDENTITY -> true;
+      case ADD, SUBTRACT, MULTIPLY, NEGATE, CONVERT ->
+          result.kind() == TypeKind.NUMERIC && !result.hasModifier();
+      case NONE, DIVIDE, MODULO -> false;
+    };
+  }
+
   /** What the result depends on besides the arguments. */
   public enum Volatility {
     IMMUTABLE,

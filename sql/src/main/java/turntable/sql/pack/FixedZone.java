@@ -6,7 +6,7 @@ import turntable.sql.SqlException;
 import turntable.sql.type.Environment;
 
 /** An environment whose time zone is replaced. */
-public record FixedZone(Environment base, ZoneId timeZone) implements Environment {
+public record FixedZone(Environment base, ZoneId timeZone) implements Environment.Forwarding {
   /** For the text of constants, which depends on no session and no clock. */
   public static final Environment UTC =
       new Environment() {
@@ -25,29 +25,4 @@ public record FixedZone(Environment base, ZoneId timeZone) implements Environmen
           return transactionTime();
         }
       };
-
-  @Override
-  public long transactionTime() {
-    return base.transactionTime();
-  }
-
-  @Override
-  public long statementTime() {
-    return base.statementTime();
-  }
-
-  @Override
-  public void checkCancelled() {
-    base.checkCancelled();
-  }
-
-  @Override
-  public long takeFromSequence(long sequenceId, int count) {
-    return base.takeFromSequence(sequenceId, count);
-  }
-
-  @Override
-  public <T> T service(Class<T> type) {
-    return base.service(type);
-  }
 }

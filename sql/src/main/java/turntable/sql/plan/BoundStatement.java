@@ -23,6 +23,11 @@ public record BoundStatement(
     List<ResultColumn> results,
     ScalarFunction.Volatility volatility,
     List<Use> uses) {
+  public BoundStatement with(Program<Plan> changed, List<SqlType> itsParameters) {
+    return new BoundStatement(
+        changed, sources, relations, dependencies, itsParameters, results, volatility, uses);
+  }
+
   /**
    * A privilege that the statement needs: the session's own, or else that of the owner of the view
    * {@code viaViewId}.

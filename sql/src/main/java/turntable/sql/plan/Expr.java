@@ -28,7 +28,19 @@ public sealed interface Expr {
     GREATER,
     GREATER_OR_EQUAL,
     DISTINCT,
-    NOT_DISTINCT
+    NOT_DISTINCT;
+
+    /** Whether it is true of two values, given the sign of their order. */
+    public boolean holds(int order) {
+      return switch (this) {
+        case EQUAL, NOT_DISTINCT -> order == 0;
+        case NOT_EQUAL, DISTINCT -> order != 0;
+        case LESS -> order < 0;
+        case LESS_OR_EQUAL -> order <= 0;
+        case GREATER -> order > 0;
+        case GREATER_OR_EQUAL -> order >= 0;
+      };
+    }
   }
 
   /**

@@ -56,15 +56,7 @@ public record SessionValues(BoundStatement statement, List<Expr> calls) {
     List<SqlType> parameters =
         Stream.concat(statement.parameters().stream().limit(first), calls.stream().map(Expr::type))
             .toList();
-    return new BoundStatement(
-        program,
-        statement.sources(),
-        statement.relations(),
-        statement.dependencies(),
-        parameters,
-        statement.results(),
-        statement.volatility(),
-        statement.uses());
+    return statement.with(program, parameters);
   }
 
   /** One row with the calls' values, computed from the statement's own parameters. */

@@ -50,6 +50,10 @@ public final class DateTimes {
     return micros;
   }
 
+  public static long checkUnlessInfinite(long micros) {
+    return isFinite(micros) ? checkTimestamp(micros) : micros;
+  }
+
   public static SqlException outOfRange(String what) {
     return new SqlException(SqlState.DATETIME_FIELD_OVERFLOW, what + " out of range");
   }

@@ -45,4 +45,44 @@ public interface Environment {
   default <T> T service(Class<T> type) {
     throw SqlException.unsupported("a session or system catalog function in this context");
   }
+
+  /** An environment that is another one, but for the methods that it overrides. */
+  interface Forwarding extends Environment {
+    Environment base();
+
+    @Override
+    default ZoneId timeZone() {
+      return base().timeZone();
+    }
+
+    @Override
+    default long transactionTime() {
+      return base().transactionTime();
+    }
+
+    @Override
+    default long statementTime() {
+      return base().statementTime();
+    }
+
+    @Override
+    default void checkCancelled() {
+      base().checkCancelled();
+    }
+
+    @Override
+    default void sleep(Duration duration) {
+      base().sleep(duration);
+    }
+
+    @Override
+    default long takeFromSequence(long sequenceId, int count) {
+      return base().takeFromSequence(sequenceId, count);
+    }
+
+    @Override
+    default <T> T service(Class<T> type) {
+      return base().service(type);
+    }
+  }
 }

@@ -1,8 +1,5 @@
 package turntable.sql.type;
 
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -15,17 +12,25 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 
 /** Time zone names as PostgreSQL reads them. In a POSIX name such as UTC+3, positive is west. */
 public final class Zones {
+  /** Each name in lower case, with the id that has its whole history. */
   private static final Map<String, String> NAMES =
       ZoneId.getAvailableZoneIds().stream()
           .filter(id -> !id.startsWith("SystemV"))
-          .collect(Collectors.toUnmodifiableMap(Texts::lower, id -> id));
-  private static final Properties ABBREVIATIONS = loadAbbreviations();
+          .collect(
+              Collectors.toUnmodifiableMap(
+                  id -> Texts.lower(withoutPrefix(id)),
+                  id -> id,
+                  (one, other) -> one.startsWith(ZoneHistories.PREFIX) ? one : other));
+
+  private static final Properties ABBREVIATIONS =
+      Resources.properties("zone-abbreviations.properties");
   private static final Pattern POSIX =
       Pattern.compile(
           "(?:[a-z]*|<[^>]*>)([+-]?)([0-9]{1,3})(?::([0-5]?[0-9])(?::([0-5]?[0-9]))?)?([a-z<].*)?");
@@ -73,7 +78,7 @@ public final class Zones {
     if (meaning == null) {
       return null;
     }
-    return meaning.contains("/") ? ZoneId.of(meaning) : fixed(Integer.parseInt(meaning));
+    return meaning.contains("/") ? named(Texts.lower(meaning)) : fixed(Integer.parseInt(meaning));
   }
 
   private static @Nullable ZoneId named(String name) {
@@ -111,23 +116,30 @@ public final class Zones {
       return "LMT";
     }
     boolean summer =
-        zone.getRules()
-            .isDaylightSavings(Instant.ofEpochSecond(Math.floorDiv(instant, DateTimes.SECOND)));
+        isSummerTime(Instant.ofEpochSecond(Math.floorDiv(instant, DateTimes.SECOND)), zone);
     String name =
-        java.util.TimeZone.getTimeZone(zone)
+        java.util.TimeZone.getTimeZone(ZoneId.of(name(zone)))
             .getDisplayName(summer, java.util.TimeZone.SHORT, Locale.US);
     return IN_USE.contains(name)
         ? name
         : DateTimeText.offset(DateTimes.offsetAt(instant, zone)).replace(":", "");
   }
 
-  private static Properties loadAbbreviations() {
-    try (InputStream in = Zones.class.getResourceAsStream("zone-abbreviations.properties")) {
-      Properties abbreviations = new Properties();
-      abbreviations.load(in);
-      return abbreviations;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  /** What PostgreSQL calls the zone. */
+  public static String name(ZoneId zone) {
+    return withoutPrefix(zone.getId());
+  }
+
+  private static String withoutPrefix(String id) {
+    return id.startsWith(ZoneHistories.PREFIX) ? id.substring(ZoneHistories.PREFIX.length()) : id;
+  }
+
+  public static Stream<ZoneId> all() {
+    return NAMES.values().stream().map(ZoneId::of);
+  }
+
+  /** Only the JDK's own zones know which offsets are summer time. */
+  public static boolean isSummerTime(Instant instant, ZoneId zone) {
+    return ZoneId.of(name(zone)).getRules().isDaylightSavings(instant);
   }
 }

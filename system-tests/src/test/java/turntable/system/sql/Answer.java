@@ -5,7 +5,6 @@ import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -19,6 +18,8 @@ import org.postgresql.jdbc.PgResultSet;
  * @param head the columns' names and types, the count of rows written, or an error's message
  */
 record Answer(String state, String head, List<String> rows) {
+  static final String NULL = "\\N";
+
   private static final int TIMEOUT_SECONDS = 60;
   private static final int MAX_SHOWN = 400;
 
@@ -26,7 +27,8 @@ record Answer(String state, String head, List<String> rows) {
    * PostgreSQL gives these one type modifier when it describes a statement, and may give another
    * once it has folded their constants.
    */
-  private static final Set<String> FOLDED_AWAY = Set.of("case", "coalesce");
+  private static final Set<String> FOLDED_AWAY =
+      Set.of("case", "coalesce", "nullif", "greatest", "least");
 
   static Answer of(Connection connection, String sql, boolean ordered) {
     try (var statement = connection.createStatement()) {
@@ -41,28 +43,37 @@ record Answer(String state, String head, List<String> rows) {
   }
 
   private static Answer read(ResultSet result, boolean ordered) throws SQLException {
-    StringJoiner head = new StringJoiner(", ");
+    List<String> head = new ArrayList<>();
     ResultSetMetaData columns = result.getMetaData();
     for (int i = 1; i <= columns.getColumnCount(); i++) {
-      String label = columns.getColumnLabel(i);
-      String modifier =
-          FOLDED_AWAY.contains(label)
-              ? ""
-              : "(" + columns.getPrecision(i) + "," + columns.getScale(i) + ")";
-      head.add(label + " " + result.unwrap(PgResultSet.class).getColumnOID(i) + modifier);
+      head.add(
+          column(
+              columns.getColumnLabel(i),
+              result.unwrap(PgResultSet.class).getColumnOID(i),
+              columns.getPrecision(i),
+              columns.getScale(i)));
     }
     List<String> rows = new ArrayList<>();
     while (result.next()) {
       StringJoiner row = new StringJoiner("|");
       for (int i = 1; i <= columns.getColumnCount(); i++) {
-        row.add(Objects.requireNonNullElse(result.getString(i), "\\N"));
+        row.add(Objects.requireNonNullElse(result.getString(i), NULL));
       }
       rows.add(row.toString());
     }
-    if (!ordered) {
-      Collections.sort(rows);
-    }
-    return new Answer("", head.toString(), rows);
+    return ofRows(head, rows, ordered);
+  }
+
+  static Answer ofRows(List<String> columns, List<String> rows, boolean ordered) {
+    return new Answer(
+        "", String.join(", ", columns), ordered ? rows : rows.stream().sorted().toList());
+  }
+
+  static String column(String label, int oid, int precision, int scale) {
+    return label
+        + " "
+        + oid
+        + (FOLDED_AWAY.contains(label) ? "" : "(" + precision + "," + scale + ")");
   }
 
   boolean failed() {

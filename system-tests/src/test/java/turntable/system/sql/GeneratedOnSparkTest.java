@@ -89,7 +89,7 @@ class GeneratedOnSparkTest {
       throws Exception {
     Sessions.Task loaded =
         ways -> {
-          ways.loadEdgeValues();
+          ways.load("edge-values.sql");
           task.run(ways);
         };
     Sessions.run(Collections.nCopies(THREADS, loaded), THREADS, postgres, cluster);

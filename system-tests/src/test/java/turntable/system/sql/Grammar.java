@@ -10,9 +10,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -29,8 +33,34 @@ final class Grammar {
   /** A production with its holes filled. */
   record Node(String symbol, String template, List<Node> children) {
     String text() {
+      return text(Node::text);
+    }
+
+    String text(Function<Node, String> ofChild) {
       Iterator<Node> next = children.iterator();
-      return HOLE.matcher(template).replaceAll(_ -> Matcher.quoteReplacement(next.next().text()));
+      return HOLE.matcher(template)
+          .replaceAll(_ -> Matcher.quoteReplacement(ofChild.apply(next.next())));
+    }
+
+    /** The aliases that the production brings into scope for one of its holes. */
+    Set<Character> aliasesBoundAt(int child) {
+      String aliases =
+          HOLE.matcher(template).results().skip(child).findFirst().orElseThrow().group(3);
+      return aliases == null
+          ? Set.of()
+          : aliases.chars().mapToObj(alias -> (char) alias).collect(Collectors.toSet());
+    }
+
+    /** The aliases of enclosing queries that an expression reads. */
+    Set<Character> freeAliases() {
+      Set<Character> free =
+          new TreeSet<>(symbol.equals("row") ? Set.of(template.charAt(0)) : Set.of());
+      for (int i = 0; i < children.size(); i++) {
+        Set<Character> inner = children.get(i).freeAliases();
+        inner.removeAll(aliasesBoundAt(i));
+        free.addAll(inner);
+      }
+      return free;
     }
 
     Stream<Node> descendants() {

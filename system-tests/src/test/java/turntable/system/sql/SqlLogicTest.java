@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.jar.JarEntry;
@@ -33,10 +34,20 @@ class SqlLogicTest {
   private static final int THREADS = Integer.getInteger("sqllogictest.threads", 4);
   private static final int RECORDS_PER_SCRIPT =
       Integer.getInteger("sqllogictest.records", Integer.MAX_VALUE);
-  private static final int RECORDS_PER_CLUSTER = 60_000;
+
+  /**
+   * Of a long run of reads, one in so many goes through the cluster and the rest run in process.
+   */
+  private static final int THROUGH_CLUSTER = Integer.getInteger("sqllogictest.cluster", 100);
+
+  /** Copying the tables pays only where writes are rare. */
+  private static final int READS_BEFORE_COPYING = 20;
+
+  private static final int SCRIPTS_PER_CLUSTER = 24;
   private static final int MAX_REPORTS_PER_SCRIPT = 2;
 
   private final Map<Verdict, LongAdder> counts = new ConcurrentSkipListMap<>();
+  private final LongAdder throughCluster = new LongAdder();
 
   @Test
   void noAnswerIsWrongAndNearlyAllRun(@TempDir Path directory) throws Exception {
@@ -51,13 +62,17 @@ class SqlLogicTest {
                 entry.getName().endsWith(".test") && wanted.matcher(entry.getName()).find())
             .<Sessions.Task>map(entry -> ways -> run(jar, entry, ways))
             .toList();
-    int scriptsPerCluster = Math.max(THREADS, RECORDS_PER_CLUSTER / RECORDS_PER_SCRIPT);
     Sessions.run(
         scripts,
         THREADS,
-        scriptsPerCluster,
+        SCRIPTS_PER_CLUSTER,
         directory,
-        () -> System.out.println("of the records that PostgreSQL passes: " + counts));
+        () ->
+            System.out.println(
+                "of the records that PostgreSQL passes: "
+                    + counts
+                    + ", through the cluster: "
+                    + throughCluster));
     assertThat(counts).doesNotContainKey(Verdict.WRONG);
     assertThat(counts.get(Verdict.SAME).sum())
         .isGreaterThanOrEqualTo(
@@ -66,11 +81,20 @@ class SqlLogicTest {
 
   private void run(JarFile jar, JarEntry script, ThreeWays ways) throws IOException {
     try (InputStream in = jar.getInputStream(script)) {
+      int readsInARow = 0;
       Map<Verdict, Integer> seen = new EnumMap<>(Verdict.class);
       for (String sql : statements(new String(in.readAllBytes(), UTF_8))) {
-        ThreeWays.Result result = ways.apply(sql);
-        if (result.postgresFailed()) {
+        boolean quick = ++readsInARow > READS_BEFORE_COPYING && readsInARow % THROUGH_CLUSTER != 0;
+        Optional<ThreeWays.Result> read = quick ? ways.readInProcess(sql) : Optional.empty();
+        ThreeWays.Result result = read.orElseGet(() -> ways.apply(sql));
+        if (!sql.startsWith("SELECT")) {
+          readsInARow = 0;
+        }
+        if (result.expected().failed()) {
           continue;
+        }
+        if (read.isEmpty()) {
+          throughCluster.increment();
         }
         counts.computeIfAbsent(result.verdict(), _ -> new LongAdder()).increment();
         if (result.verdict() != Verdict.SAME

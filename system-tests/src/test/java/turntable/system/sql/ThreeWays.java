@@ -8,9 +8,12 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Function;
@@ -29,29 +32,64 @@ final class ThreeWays implements AutoCloseable {
   /** From best to worst. */
   enum Verdict {
     SAME,
+    /** The engines agree, but they or PostgreSQL alone met a data error, or another one. */
     EVALUATION_ORDER,
+    /** As that, but the engines disagree with each other. */
+    ENGINES_DIFFER,
     REFUSED,
     WRONG
   }
 
-  record Result(Verdict verdict, boolean postgresFailed, String report) {
+  /**
+   * @param ours the answers of engines A and B
+   */
+  record Result(String sql, Answer expected, List<Answer> ours) {
+    Verdict verdict() {
+      Verdict worst =
+          Collections.max(ours.stream().map(actual -> judge(expected, actual)).toList());
+      return worst == Verdict.EVALUATION_ORDER && !ours.getFirst().agreesWith(ours.getLast())
+          ? Verdict.ENGINES_DIFFER
+          : worst;
+    }
+
     boolean isLike(Result other) {
-      return verdict == other.verdict && postgresFailed == other.postgresFailed;
+      return verdict() == other.verdict() && states().equals(other.states());
+    }
+
+    private List<String> states() {
+      return Stream.concat(Stream.of(expected), ours.stream()).map(Answer::state).toList();
+    }
+
+    String report() {
+      StringBuilder report = new StringBuilder(sql);
+      for (int i = 0; i < ours.size(); i++) {
+        Answer actual = ours.get(i);
+        if (!expected.agreesWith(actual)) {
+          report.append(
+              "\n  PostgreSQL: %s\n  engine %s:   %s"
+                  .formatted(expected.contrast(actual), ENGINES.get(i), actual.contrast(expected)));
+        }
+      }
+      return report.toString();
     }
   }
 
-  private static final Pattern CREATE_TABLE = Pattern.compile("(?is)CREATE TABLE (\\w+).*");
+  private static final List<String> ENGINES = List.of("a", "b");
+  private static final Pattern CREATE_TABLE = Pattern.compile("(?is)CREATE TABLE (?!IF )(\\w+).*");
   private static final Pattern WRITE =
       Pattern.compile(
-          "(?s)(?:WITH .*?[ (](?<!FOR ))?(?:INSERT INTO|UPDATE|DELETE FROM|MERGE INTO) (\\w+).*");
+          "(?s)(?:WITH .*?[ (](?<!FOR ))?(?:INSERT INTO|UPDATE|DELETE FROM|MERGE INTO) (?:ONLY )?\"?(\\w+).*");
 
   private final Connection postgres;
   private final Map<String, Connection> engines = new TreeMap<>();
+  private final InProcess inProcess;
+  private ZoneId zone = ZoneOffset.UTC;
 
   ThreeWays(Server oracle, Server cluster) throws SQLException {
     String schema = "compared_" + UUID.randomUUID().toString().substring(0, 8);
     postgres = open(oracle, schema);
-    for (String engine : List.of("a", "b")) {
+    inProcess = new InProcess(postgres);
+    for (String engine : ENGINES) {
       Connection connection = open(cluster, schema + engine);
       require(connection, "SET turntable.engine = '" + engine + "'");
       engines.put(engine, connection);
@@ -70,16 +108,30 @@ final class ThreeWays implements AutoCloseable {
     return connection;
   }
 
-  private static void require(Connection connection, String sql) {
+  Connection postgres() {
+    return postgres;
+  }
+
+  void setZone(ZoneId id) {
+    if (!id.equals(zone)) {
+      zone = id;
+      compare("", connection -> Answer.of(connection, "SET TIME ZONE '" + id + "'", false));
+    }
+  }
+
+  static void require(Connection connection, String sql) {
     Answer answer = Answer.of(connection, sql, false);
     assertThat(answer.state()).as("%s: %s", sql, answer.head()).isEmpty();
   }
 
   /** Runs a statement for good. A table that it creates moves to its connection's engine. */
   Result apply(String sql) {
+    if (!sql.stripLeading().startsWith("SELECT")) {
+      inProcess.forgetTables();
+    }
     Result result = compare(sql, connection -> Answer.of(connection, sql, isOrdered(sql)));
     Matcher created = CREATE_TABLE.matcher(sql);
-    if (created.matches() && result.verdict() == Verdict.SAME && !result.postgresFailed()) {
+    if (created.matches() && result.verdict() == Verdict.SAME && !result.expected().failed()) {
       engines.forEach((engine, connection) ->
           require(connection, "ALTER TABLE " + created.group(1) + " SET ENGINE " + engine));
     }
@@ -91,45 +143,43 @@ final class ThreeWays implements AutoCloseable {
    * write left it.
    */
   Result attempt(String sql) {
+    if (!WRITE.matcher(sql).matches()) {
+      return apply(sql);
+    }
+    return compare(
+        sql,
+        connection -> {
+          require(connection, "BEGIN");
+          Answer answer = withEffect(connection, sql);
+          require(connection, "ROLLBACK");
+          return answer;
+        });
+  }
+
+  /** The answer, and after a write the table's rows too. */
+  static Answer withEffect(Connection connection, String sql) {
     Matcher write = WRITE.matcher(sql);
-    return !write.matches()
-        ? apply(sql)
-        : compare(
-            sql,
-            connection -> {
-              require(connection, "BEGIN");
-              Answer answer = Answer.of(connection, sql, false);
-              Answer table =
-                  answer.failed()
-                      ? answer
-                      : Answer.of(connection, "TABLE " + write.group(1), false);
-              require(connection, "ROLLBACK");
-              return new Answer(
-                  table.state(),
-                  answer.head(),
-                  Stream.concat(answer.rows().stream(), table.rows().stream()).toList());
-            });
+    Answer answer = Answer.of(connection, sql, !write.matches() && isOrdered(sql));
+    if (answer.failed() || !write.matches()) {
+      return answer;
+    }
+    Answer table = Answer.of(connection, "TABLE " + write.group(1), false);
+    return new Answer(
+        table.state(),
+        answer.head(),
+        Stream.concat(answer.rows().stream(), table.rows().stream()).toList());
+  }
+
+  /** Runs a read without the cluster, if {@link InProcess} can. */
+  Optional<Result> readInProcess(String sql) {
+    List<Answer> ours = inProcess.read(sql, zone, isOrdered(sql));
+    return ours.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new Result(sql, Answer.of(postgres, sql, isOrdered(sql)), ours));
   }
 
   private Result compare(String sql, Function<Connection, Answer> run) {
-    Answer expected = run.apply(postgres);
-    Verdict worst = Verdict.SAME;
-    StringBuilder report = new StringBuilder(sql);
-    for (Map.Entry<String, Connection> engine : engines.entrySet()) {
-      Answer actual = run.apply(engine.getValue());
-      Verdict verdict = judge(expected, actual);
-      worst = Collections.max(List.of(worst, verdict));
-      if (verdict != Verdict.SAME) {
-        report
-            .append("\n  PostgreSQL: ")
-            .append(expected.contrast(actual))
-            .append("\n  engine ")
-            .append(engine.getKey())
-            .append(":   ")
-            .append(actual.contrast(expected));
-      }
-    }
-    return new Result(worst, expected.failed(), report.toString());
+    return new Result(sql, run.apply(postgres), engines.values().stream().map(run).toList());
   }
 
   private static Verdict judge(Answer expected, Answer actual) {
@@ -163,10 +213,10 @@ final class ThreeWays implements AutoCloseable {
     }
   }
 
-  void loadEdgeValues() throws IOException {
-    for (String sql : lines("edge-values.sql")) {
+  void load(String fixture) throws IOException {
+    for (String sql : lines(fixture)) {
       Result result = apply(sql);
-      assertThat(result).isEqualTo(new Result(Verdict.SAME, false, sql));
+      assertThat(result.states()).as(sql).containsOnly("");
     }
   }
 

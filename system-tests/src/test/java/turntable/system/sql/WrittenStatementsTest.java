@@ -3,19 +3,21 @@ package turntable.system.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.Collectors;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import turntable.system.EmbeddedCluster;
 import turntable.system.Postgres;
 
-/** Each line of statements.sql must get PostgreSQL's answer on both engines. */
+/** Each line of a case file must get PostgreSQL's answer on both engines. */
 class WrittenStatementsTest {
-  @Test
-  void bothEnginesAnswerAsPostgresDoes() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"edge-values.sql, statements.sql"})
+  void bothEnginesAnswerAsPostgresDoes(String fixture, String cases) throws Exception {
     try (Postgres postgres = new Postgres();
         ThreeWays ways = new ThreeWays(postgres, EmbeddedCluster.shared())) {
-      ways.loadEdgeValues();
+      ways.load(fixture);
       String differences =
-          ThreeWays.lines("statements.sql").stream()
+          ThreeWays.lines(cases).stream()
               .map(ways::attempt)
               .filter(result -> result.verdict() != ThreeWays.Verdict.SAME)
               .map(ThreeWays.Result::report)

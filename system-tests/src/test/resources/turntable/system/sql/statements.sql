@@ -147,3 +147,50 @@ SELECT 1 FROM elsewhere.public.t
 CREATE VIEW totals (key, total) AS SELECT k, sum(n) FROM u GROUP BY k
 CREATE VIEW large AS WITH x AS (SELECT * FROM totals) SELECT * FROM x WHERE total > 0
 SELECT a.key, b.total FROM totals a LEFT JOIN large b USING (key) ORDER BY 1
+-- Constants fail before any row is read, unless another constant makes them needless.
+SELECT 1/0 WHERE false
+SELECT 1/0 FROM t WHERE id < 0
+SELECT id FROM t WHERE id < 0 AND k = 1/0
+SELECT id FROM t WHERE 1 = 0 AND k = 1/0
+SELECT id FROM t WHERE k = 1/0 AND 1 = 0
+SELECT id FROM t WHERE 5 / k > 0 AND 1 = 0
+SELECT id FROM t WHERE 5 / k > 0 OR 1 = 1
+SELECT id, 5 / k > 0 AND 1 > 2, 5 / k + nullif(1, 1) FROM t
+SELECT CASE WHEN id > 0 THEN 1 ELSE 1/0 END FROM t
+SELECT CASE WHEN 1 > 2 THEN 1/0 WHEN true THEN id ELSE 1/0 END FROM t
+SELECT id FROM t WHERE k = CASE WHEN 0 = 0 THEN 1 ELSE (SELECT 7 / 0 FROM u LIMIT 1) END
+SELECT coalesce(id, 1/0) FROM t
+SELECT coalesce(1, 1/0) FROM t
+SELECT id FROM (SELECT id, 1/0 AS unused FROM t) s
+SELECT id FROM (SELECT id, 1/0 FROM t UNION ALL SELECT id, 2/0 FROM u) s
+SELECT count(*) FROM (SELECT k, sum(1/0) FROM t GROUP BY k) s
+SELECT EXISTS (SELECT 1/0 FROM t)
+SELECT (SELECT 1/0 FROM u WHERE u.id = t.id) FROM t WHERE id < 0
+SELECT 'x'::text::int FROM t WHERE id < 0
+SELECT 'x'::text::date, to_date('x', 'YYYY'), concat('x')::int FROM t WHERE id < 0
+SELECT 1/0 FROM t LIMIT 0
+UPDATE t SET v = 'far too long' WHERE id < 0
+UPDATE t SET h = 40000 WHERE id < 0
+UPDATE t SET n = 1e20 WHERE id < 0
+DELETE FROM t WHERE id < 0 RETURNING 1/0
+INSERT INTO t (id, k) VALUES (100, 1) ON CONFLICT (id) DO UPDATE SET k = 1/0
+INSERT INTO t (id, k) SELECT id, 1/0 FROM u WHERE id < 0
+-- The first day that PostgreSQL has.
+SELECT (timestamp '4714-11-24 BC' + id * interval '1 hour') AT TIME ZONE 'Asia/Tokyo' FROM t
+SELECT x AT TIME ZONE 'Asia/Tokyo' FROM (VALUES (timestamp '4714-11-24 01:00 BC')) v (x)
+SELECT x AT TIME ZONE 'Asia/Tokyo' FROM (VALUES (timestamp '4714-11-24 12:00 BC'), ('-infinity')) v (x)
+SELECT x AT TIME ZONE 'America/New_York' FROM (VALUES (timestamptz '4714-11-24 01:00Z BC')) v (x)
+SELECT date_trunc('month', x) FROM (VALUES (timestamp '4714-11-25 BC')) v (x)
+SELECT date_trunc('week', x) FROM (VALUES (timestamp '4714-11-25 BC')) v (x)
+SELECT date_trunc('day', x, 'America/New_York') FROM (VALUES (timestamptz '4714-11-24 01:00Z BC')) v (x)
+SELECT date_trunc('hour', x, 'Asia/Kolkata') FROM (VALUES (timestamptz '4714-11-24 00:01Z BC')) v (x)
+SELECT id, tz AT TIME ZONE 'Europe/Amsterdam', ts AT TIME ZONE 'Africa/Accra', date_trunc('day', tz, 'Europe/Oslo') FROM t
+SELECT percentile_cont(1.5) WITHIN GROUP (ORDER BY k) FROM t WHERE id < 0
+-- Records keep their fields' names.
+SELECT to_jsonb(r) FROM (VALUES ((SELECT x FROM (SELECT 1 AS one, 'a' AS two) x))) v (r)
+SELECT row_to_json(r) FROM (SELECT x AS r FROM (SELECT id, s FROM t) x ORDER BY id LIMIT 3) v
+SELECT to_json(r) FROM (SELECT id, k FROM t) x, LATERAL (VALUES (x)) v (r)
+SELECT to_json(a) FROM (SELECT array_agg(x ORDER BY id) FROM (SELECT id, k FROM t) x) v (a)
+UPDATE t SET s = (SELECT to_json(x)::text FROM (SELECT id, k FROM u WHERE id = 3) x) WHERE id < 3
+UPDATE t SET s = to_json(r)::text FROM (SELECT x AS r, id FROM (SELECT id, k FROM u) x) v WHERE v.id = t.id RETURNING to_json(r)
+UPDATE t SET s = to_json((SELECT x FROM (SELECT id, k FROM u WHERE id = 3) x))::text WHERE id < 3

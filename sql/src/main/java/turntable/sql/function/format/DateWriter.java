@@ -6,7 +6,6 @@ import static turntable.sql.type.DateTimes.SECOND;
 
 import java.time.LocalDate;
 import java.time.ZoneId;
-import java.time.temporal.IsoFields;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
@@ -90,10 +89,7 @@ public record DateWriter(
 
   private String number(Item item) {
     String keyword = item.keyword();
-    if (date == null
-        && (keyword.equals("J") || (keyword.startsWith("I") && !keyword.equals("ID")))) {
-      throw SqlException.unsupported("the field " + keyword + " of an interval");
-    }
+    IsoWeeks iso = new IsoWeeks(year, month, day);
     return switch (keyword) {
       case "HH", "HH12" -> digits(item, time / HOUR % 12 == 0 ? 12 : time / HOUR % 12, 2);
       case "HH24" -> digits(item, time / HOUR, 2);
@@ -103,19 +99,19 @@ public record DateWriter(
       case "MM" -> digits(item, month, 2);
       case "DD" -> digits(item, day, day < 0 ? 1 : 2);
       case "DDD" -> digits(item, dayOfYear(), 3);
-      case "IDDD" -> digits(item, 7L * (isoWeek() - 1) + calendar().getDayOfWeek().getValue(), 3);
+      case "IDDD" -> digits(item, iso.dayOfWeekYear(), 3);
       case "D" -> digits(item, weekday() + 1L, 1);
       case "ID" -> digits(item, calendar().getDayOfWeek().getValue(), 1);
       case "W" -> digits(item, (day - 1L) / 7 + 1, 1);
       case "WW" -> digits(item, (dayOfYear() - 1) / 7 + 1, 2);
-      case "IW" -> digits(item, isoWeek(), 2);
+      case "IW" -> digits(item, iso.week(), 2);
       case "Q" -> month == 0 ? "" : digits(item, (month - 1L) / 3 + 1, 1);
       case "CC" ->
           digits(item, date == null ? year / 100 : Math.ceilDiv(year, 100) - (year > 0 ? 0 : 1), 2);
-      case "J" -> digits(item, calendar().toEpochDay() + DateTimes.JULIAN_EPOCH, 1);
+      case "J" -> digits(item, iso.julianDay(), 1);
       case "Y,YYY" -> shown(year) / 1000 + "," + padded(shown(year) % 1000, 3);
       case "YYYY", "YYY", "YY", "Y" -> yearDigits(item, year);
-      case "IYYY", "IYY", "IY", "I" -> yearDigits(item, calendar().get(IsoFields.WEEK_BASED_YEAR));
+      case "IYYY", "IYY", "IY", "I" -> yearDigits(item, iso.weekYear());
       default -> {
         int places = fractionDigits(keyword);
         yield padded(time % SECOND / Math.powExact(10L, 6 - places), places);
@@ -130,7 +126,10 @@ public record DateWriter(
 
   private String yearDigits(Item item, int value) {
     int width = item.keyword().length();
-    return digits(item, width == 4 ? shown(value) : shown(value) % Math.powExact(10, width), width);
+    int kept = width == 4 ? shown(value) : shown(value) % Math.powExact(10, width);
+    // Room for a sign is made by the calendar year's, though a week's year may have another.
+    return digits(
+        item, kept, width == 1 ? 1 : width + (shown(year) < 0 ? 1 : 0) - (kept < 0 ? 1 : 0));
   }
 
   private int shown(int value) {
@@ -167,10 +166,6 @@ public record DateWriter(
 
   private int weekday() {
     return calendar().getDayOfWeek().getValue() % 7;
-  }
-
-  private int isoWeek() {
-    return calendar().get(IsoFields.WEEK_OF_WEEK_BASED_YEAR);
   }
 
   private long dayOfYear() {
