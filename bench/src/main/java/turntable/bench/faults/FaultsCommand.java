@@ -179,6 +179,9 @@ public final class FaultsCommand implements Callable<Integer> {
       Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
       System.out.println("Starting a cluster in " + root);
       cluster.create();
+      if (mishaps.stream().anyMatch(mishap -> mishap.kind().mounts())) {
+        cluster.moveToVolumes();
+      }
       try (Workload workload = workload(cluster.endpoint(), history)) {
         workload.start();
         new Saboteur(cluster, history, seed, System.out)

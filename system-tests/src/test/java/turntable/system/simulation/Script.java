@@ -174,7 +174,7 @@ final class Script {
             + (ledger == Ledger.SAVINGS ? " RETURNING n" : ""));
   }
 
-  /** What a write reads of another row must be a committed state too. */
+  /** What a write reads of other rows must be one committed snapshot too. */
   private void copyValue(Ledger ledger) {
     write(
             ledger,
@@ -182,11 +182,13 @@ final class Script {
             "UPDATE "
                 + ledger.table()
                 + APPEND
-                + ", seen = (SELECT concat_ws(' ', k, n, latest, total) FROM accounts WHERE k = 0) WHERE k = $2 RETURNING n, seen")
+                + ", seen = (SELECT concat_ws(' ', k, n, latest, total) FROM accounts WHERE k = 0) || ',' || (SELECT concat_ws(' ', k, n, latest, total) FROM savings WHERE k = 0) WHERE k = $2 RETURNING n, seen")
         .rows()
-        .forEach(row ->
-            attempt.scans.add(
-                new Scan(Ledger.ACCOUNTS, 0, 0, List.of(seen(row[1].split(" ", -1))))));
+        .forEach(row -> {
+          String[] rows = row[1].split(",", -1);
+          attempt.scans.add(new Scan(Ledger.ACCOUNTS, 0, 0, List.of(seen(rows[0].split(" ", -1)))));
+          attempt.scans.add(new Scan(Ledger.SAVINGS, 0, 0, List.of(seen(rows[1].split(" ", -1)))));
+        });
   }
 
   private void upsert() {

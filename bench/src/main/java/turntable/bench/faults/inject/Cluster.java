@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -35,6 +36,7 @@ public final class Cluster implements AutoCloseable {
   private final ObjectMapper json = new ObjectMapper();
   private final Forwarders forwarders = new Forwarders();
   private final Set<String> frozen = ConcurrentHashMap.newKeySet();
+  private final Map<Site, Volume> volumes = new ConcurrentHashMap<>();
   private final Path directory;
   private final int port;
   private final List<Site> sites;
@@ -85,6 +87,27 @@ public final class Cluster implements AutoCloseable {
                     s3Options.stream())
                 .toArray(String[]::new))
         .checked();
+  }
+
+  /** Gives each node that keeps data a file system of its own. */
+  public void moveToVolumes() throws IOException {
+    refresh();
+    end(sites, "KILL");
+    for (Site site : sites) {
+      if (site.role().equals("catalog") || site.role().equals("blob")) {
+        volumes.put(site, new Volume(directory.resolve("volumes").resolve(site.name()), this::run));
+        volumeOf(site).takeIn(dataOf(site));
+      }
+    }
+    start(sites);
+  }
+
+  Volume volumeOf(Site site) {
+    return Objects.requireNonNull(volumes.get(site));
+  }
+
+  boolean isUp(Site site) {
+    return statusOf(site).path("up").asBoolean();
   }
 
   public Endpoint endpoint() throws IOException {
@@ -235,6 +258,9 @@ public final class Cluster implements AutoCloseable {
         thaw();
       } finally {
         turntable("down");
+        for (Volume volume : volumes.values()) {
+          volume.close();
+        }
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

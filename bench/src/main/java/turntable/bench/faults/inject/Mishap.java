@@ -15,6 +15,8 @@ public record Mishap(Kind kind, Target target) {
     EMPTY_DISK,
     OLD_DISK,
     CORRUPT_DISK,
+    FULL_DISK,
+    FAILED_SYNC,
     /** Cut off from all other nodes. Clients still reach a proxy. */
     ISOLATE,
     /** Nothing that it sends arrives. */
@@ -31,6 +33,11 @@ public record Mishap(Kind kind, Target target) {
     CUT_FROM_ENGINES,
     /** Kills, freezes and partitions that overlap, with no time to recover between them. */
     STORM;
+
+    /** These need root, so they are caused only when asked for by name. */
+    public boolean mounts() {
+      return this == FULL_DISK || this == FAILED_SYNC;
+    }
 
     public boolean partitions() {
       return compareTo(ISOLATE) >= 0;
@@ -71,7 +78,9 @@ public record Mishap(Kind kind, Target target) {
       }
     }
     return all.stream()
-        .filter(mishap -> patterns.isEmpty() || patterns.stream().anyMatch(mishap::matches))
+        .filter(mishap ->
+            (patterns.isEmpty() && !mishap.kind.mounts())
+                || patterns.stream().anyMatch(mishap::matches))
         .toList();
   }
 
@@ -80,6 +89,9 @@ public record Mishap(Kind kind, Target target) {
   }
 
   private boolean isWorthTrying() {
+    if (kind.mounts()) {
+      return Set.of(Target.CATALOG_LEADER, Target.CATALOG_FOLLOWER, Target.BLOB).contains(target);
+    }
     if (kind == Kind.CUT_FROM_ENGINES) {
       return target == Target.PROXY;
     }
@@ -100,7 +112,9 @@ public record Mishap(Kind kind, Target target) {
   }
 
   private boolean matches(String pattern) {
-    return List.of(label(kind), ":" + label(target), toString()).contains(pattern);
+    return pattern.equals(label(kind))
+        || pattern.equals(toString())
+        || (pattern.equals(":" + label(target)) && !kind.mounts());
   }
 
   static String label(Enum<?> value) {

@@ -29,6 +29,9 @@ public final class Saboteur {
   /** Longer than any wait that is promised, so that a wait which only healing ends is caught. */
   private static final Duration LONG_FAULT = Duration.ofSeconds(12);
 
+  /** Time for a node to use up the blocks that it already has. */
+  private static final Duration DISK_GRACE = Duration.ofSeconds(3);
+
   private static final int LONG_ONE_IN = 5;
   private static final int STORM_GUSTS = 12;
 
@@ -157,6 +160,21 @@ public final class Saboteur {
               Files.move(backupOf(data), data);
             });
       }
+      case FULL_DISK -> {
+        Volume volume = cluster.volumeOf(victims.getFirst());
+        volume.fill();
+        boolean stopped = stopsWithin(victims.getFirst(), length);
+        volume.free();
+        if (stopped) {
+          restart(victims, "KILL", Duration.ZERO, _ -> {});
+        }
+      }
+      case FAILED_SYNC -> {
+        Volume volume = cluster.volumeOf(victims.getFirst());
+        volume.breakDevice();
+        stopsWithin(victims.getFirst(), length);
+        restart(victims, "KILL", Duration.ZERO, _ -> volume.mendDevice());
+      }
       case FREEZE -> {
         cluster.freeze(victims);
         Workload.pause(length);
@@ -170,6 +188,14 @@ public final class Saboteur {
       case CUT_FROM_ENGINES ->
           partition(kind, victims, site -> site.name().matches("engine-.-1"), length);
     }
+  }
+
+  private boolean stopsWithin(Site victim, Duration length) throws IOException {
+    Workload.pause(length.plus(DISK_GRACE));
+    cluster.refresh();
+    log.printf(
+        "           %s %s%n", victim.name(), cluster.isUp(victim) ? "went on" : "stopped itself");
+    return !cluster.isUp(victim);
   }
 
   private void partition(Kind kind, List<Site> victims, Predicate<Site> farSide, Duration length) {
@@ -231,7 +257,7 @@ public final class Saboteur {
     while (true) {
       Workload.pause(CALM);
       cluster.refresh();
-      List<Site> dead = where(site -> !cluster.statusOf(site).path("up").asBoolean());
+      List<Site> dead = where(site -> !cluster.isUp(site));
       List<JsonNode> unwell =
           where(site -> site.role().equals("catalog")).stream()
               .map(cluster::statusOf)
