@@ -59,6 +59,7 @@ final class Cluster {
   private final List<Address> seeds;
   private final List<Address> relays;
   private final StoredTables.Settings storage;
+  private long horizon;
 
   Cluster(World world, Weather weather, Journal journal, Shape shape, Clients clients) {
     this.world = world;
@@ -127,6 +128,11 @@ final class Cluster {
               runRelay(self, transport, process);
             }));
     members.put(boxes.getLast(), member);
+  }
+
+  /** How far clean-up has got. */
+  long horizon() {
+    return horizon;
   }
 
   void mend() {
@@ -215,7 +221,10 @@ final class Cluster {
         journal.count("flushes", flusher.flushLargest());
         cleanUp
             .sweepOlderThan(retention, Hooks.now())
-            .ifPresent(swept -> journal.count("files deleted", swept.deleted()));
+            .ifPresent(swept -> {
+              horizon = swept.horizon();
+              journal.count("files deleted", swept.deleted());
+            });
       } catch (RpcException | BlobException | SqlException _) {
         journal.count("chores put off");
       }

@@ -46,7 +46,11 @@ public final class Drills {
           long late = 0;
           for (long seed = first; seed < first + Long.parseLong(arguments[1]); seed++) {
             Run run = Run.fair(seed, victim == Victim.RELAY);
-            Run.Report report = run.run((world, cluster) -> drill(world, cluster, fault, victim));
+            Run.Report report =
+                run.run((world, cluster) -> {
+                  run.holdSnapshot();
+                  drill(world, cluster, fault, victim);
+                });
             System.out.print(report.broken());
             stall = Math.max(stall, run.longestStallMicros(0));
             late =

@@ -26,6 +26,7 @@ import turntable.catalog.api.TableLog;
 import turntable.catalog.simulation.World;
 import turntable.net.Deadline;
 import turntable.proxy.dispatch.Dispatcher;
+import turntable.proxy.dispatch.Transaction;
 import turntable.sql.SqlException;
 
 /**
@@ -120,6 +121,23 @@ final class Run {
       }
     }
     return longest;
+  }
+
+  /** Opens a snapshot and keeps it. No single fault may let clean-up pass it. */
+  void holdSnapshot() {
+    cluster.visit(
+        "reader",
+        (_, dispatcher) -> {
+          books.run(
+              dispatcher.begin(Transaction.Isolation.REPEATABLE_READ),
+              null,
+              "SELECT count(*) FROM accounts");
+          long position = dispatcher.readPoint(new long[0]).position();
+          while (cluster.horizon() <= position) {
+            Pause.upTo(world, 200);
+          }
+          journal.trouble("clean-up passed an open snapshot");
+        });
   }
 
   /** {@code faults} lets time pass while it breaks things. */
