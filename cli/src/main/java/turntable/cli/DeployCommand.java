@@ -1,6 +1,7 @@
 package turntable.cli;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.Set;
@@ -36,9 +37,10 @@ final class DeployCommand implements Callable<Integer> {
                 engineB.applyTo(ClusterDirectory.readDescription(description)),
                 new ClusterDirectory(out))
             .write();
+    Path haproxy = out.resolve("haproxy.cfg");
     System.out.printf(
-        "Wrote %d machines' directories in %s, and %s.%n",
-        machines.size(), out.resolve("machines"), out.resolve("haproxy.cfg"));
+        "Wrote %d machines' directories in %s%s.%n",
+        machines.size(), out.resolve("machines"), Files.exists(haproxy) ? ", and " + haproxy : "");
     return 0;
   }
 }

@@ -18,6 +18,12 @@ import turntable.sql.SqlState;
 public final class RecordWriter {
   private static final Duration MAX_WAIT = Duration.ofSeconds(8);
 
+  /**
+   * Records share their ids with tables and roles, whose ids fit in 32 bits and come from another
+   * counter.
+   */
+  private static final long FIRST_ID = 1L << 32;
+
   private final Catalog catalog;
   private final IdSource ids;
 
@@ -27,7 +33,7 @@ public final class RecordWriter {
   }
 
   public long newId() {
-    return ids.next();
+    return FIRST_ID + ids.next();
   }
 
   /** False if another node changed one of the records first. */

@@ -54,6 +54,13 @@ public final class ProxyNode implements AutoCloseable {
   /** How long open transactions get to finish when the proxy stops. */
   private static final Duration MAX_DRAIN_WAIT = Duration.ofSeconds(5);
 
+  /**
+   * Clients are sent away one by one. All at once, they would swamp a peer that has just restarted
+   * and has compiled nothing.
+   */
+  private static final Duration HAND_OVER_GAP = Duration.ofMillis(10);
+
+  private static final Duration MAX_HAND_OVER_TIME = Duration.ofSeconds(30);
   private static final Duration DRAIN_CHECK_INTERVAL = Duration.ofMillis(10);
 
   private final Services services;
@@ -140,8 +147,10 @@ public final class ProxyNode implements AutoCloseable {
   @Override
   public void close() {
     listener.stopAccepting();
+    Duration spread = MAX_HAND_OVER_TIME.dividedBy(Math.max(1, sessionCount()));
+    services.sessions().endGradually(spread.compareTo(HAND_OVER_GAP) < 0 ? spread : HAND_OVER_GAP);
     Deadline deadline = Deadline.after(MAX_DRAIN_WAIT);
-    while (services.sessions().endIdle() > 0 && !deadline.passed()) {
+    while (sessionCount() > 0 && !deadline.passed()) {
       LockSupport.parkNanos(DRAIN_CHECK_INTERVAL.toNanos());
     }
     services.sessions().endAll();

@@ -28,6 +28,12 @@ public record Deployment(ClusterDescription cluster, ClusterDirectory out) {
       throw new IllegalArgumentException(
           "endpoint_host must name the load balancer, as the proxies are on several machines");
     }
+    for (NodeDescription proxy : cluster.withRole(Member.Role.PROXY)) {
+      if (cluster.endpointHost() != null && proxy.httpPort() == null) {
+        throw new IllegalArgumentException(
+            proxy.name() + ": http_port is needed, for the load balancer's health check");
+      }
+    }
     out.makeSecrets(cluster);
     if (!out.has(AUTHORITY_KEY)) {
       Authority made = Authority.create();
@@ -43,7 +49,9 @@ public record Deployment(ClusterDescription cluster, ClusterDirectory out) {
     for (Map.Entry<String, List<NodeDescription>> machine : machines.entrySet()) {
       write(machine.getKey(), machine.getValue(), authority);
     }
-    out.write("haproxy.cfg", haproxy());
+    if (cluster.endpointHost() != null) {
+      out.write("haproxy.cfg", haproxy());
+    }
     return machines.keySet();
   }
 
@@ -98,7 +106,10 @@ public record Deployment(ClusterDescription cluster, ClusterDirectory out) {
         .formatted(node.name(), String.join(" ", NodeLauncher.jvmOptions(node, false)));
   }
 
-  /** The check asks for TLS, which a proxy answers at once unless it is frozen or dead. */
+  /**
+   * The check has a port and threads of its own, since dropping a proxy that is only busy sends its
+   * clients to swamp the next.
+   */
   private String haproxy() {
     return """
     global
@@ -114,15 +125,15 @@ public record Deployment(ClusterDescription cluster, ClusterDirectory out) {
       timeout check 500ms
       retries 3
       option redispatch 1
-      option tcp-check
-      tcp-check send-binary 0000000804d2162f
-      tcp-check expect rstring ^[SN]
-      default-server check inter 500ms fastinter 200ms fall 3 rise 2 on-marked-down shutdown-sessions
+      option httpchk GET /accepting
+      http-check disable-on-404
+      default-server check inter 500ms fastinter 200ms fall 3 rise 2 slowstart 20s on-marked-down shutdown-sessions
     """
             .formatted(cluster.endpointPort())
         + cluster.withRole(Member.Role.PROXY).stream()
             .map(proxy ->
-                "  server " + proxy.name() + " " + proxy.machine() + ":" + proxy.sqlPort() + "\n")
+                "  server %s %s:%d port %d\n"
+                    .formatted(proxy.name(), proxy.machine(), proxy.sqlPort(), proxy.httpPort()))
             .collect(Collectors.joining());
   }
 }

@@ -23,7 +23,10 @@ import turntable.net.Transport;
 /** Starts and stops a cluster's nodes as processes on this machine. */
 public final class LocalCluster {
   private static final Duration START_WAIT = Duration.ofMinutes(3);
-  private static final Duration STOP_WAIT = Duration.ofSeconds(15);
+
+  /** A proxy with thousands of clients takes 35 s to hand them over. */
+  private static final Duration STOP_WAIT = Duration.ofSeconds(45);
+
   private static final Duration STATUS_WAIT = Duration.ofSeconds(3);
   private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
   private static final Path SETSID = Path.of("/usr/bin/setsid");

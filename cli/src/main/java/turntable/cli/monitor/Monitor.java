@@ -5,11 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -19,13 +22,26 @@ import turntable.net.Deadline;
 import turntable.net.RpcException;
 import turntable.net.Transport;
 
-/** Answers /health and /metrics for one node. The node tells it of its parts as they start. */
+/**
+ * Answers /health, /accepting and /metrics for one node. The node tells it of its parts as they
+ * start.
+ */
 public final class Monitor implements AutoCloseable {
   private static final Duration MAX_CATALOG_WAIT = Duration.ofSeconds(2);
 
   private final List<Consumer<Exposition>> sources = new CopyOnWriteArrayList<>();
   private volatile Supplier<Optional<String>> trouble = () -> Optional.of("starting");
   private volatile @Nullable HttpServer server;
+
+  /** As many as the server's limit on connections. */
+  private final ExecutorService threads =
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("monitor-", 1).factory());
+
+  /**
+   * For a load balancer. To HAProxy, 404 means to send no more clients but leave those that are
+   * here.
+   */
+  private volatile int accepting = HttpURLConnection.HTTP_UNAVAILABLE;
 
   public void listen(String host, int port) throws IOException {
     HttpServer made;
@@ -42,7 +58,9 @@ public final class Monitor implements AutoCloseable {
             answer(exchange);
           }
         });
-    made.setExecutor(Thread::startVirtualThread);
+    // Not virtual threads: those queue behind statements, and a busy node would pass for a frozen
+    // one.
+    made.setExecutor(threads);
     made.start();
     server = made;
   }
@@ -53,6 +71,7 @@ public final class Monitor implements AutoCloseable {
 
   public void serving(Catalog catalog, Member self) {
     add(page -> Metrics.ofFleet(page, catalog.fleet()));
+    accepting = HttpURLConnection.HTTP_OK;
     trouble =
         () -> {
           try {
@@ -67,6 +86,7 @@ public final class Monitor implements AutoCloseable {
   }
 
   public void stopping() {
+    accepting = HttpURLConnection.HTTP_NOT_FOUND;
     trouble = () -> Optional.of("stopping");
   }
 
@@ -76,6 +96,7 @@ public final class Monitor implements AutoCloseable {
         Optional<String> found = trouble.get();
         send(exchange, found.isEmpty() ? 200 : 503, found.orElse("ok") + "\n");
       }
+      case "GET /accepting" -> exchange.sendResponseHeaders(accepting, -1);
       case "GET /metrics" -> {
         Exposition page = new Exposition();
         page.value("healthy", "1 if /health says ok.", trouble.get().isEmpty() ? 1 : 0);
@@ -99,5 +120,6 @@ public final class Monitor implements AutoCloseable {
     if (running != null) {
       running.stop(0);
     }
+    threads.shutdownNow();
   }
 }

@@ -23,7 +23,7 @@ class DeploymentTest {
       {"format": 1, "database": "ledger", "administrator": "admin", "endpoint_host": "sql.example", "endpoint_port": 5432, "console_port": 8080, "nodes": [
         {"name": "catalog-1", "role": "catalog", "host": "one.example", "port": 7000, "memory_mb": 512},
         {"name": "blob-1", "role": "blob", "host": "one.example", "port": 7001, "memory_mb": 512},
-        {"name": "proxy-1", "role": "proxy", "host": "two.example", "port": 7000, "sql_port": 6432, "memory_mb": 512}]}
+        {"name": "proxy-1", "role": "proxy", "host": "two.example", "port": 7000, "sql_port": 6432, "http_port": 9100, "memory_mb": 512}]}
       """;
 
   @TempDir Path directory;
@@ -68,6 +68,15 @@ class DeploymentTest {
         .doesNotContain("password", "ca.key", "data")
         .contains("turntable-blob-1.service");
     assertThat(machines.resolve("two.example").toFile().list()).contains("password");
+  }
+
+  @Test
+  void theLoadBalancerChecksEachProxyOnItsHttpPort() throws Exception {
+    assertThat(deploy(DESCRIPTION, "ours").resolveSibling("haproxy.cfg"))
+        .content()
+        .contains("GET /accepting", "server proxy-1 two.example:6432 port 9100");
+    assertThatThrownBy(() -> deploy(DESCRIPTION.replace("\"http_port\": 9100,", ""), "a"))
+        .hasMessageContaining("proxy-1: http_port");
   }
 
   @Test

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Catalog;
@@ -64,13 +65,19 @@ public final class Sessions {
   }
 
   /**
-   * Admits no more sessions, and ends each once it is outside a transaction. Returns how many are
-   * left.
+   * Admits no more sessions, and has each end once it is outside a transaction. Sessions are asked
+   * {@code gap} apart.
    */
-  public synchronized int endIdle() {
-    stopping = true;
-    byProcessId.values().forEach(Session::endWhenIdle);
-    return byProcessId.size();
+  public void endGradually(Duration gap) {
+    synchronized (this) {
+      stopping = true;
+    }
+    long due = System.nanoTime();
+    for (Session session : byProcessId.values()) {
+      session.endWhenIdle();
+      due += gap.toNanos();
+      LockSupport.parkNanos(due - System.nanoTime());
+    }
   }
 
   public int count() {

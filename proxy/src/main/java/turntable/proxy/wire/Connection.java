@@ -6,7 +6,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
@@ -39,7 +38,7 @@ public final class Connection {
 
   private final Channel channel;
   private final MemoryBudget budget;
-  private final @Nullable SslContext tls;
+  private final @Nullable Encryption tls;
 
   private final Queue<Message> inbox = new ConcurrentLinkedQueue<>();
   private final AtomicLong queuedBytes = new AtomicLong();
@@ -67,7 +66,7 @@ public final class Connection {
   private volatile @Nullable ConnectionEnded end;
 
   Connection(
-      Channel channel, @Nullable SslContext tls, MemoryBudget budget, Consumer<Connection> serve) {
+      Channel channel, @Nullable Encryption tls, MemoryBudget budget, Consumer<Connection> serve) {
     this.budget = budget;
     this.channel = channel;
     this.tls = tls;
@@ -267,14 +266,14 @@ public final class Connection {
         framer.expectTypes();
         return false;
       }
-      SslContext offered = code == SSL_REQUEST ? tls : null;
+      Encryption offered = code == SSL_REQUEST ? tls : null;
       // Bytes sent ahead of the handshake would pass for encrypted ones.
       if (offered != null && following.isReadable()) {
         throw Message.violation("received unencrypted data after SSL request");
       }
       var _ = channel.writeAndFlush(Unpooled.buffer(1).writeByte(offered == null ? 'N' : 'S'));
       if (offered != null) {
-        channel.pipeline().addFirst(offered.newHandler(channel.alloc()));
+        channel.pipeline().addFirst(offered.handlerFor(channel));
         encrypted = true;
       }
       return true;

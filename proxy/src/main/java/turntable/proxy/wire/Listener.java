@@ -25,14 +25,16 @@ public final class Listener implements AutoCloseable {
   private final ChannelGroup ports;
   private final ChannelGroup clients;
   private final ServerBootstrap bootstrap;
+  private final @Nullable Encryption tls;
 
   public Listener(
       EventLoopGroup loops,
-      @Nullable SslContext tls,
+      @Nullable SslContext certificate,
       MemoryBudget budget,
       Consumer<Connection> serve) {
     ports = new DefaultChannelGroup(loops.next());
     clients = new DefaultChannelGroup(loops.next());
+    tls = certificate == null ? null : new Encryption(certificate);
     bootstrap =
         new ServerBootstrap()
             .group(loops)
@@ -84,5 +86,8 @@ public final class Listener implements AutoCloseable {
     stopAccepting();
     clients.newCloseFuture().awaitUninterruptibly(1, TimeUnit.SECONDS);
     clients.close().awaitUninterruptibly(1, TimeUnit.SECONDS);
+    if (tls != null) {
+      tls.close();
+    }
   }
 }

@@ -111,6 +111,9 @@ class PortsTest {
       HttpResponse<String> cutOff = get(proxy.httpPort(), "/health");
       assertThat(cutOff.statusCode()).isEqualTo(503);
       assertThat(cutOff.body()).contains("catalog");
+      assertThat(get(proxy.httpPort(), "/accepting").statusCode())
+          .as("clients are not dropped for the catalog's sake")
+          .isEqualTo(200);
       cluster.start("catalog-1");
       awaitHealthy(proxy);
     }
