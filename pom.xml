@@ -10,6 +10,7 @@
   <modules>
     <module>net</module>
     <module>sql</module>
+    <module>parquet</module>
     <module>catalog</module>
     <module>blob</module>
     <module>s3</module>

@@ -37,5 +37,10 @@
       <groupId>org.pcollections</groupId>
       <artifactId>pcollections</artifactId>
     </dependency>
+    <dependency>
+      <groupId>turntable</groupId>
+      <artifactId>parquet</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

@@ -25,6 +25,7 @@ class ModuleDependenciesTest {
           "s3",
           "blob",
           "catalog",
+          "parquet",
           "sql",
           "net");
   private static final JavaClasses CLASSES =

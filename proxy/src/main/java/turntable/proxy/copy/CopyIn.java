@@ -66,7 +66,7 @@ public final class CopyIn implements Iterator<@Nullable Object[]> {
     return next;
   }
 
-  private byte @Nullable [] nextMessage() {
+  byte @Nullable [] nextMessage() {
     if (!invited) {
       invited = true;
       connection.replies().copyIn(binary, columns);

@@ -29,7 +29,8 @@ public record CopyOptions(
   enum Format {
     TEXT,
     CSV,
-    BINARY
+    BINARY,
+    PARQUET
   }
 
   enum Header {
@@ -78,7 +79,11 @@ public record CopyOptions(
           Map.entry("WINDOWS1252", "windows-1252"));
 
   public boolean binary() {
-    return format == Format.BINARY;
+    return format == Format.BINARY || parquet();
+  }
+
+  public boolean parquet() {
+    return format == Format.PARQUET;
   }
 
   boolean csv() {
@@ -120,6 +125,13 @@ public record CopyOptions(
 
   private static void requireFitting(
       Set<String> given, Format format, Header header, boolean loading) {
+    if (format == Format.PARQUET && !loading) {
+      throw SqlException.unsupported("COPY TO in the Parquet format")
+          .with('H', "Read the table through the Iceberg catalog.");
+    }
+    if (format == Format.PARQUET && !Set.of("format", "freeze").containsAll(given)) {
+      throw refused("COPY in the Parquet format takes no options for text");
+    }
     for (String name : List.of("delimiter", "null")) {
       if (format == Format.BINARY && given.contains(name)) {
         throw new SqlException(
@@ -178,6 +190,7 @@ public record CopyOptions(
       case "text" -> Format.TEXT;
       case "csv" -> Format.CSV;
       case "binary" -> Format.BINARY;
+      case "parquet" -> Format.PARQUET;
       default -> throw invalid("COPY format \"" + name + "\" not recognized");
     };
   }

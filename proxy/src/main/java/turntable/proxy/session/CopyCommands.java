@@ -8,6 +8,7 @@ import turntable.engineapi.StatementText;
 import turntable.proxy.copy.CopyIn;
 import turntable.proxy.copy.CopyOptions;
 import turntable.proxy.copy.CopyOut;
+import turntable.proxy.copy.ParquetCopy;
 import turntable.proxy.ddl.Editor;
 import turntable.proxy.dispatch.Result.Chunk;
 import turntable.proxy.mirror.Item;
@@ -54,7 +55,19 @@ final class CopyCommands {
     CopyIn rows =
         new CopyIn(
             session.connection(), table.name(), columns, options, new StatementContext(session));
-    return queries.write(insert, new Call(List.of(), null, call.last()), rows, false);
+    try (ParquetCopy file =
+        options.parquet()
+            ? new ParquetCopy(
+                rows,
+                table.name(),
+                columns,
+                !copy.columns().isEmpty(),
+                new StatementContext(session),
+                session.services().memory())
+            : null) {
+      return queries.write(
+          insert, new Call(List.of(), null, call.last()), file == null ? rows : file, false);
+    }
   }
 
   long unload(Statement.CopyTo copy, Call call) {

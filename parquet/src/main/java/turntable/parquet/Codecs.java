@@ -1,0 +1,80 @@
+package turntable.parquet;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
+import io.airlift.compress.MalformedInputException;
+import io.airlift.compress.lz4.Lz4Decompressor;
+import io.airlift.compress.snappy.SnappyDecompressor;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.zip.GZIPInputStream;
+import org.apache.parquet.format.CompressionCodec;
+import org.brotli.dec.BrotliInputStream;
+import turntable.sql.SqlException;
+
+/** Decompresses pages. */
+final class Codecs {
+  private Codecs() {}
+
+  static ByteBuffer expand(CompressionCodec codec, ByteBuffer packed, int size) {
+    byte[] in = packed.array();
+    int start = packed.arrayOffset() + packed.position();
+    int length = packed.remaining();
+    byte[] out = new byte[size];
+    long written;
+    try {
+      written =
+          size == 0
+              ? 0
+              : switch (codec) {
+                case UNCOMPRESSED -> {
+                  packed.get(out);
+                  yield length;
+                }
+                case SNAPPY -> new SnappyDecompressor().decompress(in, start, length, out, 0, size);
+                case ZSTD -> Zstd.decompressByteArray(out, 0, size, in, start, length);
+                case GZIP ->
+                    fill(new GZIPInputStream(new ByteArrayInputStream(in, start, length)), out);
+                case BROTLI ->
+                    fill(new BrotliInputStream(new ByteArrayInputStream(in, start, length)), out);
+                case LZ4_RAW -> new Lz4Decompressor().decompress(in, start, length, out, 0, size);
+                case LZ4 -> expandHadoopBlocks(packed.slice(), out);
+                case LZO -> throw SqlException.unsupported("a Parquet file compressed with LZO");
+              };
+    } catch (IOException | MalformedInputException | ZstdException _) {
+      written = -1;
+    }
+    if (written != size) {
+      throw Source.damaged("a page cannot be decompressed");
+    }
+    return ByteBuffer.wrap(out).order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  /** Reading on to the end makes the stream verify its own checksum. */
+  private static int fill(InputStream in, byte[] out) throws IOException {
+    try (in) {
+      return in.readNBytes(out, 0, out.length) + (in.read() < 0 ? 0 : 1);
+    }
+  }
+
+  /**
+   * Each block has its expanded size, and then compressed parts that each follow their own size.
+   */
+  private static int expandHadoopBlocks(ByteBuffer in, byte[] out) {
+    int written = 0;
+    while (in.hasRemaining()) {
+      for (int end = written + in.getInt(); written < end; ) {
+        int length = in.getInt();
+        int start = in.arrayOffset() + in.position();
+        in.position(in.position() + length);
+        written +=
+            new Lz4Decompressor()
+                .decompress(in.array(), start, length, out, written, out.length - written);
+      }
+    }
+    return written;
+  }
+}

@@ -1,0 +1,161 @@
+package turntable.proxy.copy;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NoSuchElementException;
+import org.jspecify.annotations.Nullable;
+import turntable.parquet.ParquetRows;
+import turntable.proxy.wire.MemoryBudget;
+import turntable.proxy.wire.Utf8;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.schema.Definition;
+import turntable.sql.type.Environment;
+import turntable.sql.type.TypeCodec;
+
+/**
+ * The rows of a Parquet file that a client sends. Its description comes last, so the whole file
+ * first goes to a temporary one.
+ */
+public final class ParquetCopy implements Iterator<@Nullable Object[]>, AutoCloseable {
+  /** An upload leaves this much of the disk to others. */
+  private static final long RESERVE_BYTES = 256 << 20;
+
+  private static final long BYTES_PER_SPACE_CHECK = 16 << 20;
+
+  private final CopyIn client;
+  private final String table;
+  private final List<Definition.TableColumn> columns;
+  private final boolean chosen;
+  private final Environment environment;
+  private final MemoryBudget memory;
+  private @Nullable FileChannel file;
+  private @Nullable ParquetRows rows;
+  private @Nullable Object @Nullable [] row;
+  private long rowsTaken;
+  private long reserved;
+
+  /** With {@code chosen}, the statement lists its columns, and the file may have others too. */
+  public ParquetCopy(
+      CopyIn client,
+      String table,
+      List<Definition.TableColumn> columns,
+      boolean chosen,
+      Environment environment,
+      MemoryBudget memory) {
+    this.client = client;
+    this.table = table;
+    this.columns = columns;
+    this.chosen = chosen;
+    this.environment = environment;
+    this.memory = memory;
+  }
+
+  @Override
+  public boolean hasNext() {
+    if (rows == null) {
+      rows = new ParquetRows(receive(), columns, chosen, new Host());
+    }
+    if (row == null) {
+      try {
+        row = rows.next();
+      } catch (SqlException error) {
+        throw error.with(
+            'W',
+            "COPY "
+                + table
+                + ", line "
+                + (rowsTaken + 1)
+                + (rows.failedColumn() == null ? "" : ", column " + rows.failedColumn()));
+      }
+    }
+    return row != null;
+  }
+
+  @Override
+  public @Nullable Object[] next() {
+    if (!hasNext()) {
+      throw new NoSuchElementException();
+    }
+    environment.checkCancelled();
+    @Nullable Object[] next = requireNonNull(row);
+    row = null;
+    rowsTaken++;
+    return next;
+  }
+
+  private FileChannel receive() {
+    try {
+      Path path = Files.createTempFile("copy", ".parquet");
+      FileStore disk = Files.getFileStore(path);
+      file =
+          FileChannel.open(
+              path,
+              StandardOpenOption.READ,
+              StandardOpenOption.WRITE,
+              StandardOpenOption.DELETE_ON_CLOSE);
+      long unchecked = 0;
+      for (byte[] part = client.nextMessage(); part != null; part = client.nextMessage()) {
+        unchecked += part.length;
+        if (unchecked > BYTES_PER_SPACE_CHECK) {
+          unchecked = 0;
+          if (disk.getUsableSpace() < RESERVE_BYTES) {
+            throw new IOException("its temporary directory is nearly full");
+          }
+        }
+        for (ByteBuffer bytes = ByteBuffer.wrap(part); bytes.hasRemaining(); ) {
+          file.write(bytes);
+        }
+      }
+      return file;
+    } catch (IOException e) {
+      throw new SqlException(
+          SqlState.DISK_FULL, "the proxy cannot hold the Parquet file: " + e.getMessage());
+    }
+  }
+
+  private final class Host implements ParquetRows.Host {
+    @Override
+    public void reserve(long bytes) {
+      environment.checkCancelled();
+      if (bytes > 0) {
+        memory.take(bytes, "this Parquet file's footer or pages");
+      } else {
+        memory.giveBack(-bytes);
+      }
+      reserved += bytes;
+    }
+
+    @Override
+    public String text(byte[] bytes) {
+      return Utf8.decode(bytes, 0, bytes.length);
+    }
+
+    @Override
+    public Object parse(TypeCodec type, String text) {
+      return type.fromText(text, environment);
+    }
+  }
+
+  @Override
+  public void close() {
+    memory.giveBack(reserved);
+    try {
+      if (file != null) {
+        file.close();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

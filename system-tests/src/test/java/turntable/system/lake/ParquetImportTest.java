@@ -1,0 +1,128 @@
+package turntable.system.lake;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import turntable.system.EmbeddedCluster;
+import turntable.system.protocol.Psql;
+
+/** Other programs' files, through psql. */
+final class ParquetImportTest {
+  private static final String COLUMNS =
+      "(id int PRIMARY KEY, big bigint, amount numeric(12,2), wide numeric(38,4), ratio float8, flag boolean, note text, day date, at timestamptz, raw bytea, key uuid)";
+
+  /** The rows that each program writes. */
+  private static final String EXPECTED =
+      """
+      SELECT i, big, amount, wide, ratio, flag, note, day, at, raw, key FROM generate_series(1, 5000) i LEFT JOIN (
+        SELECT i, (1 - i % 2 * 2) * i::bigint * i * i * i * i AS big, (i - 2000) / 100.0 AS amount, -i::numeric * i * i * i * i * i * i AS wide, i / 8::float8 AS ratio, i % 3 = 0 AS flag,
+          U&'\\017Elu\\0165 ' || i / 10 AS note, date '1960-01-01' + i AS day, timestamptz '1960-01-01 00:00Z' + i * interval '24:00:00.000001' AS at,
+          decode(lpad(to_hex(i), 8, '0'), 'hex') AS raw, lpad(to_hex(i), 32, '0')::uuid AS key
+        FROM generate_series(1, 5000) i WHERE i % 7 > 0) AS filled USING (i)\
+      """;
+
+  @TempDir Path directory;
+
+  private final EmbeddedCluster cluster = EmbeddedCluster.shared();
+
+  private String copy(String into, Path file) {
+    return cluster
+        .client(
+            "psql",
+            "-v",
+            "VERBOSITY=verbose",
+            "-c",
+            "\\copy " + into + " FROM '" + file + "' (FORMAT parquet)")
+        .output();
+  }
+
+  private void loadEach(String table, int count) throws IOException {
+    Psql.run(cluster, "-c", "CREATE TABLE " + table + COLUMNS);
+    try (Stream<Path> all = Files.walk(directory)) {
+      List<Path> files = all.filter(file -> file.toString().endsWith(".parquet")).toList();
+      assertThat(files).hasSize(count);
+      for (Path file : files) {
+        assertThat(copy(table, file)).as("%s", file).isEqualTo("COPY 5000\n");
+        assertThat(
+                Psql.query(
+                    cluster,
+                    "SELECT count(*) FROM ("
+                        + EXPECTED
+                        + " EXCEPT SELECT * FROM "
+                        + table
+                        + ") AS lacking"))
+            .as("%s", file)
+            .isEqualTo("0");
+        Psql.run(cluster, "-c", "TRUNCATE " + table);
+      }
+    }
+  }
+
+  @Test
+  void filesOfPyArrowAndDuckDbLoadWhollyOrNotAtAll() throws IOException {
+    cluster
+        .client(Tools.program("python"), Tools.script("write_parquet.py"), directory.toString())
+        .checked();
+    loadEach("from_arrow", 11);
+    assertThat(copy("from_arrow", directory.resolve("empty"))).isEqualTo("COPY 0\n");
+
+    Path file = directory.resolve("arrow-second.parquet");
+    Psql.run(
+        cluster,
+        "-c",
+        "CREATE TABLE narrow (note varchar(20), big int, id bigint, extra int DEFAULT 5)");
+    assertThat(copy("narrow", file)).contains("22P04", "no column \"extra\"");
+    assertThat(copy("narrow (id, big)", file)).contains("22003", "line 74, column big");
+    assertThat(copy("narrow (id, note)", file)).isEqualTo("COPY 5000\n");
+    assertThat(Psql.query(cluster, "SELECT count(*), sum(extra), count(note) FROM narrow"))
+        .isEqualTo("5000|25000|4286");
+
+    byte[] bytes = Files.readAllBytes(file);
+    assertThat(copy("from_arrow", Files.write(file, Arrays.copyOf(bytes, bytes.length - 1))))
+        .contains("22P04", "cut short");
+    bytes[bytes.length * 3 / 4] ^= 1;
+    assertThat(copy("from_arrow", Files.write(file, bytes))).contains("22P04", "damaged");
+    assertThat(Psql.query(cluster, "SELECT count(*) FROM from_arrow")).isEqualTo("0");
+    assertThat(cluster.client("psql", "-c", "COPY from_arrow TO STDOUT (FORMAT parquet)").output())
+        .contains("Iceberg");
+  }
+
+  @Test
+  void filesOfSparkLoad() throws IOException {
+    try (Tools.Reader spark = Tools.spark(cluster.environment())) {
+      String values =
+          Stream.of(
+                  "big:(1 - id % 2 * 2) * id * id * id * id * id",
+                  "amount:cast((id - 2000) / 100.0 AS decimal(12,2))",
+                  "wide:cast(-cast(id * id * id * id AS decimal(15,0)) * cast(id * id * id AS decimal(12,0)) AS decimal(38,4))",
+                  "ratio:id / 8",
+                  "flag:id % 3 = 0",
+                  "note:'žluť ' || id div 10",
+                  "day:date '1960-01-01' + int(id)",
+                  "at:timestamp_micros(unix_micros(timestamp '1960-01-01') + id * 86400000001)",
+                  "raw:unhex(lpad(hex(id), 8, '0'))",
+                  "key:lpad(hex(id), 32, '0')")
+              .map(column -> column.split(":", 2))
+              .map(column -> "if(id % 7 = 0, NULL, " + column[1] + ") AS `" + column[0] + "`")
+              .collect(Collectors.joining(", "));
+      for (String codec : List.of("snappy", "gzip", "zstd", "lz4", "lz4_raw")) {
+        for (String version : List.of("v1", "v2")) {
+          assertThat(
+                  spark.ask(
+                      "INSERT OVERWRITE DIRECTORY '%s' USING parquet OPTIONS (compression '%s', `parquet.writer.version` '%s') SELECT id, %s FROM range(1, 5001, 1, 1)"
+                          .formatted(directory.resolve(codec + version), codec, version, values)))
+              .isEmpty();
+        }
+      }
+    }
+    loadEach("from_spark", 10);
+  }
+}
