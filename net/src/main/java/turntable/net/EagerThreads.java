@@ -12,6 +12,9 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.AbstractOwnableSynchronizer;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.LockSupport;
@@ -31,6 +34,14 @@ public final class EagerThreads {
   private static final Duration LENT = Duration.ofNanos(150_000);
   private static final Executor POOL;
   private static final Constructor<?> BUILDER;
+  private static final Field SCHEDULER;
+
+  /**
+   * Real threads, so that the system shares the processors between long work and the rest. They
+   * take turns strictly in order.
+   */
+  private static final ThreadPoolExecutor LONG_WORK = longWorkPool();
+
   private static final FastThreadLocal<Host> HOSTS =
       new FastThreadLocal<>() {
         @Override
@@ -48,6 +59,8 @@ public final class EagerThreads {
           Class.forName("java.lang.ThreadBuilders$VirtualThreadBuilder")
               .getDeclaredConstructor(Executor.class);
       BUILDER.setAccessible(true);
+      SCHEDULER = pool.getDeclaringClass().getDeclaredField("scheduler");
+      SCHEDULER.setAccessible(true);
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException("Turntable needs JDK 25", e);
     }
@@ -75,6 +88,40 @@ public final class EagerThreads {
     if (Thread.currentThread().isVirtual()) {
       Thread.yield();
     }
+  }
+
+  /**
+   * Leaves the JDK's pool for good. A carrier there takes a thread that gave way straight back, so
+   * as many long jobs as carriers would starve everything else.
+   */
+  public static void leaveForLongWork() {
+    try {
+      if (Thread.currentThread().isVirtual()
+          && SCHEDULER.get(Thread.currentThread()) instanceof Scheduler scheduler
+          && Thread.currentThread().equals(scheduler.thread)) {
+        scheduler.leaving = true;
+        // Yielding on a carrier would pass the scheduler by, and so may a wait that ends at once.
+        while (!scheduler.left && !Thread.currentThread().isInterrupted()) {
+          LockSupport.parkNanos(LENT.toNanos());
+        }
+      }
+    } catch (IllegalAccessException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private static ThreadPoolExecutor longWorkPool() {
+    int threads = Math.max(2, Runtime.getRuntime().availableProcessors());
+    ThreadPoolExecutor pool =
+        new ThreadPoolExecutor(
+            threads,
+            threads,
+            1,
+            TimeUnit.MINUTES,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().daemon().name("long-work-", 0).factory());
+    pool.allowCoreThreadTimeOut(true);
+    return pool;
   }
 
   /**
@@ -127,6 +174,8 @@ public final class EagerThreads {
     private volatile @Nullable Runnable ownTurn;
 
     private volatile boolean lastTurnWasLong;
+    private volatile boolean leaving;
+    private volatile boolean left;
 
     @Override
     @SuppressWarnings("ReferenceEquality")
@@ -136,6 +185,9 @@ public final class EagerThreads {
       }
       if (turn != ownTurn) {
         POOL.execute(turn);
+      } else if (leaving) {
+        left = true;
+        LONG_WORK.execute(turn);
       } else if (lastTurnWasLong
           || !(Thread.currentThread() instanceof FastThreadLocalThread)
           || awaitsLock()

@@ -3,10 +3,15 @@ package turntable.net;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class EagerThreadsTest {
@@ -45,5 +50,32 @@ class EagerThreadsTest {
           .allSatisfy(reply -> assertThat(reply.join()).isEqualTo(99));
     }
     assertThat(visits[0]).isEqualTo(5_000);
+  }
+
+  @Test
+  void longWorkOnEveryCarrierStarvesNoOne() throws InterruptedException {
+    AtomicBoolean over = new AtomicBoolean();
+    int count = Runtime.getRuntime().availableProcessors();
+    CountDownLatch working = new CountDownLatch(count);
+    List<Thread> jobs =
+        Stream.generate(() ->
+                EagerThreads.unstarted(
+                    "long",
+                    () -> {
+                      EagerThreads.leaveForLongWork();
+                      working.countDown();
+                      while (!over.get()) {
+                        Thread.onSpinWait();
+                      }
+                    }))
+            .limit(count)
+            .toList();
+    jobs.forEach(Thread::start);
+    try {
+      assertThat(working.await(1, TimeUnit.MINUTES)).isTrue();
+      assertThat(Thread.startVirtualThread(() -> {}).join(Duration.ofMinutes(1))).isTrue();
+    } finally {
+      over.set(true);
+    }
   }
 }

@@ -2,6 +2,7 @@ package turntable.engine.run;
 
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import turntable.engineapi.EngineProtocol;
@@ -26,6 +27,8 @@ public final class Job {
   /** The first slice is mostly on a network thread, where it holds up every request. */
   private static final long FIRST_SLICE_NANOS = 200_000;
 
+  private static final long LONG_WORK_NANOS = 50_000_000;
+
   private enum Commit {
     UNDECIDED,
     SENT,
@@ -39,6 +42,7 @@ public final class Job {
   private final long arrived = System.nanoTime();
   private final AtomicReference<Commit> commit = new AtomicReference<>(Commit.UNDECIDED);
   private final AtomicReference<@Nullable DataRows> rest = new AtomicReference<>();
+  private final AtomicLong worked = new AtomicLong();
   private volatile boolean cancelled;
   private volatile boolean abandoned;
   private volatile boolean idle;
@@ -103,7 +107,11 @@ public final class Job {
       }
       throw new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request");
     }
-    if (System.nanoTime() - sliceStart > TIME_SLICE_NANOS) {
+    long slice = System.nanoTime() - sliceStart;
+    if (slice > TIME_SLICE_NANOS) {
+      if (!idle && worked.addAndGet(slice) > LONG_WORK_NANOS) {
+        EagerThreads.leaveForLongWork();
+      }
       EagerThreads.giveWay();
       sliceStart = System.nanoTime();
     }
