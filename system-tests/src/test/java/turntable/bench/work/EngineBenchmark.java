@@ -76,7 +76,7 @@ public final class EngineBenchmark {
     List<LedgerTable> tables = new Dataset("ledger", tableCount, 250L * tableCount, 1).tables();
     Workload workload =
         new Workload(
-            Workload.Mix.LEDGERLINE, tables.stream().map(Books::new).toList(), 1, new Share(1, 1));
+            Workload.Mix.LEDGERLINE, tables.stream().map(Books::new).toList(), 1, Share.WHOLE);
     try (StoredLedger ledger = new StoredLedger(tables, Long.parseLong(arguments[3]) << 20)) {
       EngineBenchmark benchmark = new EngineBenchmark(ledger, Engine.valueOf(arguments[0]));
       for (int round = Integer.parseInt(arguments[1]); round > 0; round--) {
