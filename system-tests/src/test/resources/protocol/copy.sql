@@ -38,6 +38,13 @@ COPY t (id, name) FROM STDIN;
 COPY t (id, name) FROM STDIN;
 20
 \.
+COPY t (id, name) FROM STDIN (FORMAT csv, HEADER);
+id,name
+20,"two
+more"
+21,fine
+20,again
+\.
 \set VERBOSITY sqlstate
 COPY t (id) FROM STDIN;
 20

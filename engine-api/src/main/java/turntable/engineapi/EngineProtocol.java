@@ -2,9 +2,11 @@ package turntable.engineapi;
 
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import turntable.catalog.api.TableLog;
 import turntable.net.Method;
 import turntable.net.Method.Nothing;
+import turntable.sql.SqlException;
 import turntable.sql.schema.Relation;
 
 /** The methods that engines serve, and the two that they call on proxies. */
@@ -75,7 +77,21 @@ public final class EngineProtocol {
   public record History(List<TableLog.Version> versions) {}
 
   /** Rows as Values encodes them. */
-  public record Supply(byte[] rows, boolean more) {}
+  public record Supply(byte[] rows, boolean more) {
+    private static final String CONTEXT = "supplied row ";
+
+    /** Notes which of all the supplied rows, counted from zero, an error is about. */
+    public static SqlException blame(SqlException error, long row) {
+      return error.with('W', CONTEXT + row);
+    }
+
+    public static OptionalLong blamed(SqlException error) {
+      String context = error.fields().getOrDefault('W', "");
+      return context.startsWith(CONTEXT)
+          ? OptionalLong.of(Long.parseLong(context.substring(CONTEXT.length())))
+          : OptionalLong.empty();
+    }
+  }
 
   private EngineProtocol() {}
 }

@@ -62,6 +62,10 @@ public final class Resources implements AutoCloseable {
     return spillDirectory;
   }
 
+  public long memoryBytes() {
+    return memoryBytes;
+  }
+
   public int threads() {
     return threads;
   }

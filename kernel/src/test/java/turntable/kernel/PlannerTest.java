@@ -157,8 +157,9 @@ class PlannerTest {
   void stateThatCannotSpillFailsOnlyItsQuery() {
     resources = new Resources(1 << 20, spill, 0);
     assertFails("SELECT array_agg(id) FROM huge", SqlState.OUT_OF_MEMORY);
-    assertFails("SELECT sum(id) OVER () FROM huge", SqlState.OUT_OF_MEMORY);
-    assertFails("SELECT id NOT IN (SELECT id * 1000 FROM huge) FROM tiny", SqlState.OUT_OF_MEMORY);
+    assertFails(
+        "WITH RECURSIVE r(n) AS (SELECT id FROM huge UNION SELECT n FROM r) SELECT count(*) FROM r",
+        SqlState.OUT_OF_MEMORY);
   }
 
   @Test

@@ -13,6 +13,9 @@ public interface ChangeWriter extends AutoCloseable {
   /** Ends the change. Throws UNIQUE_VIOLATION if two live rows share a key. */
   Change finish();
 
+  /** After UNIQUE_VIOLATION, the greater id of the two rows. */
+  long duplicateId();
+
   @Override
   void close();
 }

@@ -38,6 +38,7 @@ final class SortingWriter implements ChangeWriter {
   private final Deque<Run> finished = new ArrayDeque<>();
   private ChunkBuilder buffer;
   private long bufferBytes;
+  private long duplicateId;
   private RunWriter run;
   private Object @Nullable [] lastKey;
 
@@ -116,9 +117,16 @@ final class SortingWriter implements ChangeWriter {
 
   private boolean secondWins(Chunk first, int firstRow, Chunk second, int secondRow) {
     if (!first.isDelete(firstRow) && !second.isDelete(secondRow)) {
+      duplicateId =
+          Math.max(projection.row(first, firstRow).id(), projection.row(second, secondRow).id());
       throw duplicate(order.key(second, secondRow));
     }
     return first.isDelete(firstRow);
+  }
+
+  @Override
+  public long duplicateId() {
+    return duplicateId;
   }
 
   private RuntimeException duplicate(Object[] key) {

@@ -1,8 +1,5 @@
 package turntable.engine.run;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +11,7 @@ import turntable.sql.type.Environment;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeCodec;
 import turntable.sql.type.Types;
+import turntable.sql.type.WireBuffer;
 
 /**
  * Encodes a query's rows as the protocol's DataRow messages, so that a proxy only passes them on.
@@ -22,6 +20,7 @@ public final class DataRows implements AutoCloseable {
   /** Large enough to hide a round trip, and small enough not to delay other replies. */
   private static final int CHUNK_BYTES = 256 << 10;
 
+  private static final int FIRST_BYTES = 512;
   private static final int NULL_LENGTH = -1;
 
   private final BatchStream stream;
@@ -43,15 +42,15 @@ public final class DataRows implements AutoCloseable {
   }
 
   Reply.Rows next() {
-    ByteBuf out = Unpooled.buffer(256);
+    WireBuffer out = new WireBuffer(batch == null ? FIRST_BYTES : CHUNK_BYTES + FIRST_BYTES);
     int count = 0;
     while (true) {
       if (batch == null || row == batch.size()) {
         batch = stream.next();
         row = 0;
       }
-      if (batch == null || out.writerIndex() >= CHUNK_BYTES) {
-        return new Reply.Rows(ByteBufUtil.getBytes(out), count, batch != null);
+      if (batch == null || out.size() >= CHUNK_BYTES) {
+        return new Reply.Rows(out.toBytes(), count, batch != null);
       }
       writeRow(batch.columns(), out);
       row++;
@@ -59,22 +58,44 @@ public final class DataRows implements AutoCloseable {
     }
   }
 
-  private void writeRow(Vector[] columns, ByteBuf out) {
-    int start = out.writeByte('D').writerIndex();
-    out.writeInt(0).writeShort(codecs.length);
+  private void writeRow(Vector[] columns, WireBuffer out) {
+    int start = out.add('D').size();
+    out.addBigEndian(0, Integer.BYTES).addBigEndian(codecs.length, Short.BYTES);
     for (int i = 0; i < codecs.length; i++) {
-      Object value = columns[i].get(row);
-      if (value == null) {
-        out.writeInt(NULL_LENGTH);
-      } else {
-        byte[] bytes =
-            binary[i]
-                ? codecs[i].toBinary(value)
-                : codecs[i].toText(value, session).getBytes(StandardCharsets.UTF_8);
-        out.writeInt(bytes.length).writeBytes(bytes);
+      int valueStart = out.addBigEndian(NULL_LENGTH, Integer.BYTES).size();
+      if (writeValue(i, columns[i], out)) {
+        out.setBigEndian(valueStart - Integer.BYTES, out.size() - valueStart, Integer.BYTES);
       }
     }
-    out.setInt(start, out.writerIndex() - start);
+    out.setBigEndian(start, out.size() - start, Integer.BYTES);
+  }
+
+  /** False for a NULL. */
+  private boolean writeValue(int column, Vector vector, WireBuffer out) {
+    if (vector instanceof Vector.Longs longs) {
+      return !longs.isNull(row) && writeUnboxed(column, longs.values()[row], 0, out);
+    }
+    if (vector instanceof Vector.Decimals decimals) {
+      return !decimals.isNull(row)
+          && writeUnboxed(column, decimals.unscaled()[row], decimals.scale(), out);
+    }
+    Object value = vector.get(row);
+    if (value != null) {
+      out.add(
+          binary[column]
+              ? codecs[column].toBinary(value)
+              : codecs[column].toText(value, session).getBytes(StandardCharsets.UTF_8));
+    }
+    return value != null;
+  }
+
+  private boolean writeUnboxed(int column, long value, int scale, WireBuffer out) {
+    if (binary[column]) {
+      codecs[column].writeBinary(value, scale, out);
+    } else {
+      codecs[column].writeText(value, scale, session, out);
+    }
+    return true;
   }
 
   @Override

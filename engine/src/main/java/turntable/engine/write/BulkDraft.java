@@ -5,10 +5,14 @@ import static java.util.Objects.requireNonNull;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +22,8 @@ import turntable.kernel.vector.BatchStream;
 import turntable.kernel.vector.Batches;
 import turntable.kernel.vector.Vector;
 import turntable.kernel.vector.Vectors;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 import turntable.sql.plan.Program;
 import turntable.sql.type.SqlType;
 import turntable.table.Change;
@@ -52,6 +58,10 @@ final class BulkDraft implements AutoCloseable {
   private final LongSet uniqueHashes = new LongOpenHashSet();
 
   private final Set<RowKey> suspects = new HashSet<>();
+
+  /** For supplied rows: how many came before each run of consecutive ids. */
+  private final NavigableMap<Long, Long> rowsBefore = new TreeMap<>();
+
   private long rows;
 
   BulkDraft(WriteRun run) {
@@ -109,14 +119,19 @@ final class BulkDraft implements AutoCloseable {
       Constraints.check(
           run,
           new Batch(
-              Arrays.copyOfRange(batch.columns(), start, batch.columns().length), batch.size()));
+              Arrays.copyOfRange(batch.columns(), start, batch.columns().length), batch.size()),
+          rows);
       if (inserts()) {
         checkNewKeys(fields);
       } else {
         requireSameKeys(batch, fields);
       }
     }
-    writer.add(fields, deletes);
+    try {
+      writer.add(fields, deletes);
+    } catch (SqlException error) {
+      throw blameDuplicate(error);
+    }
     rows += batch.size();
   }
 
@@ -131,7 +146,23 @@ final class BulkDraft implements AutoCloseable {
 
   private Vector newIds(int count) {
     long first = run.services().ids().range(count);
+    if (run.request().supply() != null && (rowsBefore.isEmpty() || numberOf(first) != rows)) {
+      rowsBefore.put(first, rows);
+    }
     return new Vector.Longs(LongStream.range(first, first + count).toArray(), null, count);
+  }
+
+  private long numberOf(long id) {
+    var start = requireNonNull(rowsBefore.floorEntry(id));
+    return start.getValue() + id - start.getKey();
+  }
+
+  private SqlException blame(SqlException error, long id) {
+    return rowsBefore.isEmpty() ? error : run.blame(error, numberOf(id));
+  }
+
+  private SqlException blameDuplicate(SqlException error) {
+    return error.state() == SqlState.UNIQUE_VIOLATION ? blame(error, writer.duplicateId()) : error;
   }
 
   private void checkNewKeys(Batch fields) {
@@ -141,7 +172,7 @@ final class BulkDraft implements AutoCloseable {
         if (!targetEmpty
             && (!key.primary() || layout.hasPrimaryKey())
             && key.findIn(run.view().own()) != null) {
-          throw Constraints.duplicate(run, key);
+          throw run.blame(Constraints.duplicate(run, key), rows + i);
         }
         if (!key.primary()
             && !uniqueHashes.add(key.hash())
@@ -175,16 +206,22 @@ final class BulkDraft implements AutoCloseable {
   }
 
   Change finish() {
-    Change change = writer.finish();
+    Change change;
+    try {
+      change = writer.finish();
+    } catch (SqlException error) {
+      throw blameDuplicate(error);
+    }
     if (!suspects.isEmpty()) {
-      Set<RowKey> seen = new HashSet<>();
+      Map<RowKey, Long> seen = new HashMap<>();
       run.changes()
           .any(
               change,
               row -> {
                 for (RowKey key : layout.keys(row)) {
-                  if (suspects.contains(key) && !seen.add(key)) {
-                    throw Constraints.duplicate(run, key);
+                  Long twin = suspects.contains(key) ? seen.put(key, row.id()) : null;
+                  if (twin != null) {
+                    throw blame(Constraints.duplicate(run, key), Math.max(twin, row.id()));
                   }
                 }
                 return false;

@@ -29,21 +29,21 @@ final class Constraints {
     List<@Nullable Object[]> rows = new ArrayList<>();
     for (Proposal proposal : proposals) {
       if (proposal.makesNewRow()) {
-        checkNotNull(run, proposal.changed());
+        checkNotNull(run, proposal.changed(), rows.size());
         rows.add(proposal.changed());
       }
     }
-    checkConditions(run, rows);
+    checkConditions(run, rows, 0);
   }
 
-  /** The batch is laid out as the CHANGED slot. */
-  static void check(WriteRun run, Batch rows) {
+  /** The batch is laid out as the CHANGED slot, and follows {@code before} rows of the write. */
+  static void check(WriteRun run, Batch rows, long before) {
     List<Definition.TableColumn> columns = run.layout().definition().columns();
     for (int column = 0; column < columns.size(); column++) {
       Vector values = rows.columns()[column];
       for (int row = 0; columns.get(column).notNull() && row < rows.size(); row++) {
         if (values.isNull(row)) {
-          checkNotNull(run, Batches.row(rows, row));
+          checkNotNull(run, Batches.row(rows, row), before + row);
         }
       }
     }
@@ -53,11 +53,11 @@ final class Constraints {
                 run.execution()
                     .open(violations, Source.Role.CHANGED, new MemorySource(List.of(rows))))
             != null) {
-      checkConditions(run, Batches.rows(Batches.stream(List.of(rows))));
+      checkConditions(run, Batches.rows(Batches.stream(List.of(rows))), before);
     }
   }
 
-  private static void checkNotNull(WriteRun run, @Nullable Object[] row) {
+  private static void checkNotNull(WriteRun run, @Nullable Object[] row, long before) {
     List<Definition.TableColumn> columns = run.layout().definition().columns();
     for (int i = 0; i < columns.size(); i++) {
       if (row[i] == null && columns.get(i).notNull()) {
@@ -70,7 +70,8 @@ final class Constraints {
                     + "\" of relation \""
                     + run.table().name()
                     + "\" violates not-null constraint",
-                row)
+                row,
+                before)
             .with('c', name);
       }
     }
@@ -80,7 +81,7 @@ final class Constraints {
    * Halves the rows until the first one at fault is alone, since the query names only the
    * constraint.
    */
-  private static void checkConditions(WriteRun run, List<@Nullable Object[]> rows) {
+  private static void checkConditions(WriteRun run, List<@Nullable Object[]> rows, long before) {
     PlannedQuery violations = run.program().violations();
     String name =
         violations == null || rows.isEmpty()
@@ -90,8 +91,8 @@ final class Constraints {
       return;
     }
     if (rows.size() > 1) {
-      checkConditions(run, rows.subList(0, rows.size() / 2));
-      checkConditions(run, rows.subList(rows.size() / 2, rows.size()));
+      checkConditions(run, rows.subList(0, rows.size() / 2), before);
+      checkConditions(run, rows.subList(rows.size() / 2, rows.size()), before + rows.size() / 2);
     }
     throw failingRow(
             run,
@@ -101,7 +102,8 @@ final class Constraints {
                 + "\" violates check constraint \""
                 + name
                 + "\"",
-            rows.getFirst())
+            rows.getFirst(),
+            before)
         .with('n', name);
   }
 
@@ -113,12 +115,13 @@ final class Constraints {
   }
 
   private static SqlException failingRow(
-      WriteRun run, SqlState state, String message, @Nullable Object[] row) {
+      WriteRun run, SqlState state, String message, @Nullable Object[] row, long before) {
     String values =
         IntStream.range(0, run.layout().columns())
             .mapToObj(i -> text(run, i, row[i]))
             .collect(Collectors.joining(", "));
-    return violation(run, state, message, "Failing row contains (" + values + ").");
+    return run.blame(
+        violation(run, state, message, "Failing row contains (" + values + ")."), before);
   }
 
   static SqlException duplicate(WriteRun run, RowKey key) {

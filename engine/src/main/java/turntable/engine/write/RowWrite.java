@@ -52,7 +52,11 @@ final class RowWrite {
     for (Proposal proposal : proposals) {
       run.job().checkCancelled();
       if (proposal.inserts()) {
-        insert(proposal);
+        try {
+          insert(proposal);
+        } catch (SqlException error) {
+          throw run.blame(error, changed.size());
+        }
       } else if (done.add(proposal.id())) {
         modify(proposal);
       } else if (merges) {

@@ -57,6 +57,13 @@ record WriteRun(
         : request.target().head().route().epoch();
   }
 
+  /** If a client supplies the rows, as for COPY, says which of them broke a constraint. */
+  SqlException blame(SqlException error, long row) {
+    return request.supply() != null && error.state().code().startsWith("23")
+        ? EngineProtocol.Supply.blame(error, row)
+        : error;
+  }
+
   boolean locksOnly() {
     return program.command().locksOnly();
   }

@@ -1,8 +1,6 @@
 package turntable.kernel.aggregate;
 
 import org.jspecify.annotations.Nullable;
-import turntable.kernel.vector.Batch;
-import turntable.kernel.vector.Batches;
 import turntable.kernel.vector.Form;
 import turntable.kernel.vector.Vector;
 import turntable.kernel.vector.VectorBuilder;
@@ -22,7 +20,6 @@ final class Accumulators implements States {
   private final boolean collects;
 
   private @Nullable Object[] accumulators = {};
-  private long collectedBytes;
 
   Accumulators(AggregateFunction function, Environment environment) {
     this.function = function;
@@ -43,9 +40,6 @@ final class Accumulators implements States {
       }
       of(groups[row]).add(values, environment);
     }
-    if (collects) {
-      collectedBytes += Batches.bytes(new Batch(arguments, size));
-    }
   }
 
   private Accumulator of(int group) {
@@ -59,9 +53,18 @@ final class Accumulators implements States {
 
   @Override
   public Vector finish(int groupCount) {
-    accumulators = States.sized(accumulators, groupCount);
-    VectorBuilder results = new VectorBuilder(function.result(), groupCount);
-    for (int group = 0; group < groupCount; group++) {
+    return take(0, groupCount);
+  }
+
+  boolean collects() {
+    return collects;
+  }
+
+  /** Finishes some groups and forgets their values. */
+  Vector take(int start, int end) {
+    accumulators = States.sized(accumulators, end);
+    VectorBuilder results = new VectorBuilder(function.result(), end - start);
+    for (int group = start; group < end; group++) {
       results.append(of(group).result(environment));
       accumulators[group] = null;
     }
@@ -70,6 +73,6 @@ final class Accumulators implements States {
 
   @Override
   public long bytes() {
-    return (long) BYTES_PER_GROUP * accumulators.length + collectedBytes;
+    return (long) BYTES_PER_GROUP * accumulators.length;
   }
 }

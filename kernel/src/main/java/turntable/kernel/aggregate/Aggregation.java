@@ -58,7 +58,11 @@ public record Aggregation(
 
   States newStates(Run run) {
     States states = States.of(function, run.environment());
-    return distinct || !sortKeys.isEmpty() ? new ArrangedStates(states, this, run) : states;
+    return distinct
+            || !sortKeys.isEmpty()
+            || (states instanceof Accumulators each && each.collects())
+        ? new ArrangedStates(states, this, run)
+        : states;
   }
 
   void add(States states, Rows all, int[] allGroups, int groupCount, Run run) {

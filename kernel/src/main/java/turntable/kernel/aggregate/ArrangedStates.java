@@ -9,24 +9,31 @@ import turntable.kernel.runtime.RowStream;
 import turntable.kernel.runtime.Rows;
 import turntable.kernel.runtime.Run;
 import turntable.kernel.sort.Sorter;
+import turntable.kernel.vector.Batches;
 import turntable.kernel.vector.Vector;
 
 /**
  * Gives other states their rows in order, or without repeats. Rows wait in a sorter, except that an
- * aggregate which cares for no order drops repeats by hash while memory lasts.
+ * aggregate which cares for no order drops repeats by hash while memory lasts. An aggregate that
+ * collects its values holds them for one group at a time.
  */
 final class ArrangedStates implements States {
+  private static final String ONE_GROUP = "the values that an aggregate collects for one group";
+
   private final States target;
   private final Aggregation call;
   private final Sorter sorter;
   private final Reservation memory;
   private final @Nullable KeyTable seen;
   private boolean full;
+  private long collectedBytes;
+  private final long memoryBytes;
 
   ArrangedStates(States target, Aggregation call, Run run) {
     this.target = target;
     this.call = call;
     this.memory = new Reservation(run);
+    memoryBytes = run.resources().memoryBytes();
     sorter = new Sorter(run, call.arrangement(), Sorter.ALL);
     seen =
         call.distinct() && target instanceof Mergeable
@@ -43,12 +50,25 @@ final class ArrangedStates implements States {
         new Rows(new Vector[] {new Vector.Longs(numbers, null, size)}, size)
             .beside(new Rows(arguments, size));
     if (seen == null) {
+      refuseIfHopeless(rows, groupCount);
       sorter.add(rows);
     } else if (full) {
       sorter.add(Selection.whereFound(seen.ids(rows, false), false).of(rows));
     } else {
       pass(seen.addNew(rows), groupCount);
       full = !memory.tryHold(seen.bytes());
+    }
+  }
+
+  /**
+   * Once even the average group is too large, filling the disk first would only delay the error.
+   */
+  private void refuseIfHopeless(Rows rows, int groupCount) {
+    if (!call.distinct() && target instanceof Accumulators each && each.collects()) {
+      collectedBytes += Batches.bytes(rows.toBatch());
+      if (collectedBytes / groupCount > memoryBytes) {
+        throw Reservation.exhausted(ONE_GROUP);
+      }
     }
   }
 
@@ -65,15 +85,54 @@ final class ArrangedStates implements States {
 
   @Override
   public Vector finish(int groupCount) {
+    sorted().forEach(rows -> pass(rows, groupCount));
+    return target.finish(groupCount);
+  }
+
+  @Override
+  public RowStream results(int groupCount) {
+    return target instanceof Accumulators each && each.collects()
+        ? RowStream.chain(new GroupByGroup(each, groupCount)::next)
+        : States.super.results(groupCount);
+  }
+
+  private RowStream sorted() {
     memory.release();
     RowStream sorted = sorter.finish();
-    (call.distinct() ? sorted.map(call.arrangement().firstOfEachRun()) : sorted)
-        .forEach(rows -> {
-          pass(rows, groupCount);
-          memory.hold(target.bytes(), "the values of an aggregate");
-        });
-    memory.release();
-    return target.finish(groupCount);
+    return call.distinct() ? sorted.map(call.arrangement().firstOfEachRun()) : sorted;
+  }
+
+  private final class GroupByGroup {
+    private final Accumulators accumulators;
+    private final int groupCount;
+    private final RowStream input = sorted();
+    private int finished;
+    private long openBytes;
+
+    GroupByGroup(Accumulators accumulators, int groupCount) {
+      this.accumulators = accumulators;
+      this.groupCount = groupCount;
+    }
+
+    /** The groups that the next rows complete, which may be none. */
+    @Nullable RowStream next() {
+      if (finished == groupCount) {
+        return null;
+      }
+      Rows rows = input.next();
+      int open = groupCount;
+      if (rows == null) {
+        memory.release();
+      } else {
+        pass(rows, groupCount);
+        open = (int) ((Vector.Longs) rows.column(0)).values()[rows.size() - 1];
+        openBytes = open == finished ? openBytes + Batches.bytes(rows.toBatch()) : 0;
+        memory.hold(openBytes, ONE_GROUP);
+      }
+      Vector results = accumulators.take(finished, open);
+      finished = open;
+      return RowStream.of(new Rows(new Vector[] {results}, results.size()));
+    }
   }
 
   @Override

@@ -114,12 +114,14 @@ final class Groups {
     if (count == 0) {
       return RowStream.EMPTY;
     }
-    Vector[] results = new Vector[states.length];
-    Arrays.setAll(results, i -> states[i].finish(count));
-    Rows rows = new Rows(results, count);
-    RowStream own =
-        RowStream.of(keys.isEmpty() ? rows : Rows.of(Batches.concat(keys)).beside(rows))
-            .then(memory::release);
+    List<RowStream> columns = new ArrayList<>();
+    columns.add(
+        RowStream.of(
+            keys.isEmpty() ? new Rows(new Vector[0], count) : Rows.of(Batches.concat(keys))));
+    for (States each : states) {
+      columns.add(each.results(count));
+    }
+    RowStream own = new SideBySide(columns).then(memory::release);
     return overflow == null
         ? own
         : withLaterPasses(own, partitions(overflow), spec, run, level + 1);
@@ -160,11 +162,6 @@ final class Groups {
     }
     if (bytesWhenFull < 0 && !memory.tryHold(bytes)) {
       bytesWhenFull = bytes;
-    }
-    // Groups that are already in the table cannot leave it, so their growth beyond this is not
-    // optional.
-    if (bytesWhenFull >= 0 && bytes > 2 * bytesWhenFull && !canMerge()) {
-      memory.hold(bytes, "the values of an aggregate");
     }
   }
 }

@@ -2,6 +2,8 @@ package turntable.kernel.aggregate;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import turntable.kernel.runtime.RowStream;
+import turntable.kernel.runtime.Rows;
 import turntable.kernel.vector.Form;
 import turntable.kernel.vector.Vector;
 import turntable.sql.function.AggregateFunction;
@@ -14,6 +16,11 @@ interface States {
 
   /** The results of all groups. No rows may be added afterwards. */
   Vector finish(int groupCount);
+
+  /** As finish, as a stream of one column. */
+  default RowStream results(int groupCount) {
+    return RowStream.of(new Rows(new Vector[] {finish(groupCount)}, groupCount));
+  }
 
   long bytes();
 

@@ -1,17 +1,16 @@
 package turntable.kernel.eval;
 
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.hash.KeyTable;
 import turntable.kernel.runtime.Reservation;
+import turntable.kernel.runtime.RowStream;
 import turntable.kernel.runtime.Rows;
 import turntable.kernel.runtime.Run;
+import turntable.kernel.spill.Spool;
 import turntable.kernel.vector.Batch;
-import turntable.kernel.vector.Batches;
 import turntable.kernel.vector.Vector;
 import turntable.kernel.vector.Vectors;
-import turntable.sql.type.Environment;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Types;
 
@@ -20,16 +19,22 @@ final class Members {
   private final List<SqlType> types;
   private final KeyTable complete;
   private final Reservation memory;
-  private final List<Batch> all = new ArrayList<>();
-  private final List<Batch> withNulls = new ArrayList<>();
-  private final Environment environment;
-  private long keptBytes;
+  private final Spool all;
+  private final Spool withNulls;
+  private final Run run;
+  private boolean hasRows;
+  private boolean hasNulls;
+
+  /** The rows without a NULL that came once the table had filled memory. */
+  private @Nullable SpilledKeys overflow;
 
   Members(List<SqlType> types, Run run) {
     this.types = types;
     this.complete = new KeyTable(types, false);
     this.memory = new Reservation(run);
-    this.environment = run.environment();
+    this.run = run;
+    all = new Spool(run);
+    withNulls = new Spool(run);
   }
 
   static Members of(SqlType type, List<? extends @Nullable Object> values, Run run) {
@@ -41,46 +46,61 @@ final class Members {
   }
 
   void add(Rows rows) {
-    Selection incomplete = Selection.whereFound(complete.ids(rows, true), false);
+    boolean[] nulls = anyNull(rows);
+    Rows incomplete = Selection.where(nulls, true, rows.size()).of(rows);
+    hasRows = true;
+    hasNulls |= incomplete.size() > 0;
     // With one column, all that counts besides the table is whether there is a row, and a NULL.
-    if (types.size() > 1 || all.isEmpty()) {
-      keep(all, rows);
+    if (types.size() > 1) {
+      all.add(rows);
+      if (incomplete.size() > 0) {
+        withNulls.add(incomplete);
+      }
     }
-    if (incomplete.count() > 0 && (types.size() > 1 || withNulls.isEmpty())) {
-      keep(withNulls, incomplete.of(rows));
+    if (overflow != null) {
+      overflow.add(Selection.where(nulls, false, rows.size()).of(rows));
+      return;
     }
-    memory.hold(complete.bytes() + keptBytes, "the rows on the right of IN");
+    int[] _ = complete.ids(rows, true);
+    if (!memory.tryHold(complete.bytes())) {
+      overflow = new SpilledKeys(types, run);
+    }
   }
 
-  private void keep(List<Batch> batches, Rows rows) {
-    batches.add(rows.toBatch());
-    keptBytes += Batches.bytes(batches.getLast());
+  private boolean[] anyNull(Rows rows) {
+    boolean[] nulls = null;
+    for (int column = 0; column < types.size(); column++) {
+      nulls = Flags.either(nulls, Vectors.nulls(rows.column(column)), rows.size());
+    }
+    return nulls == null ? new boolean[rows.size()] : nulls;
   }
 
   Vector contain(Rows values) {
     int[] ids = complete.ids(values, false);
+    boolean[] hasNull = anyNull(values);
     boolean[] found = new boolean[ids.length];
+    boolean[] unknown = null;
     for (int row = 0; row < ids.length; row++) {
-      found[row] = ids[row] >= 0;
-    }
-    boolean[] hasNull = null;
-    for (int column = 0; column < types.size(); column++) {
-      hasNull = Flags.either(hasNull, Vectors.nulls(values.column(column)), ids.length);
-    }
-    if (hasNull == null && withNulls.isEmpty()) {
-      return new Vector.Booleans(found, null, ids.length);
-    }
-    boolean[] unknown = new boolean[ids.length];
-    for (int row = 0; row < ids.length; row++) {
-      unknown[row] =
-          !found[row] && mightEqual(values, row, hasNull != null && hasNull[row] ? all : withNulls);
+      found[row] =
+          ids[row] >= 0 || (overflow != null && !hasNull[row] && overflow.contains(values, row));
+      if (!found[row]
+          && (hasNull[row] || hasNulls)
+          && mightEqual(values, row, hasNull[row] ? all : withNulls)) {
+        unknown = unknown == null ? new boolean[ids.length] : unknown;
+        unknown[row] = true;
+      }
     }
     return new Vector.Booleans(found, unknown, ids.length);
   }
 
-  private boolean mightEqual(Rows values, int row, List<Batch> candidates) {
-    for (Batch batch : candidates) {
-      environment.checkCancelled();
+  private boolean mightEqual(Rows values, int row, Spool candidates) {
+    if (types.size() == 1) {
+      return hasRows;
+    }
+    RowStream stream = candidates.read();
+    for (Rows rows = stream.next(); rows != null; rows = stream.next()) {
+      run.environment().checkCancelled();
+      Batch batch = rows.toBatch();
       for (int candidate = 0; candidate < batch.size(); candidate++) {
         if (!differs(values, row, batch, candidate)) {
           return true;

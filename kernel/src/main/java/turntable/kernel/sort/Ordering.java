@@ -26,6 +26,19 @@ public record Ordering(List<Key> keys) {
       return new Key(column, false, false, Types.codec(type));
     }
 
+    /** Compares any two values, NULL or not. */
+    public int compare(@Nullable Object left, @Nullable Object right) {
+      return left == null || right == null
+          ? placeNulls(left == null, right == null)
+          : descending ? codec.compare(right, left) : codec.compare(left, right);
+    }
+
+    private int placeNulls(boolean leftNull, boolean rightNull) {
+      return nullsFirst
+          ? Boolean.compare(rightNull, leftNull)
+          : Boolean.compare(leftNull, rightNull);
+    }
+
     /** Compares any two rows, NULL or not. */
     public RowOrder between(Vector left, Vector right) {
       RowOrder values = RowOrder.of(left, right, codec);
@@ -33,9 +46,7 @@ public record Ordering(List<Key> keys) {
         boolean leftNull = left.isNull(i);
         boolean rightNull = right.isNull(j);
         if (leftNull || rightNull) {
-          return nullsFirst
-              ? Boolean.compare(rightNull, leftNull)
-              : Boolean.compare(leftNull, rightNull);
+          return placeNulls(leftNull, rightNull);
         }
         return descending ? -Integer.signum(values.compare(i, j)) : values.compare(i, j);
       };

@@ -63,11 +63,16 @@ public final class Partitions {
   }
 
   private int partitionOf(Rows rows, int row) {
+    return Math.floorMod(hash(rows, row, codecs, level), COUNT);
+  }
+
+  /** The hash of a row's first columns, which differs for each level. */
+  public static long hash(Rows rows, int row, List<TypeCodec> codecs, int level) {
     long hash = level + 1L;
     for (int key = 0; key < codecs.size(); key++) {
       Object value = rows.column(key).get(row);
       hash = HashCommon.murmurHash3(31 * hash + (value == null ? 0 : codecs.get(key).hash(value)));
     }
-    return Math.floorMod(hash, COUNT);
+    return hash;
   }
 }

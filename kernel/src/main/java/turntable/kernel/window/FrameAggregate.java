@@ -1,9 +1,12 @@
 package turntable.kernel.window;
 
 import java.math.BigDecimal;
+import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import turntable.kernel.vector.Batch;
+import turntable.kernel.spill.Shelf;
+import turntable.kernel.vector.Form;
 import turntable.sql.function.AggregateFunction;
 import turntable.sql.function.AggregateFunction.Accumulator;
 import turntable.sql.function.AggregateFunction.Intrinsic;
@@ -19,8 +22,9 @@ import turntable.sql.type.Types;
  */
 final class FrameAggregate {
   private final AggregateFunction function;
-  private final Batch arguments;
-  private final boolean @Nullable [] included;
+  private final Chunk chunk;
+  private final List<Shelf> arguments;
+  private final @Nullable Shelf included;
   private final Frames frames;
   private final Environment environment;
   private final @Nullable SegmentTree tree;
@@ -34,17 +38,18 @@ final class FrameAggregate {
 
   FrameAggregate(
       AggregateFunction function,
-      Batch arguments,
-      boolean @Nullable [] included,
+      Chunk chunk,
+      List<Shelf> arguments,
+      @Nullable Shelf included,
       Frames frames,
-      Environment environment,
       @Nullable Accumulator earlierRows) {
     this.function = function;
     this.arguments = arguments;
     this.included = included;
     this.frames = frames;
-    this.environment = environment;
-    values = new Object[arguments.columns().length];
+    this.chunk = chunk;
+    environment = chunk.run().environment();
+    values = new Object[arguments.size()];
     accumulator = earlierRows == null ? function.accumulator().get() : earlierRows;
     start = earlierRows == null ? -1 : 0;
     tree = moves() ? tree() : null;
@@ -77,11 +82,15 @@ final class FrameAggregate {
     return result;
   }
 
+  private boolean isIncluded(int row) {
+    return included == null || Objects.equals(included.get(row), true);
+  }
+
   private void add(int from, int to) {
     for (int row = from; row < to; row++) {
-      if (included == null || included[row]) {
+      if (isIncluded(row)) {
         for (int i = 0; i < values.length; i++) {
-          values[i] = arguments.columns()[i].get(row);
+          values[i] = arguments.get(i).get(row);
         }
         accumulator.add(values, environment);
       }
@@ -91,10 +100,10 @@ final class FrameAggregate {
   /** Whether some frame drops rows that the one before it had, yet overlaps it. */
   private boolean moves() {
     return frames.exclusion() != WindowCall.Exclusion.NO_OTHERS
-        || IntStream.range(1, arguments.size())
+        || IntStream.range(1, chunk.size())
             .anyMatch(row ->
-                frames.starts()[row] > frames.starts()[row - 1]
-                    && frames.starts()[row] < frames.ends()[row - 1]);
+                frames.starts().intAt(row) > frames.starts().intAt(row - 1)
+                    && frames.starts().intAt(row) < frames.ends().intAt(row - 1));
   }
 
   private @Nullable SegmentTree tree() {
@@ -103,19 +112,21 @@ final class FrameAggregate {
       return null;
     }
     boolean sums = intrinsic == Intrinsic.SUM || intrinsic == Intrinsic.AVG;
-    @Nullable Object[] leaves = new Object[arguments.size()];
-    for (int row = 0; row < leaves.length; row++) {
+    Shelf leaves = chunk.newShelf(Form.BOXED, Chunk.MOVING_PAGES);
+    for (int row = 0; row < chunk.size(); row++) {
       Object value =
-          included != null && !included[row]
+          !isIncluded(row)
               ? null
-              : values.length == 0 ? (Object) true : arguments.columns()[0].get(row);
-      leaves[row] = sums && value instanceof Long integer ? BigDecimal.valueOf(integer) : value;
-      if (sums && value != null && !(leaves[row] instanceof BigDecimal)) {
+              : values.length == 0 ? (Object) true : arguments.getFirst().get(row);
+      Object leaf = sums && value instanceof Long integer ? BigDecimal.valueOf(integer) : value;
+      if (sums && leaf != null && !(leaf instanceof BigDecimal)) {
         return null;
       }
+      leaves.add(leaf);
     }
     TypeCodec codec = Types.codec(function.result());
     return new SegmentTree(
+        chunk,
         leaves,
         switch (intrinsic) {
           case SUM, AVG -> (a, b) -> ((BigDecimal) a).add((BigDecimal) b);

@@ -2,13 +2,14 @@ package turntable.kernel.window;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
+import turntable.kernel.eval.ColumnValue;
 import turntable.kernel.eval.Compiler;
 import turntable.kernel.eval.Evaluator;
 import turntable.kernel.sort.Ordering;
-import turntable.kernel.vector.RowOrder;
+import turntable.kernel.spill.Shelf;
+import turntable.kernel.vector.Form;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.plan.Expr;
@@ -35,16 +36,18 @@ record FrameEdge(
   }
 
   /** For each row, its frame's first row, or the row after its last. */
-  int[] positions(Chunk chunk) {
-    int[] positions = new int[chunk.size()];
-    Arrays.setAll(
-        positions,
+  Shelf positions(Chunk chunk) {
+    IntUnaryOperator position =
         switch (edge) {
           case UNBOUNDED_PRECEDING -> chunk.partitions()::start;
           case UNBOUNDED_FOLLOWING -> chunk.partitions()::end;
           case CURRENT_ROW -> unit == Unit.ROWS ? byRows(chunk, 0) : byGroups(chunk, 0);
           case PRECEDING, FOLLOWING -> byOffset(chunk);
-        });
+        };
+    Shelf positions = chunk.newShelf(Form.LONGS, Chunk.MOVING_PAGES);
+    for (int row = 0; row < chunk.size(); row++) {
+      positions.addInt(position.applyAsInt(row));
+    }
     return positions;
   }
 
@@ -66,26 +69,28 @@ record FrameEdge(
   }
 
   private IntUnaryOperator byGroups(Chunk chunk, long steps) {
-    int[] numbers = chunk.peers().numbers();
+    Spans peers = chunk.peers();
     return row ->
-        chunk.peers()
-            .starts()[
-            Math.clamp(
-                numbers[row] + steps + (isEnd ? 1 : 0),
-                numbers[chunk.partitions().start(row)],
-                numbers[chunk.partitions().end(row) - 1] + 1)];
+        peers
+            .starts()
+            .intAt(
+                Math.clamp(
+                    peers.number(row) + steps + (isEnd ? 1 : 0),
+                    peers.number(chunk.partitions().start(row)),
+                    peers.number(chunk.partitions().end(row) - 1) + 1));
   }
 
   private IntUnaryOperator byValue(Chunk chunk) {
     Ordering.Key key = chunk.order().keys().getFirst();
-    RowOrder order =
-        key.between(chunk.rows().column(key.column()), chunk.evaluate(requireNonNull(limit)));
+    Shelf keys = chunk.evaluate(new ColumnValue(key.column()), Chunk.SEARCHED_PAGES);
+    Shelf limits = chunk.evaluate(requireNonNull(limit), Chunk.MOVING_PAGES);
     return row -> {
+      Object wanted = limits.get(row);
       int low = chunk.partitions().start(row);
       int high = chunk.partitions().end(row);
       while (low < high) {
         int middle = (low + high) >>> 1;
-        if (order.compare(middle, row) < (isEnd ? 1 : 0)) {
+        if (key.compare(keys.get(middle), wanted) < (isEnd ? 1 : 0)) {
           low = middle + 1;
         } else {
           high = middle;

@@ -1,16 +1,17 @@
 package turntable.kernel.window;
 
+import turntable.kernel.spill.Shelf;
 import turntable.sql.plan.WindowCall.Exclusion;
 
 /** Every row's frame. */
-record Frames(int[] starts, int[] ends, Exclusion exclusion, Spans peers) {
+record Frames(Shelf starts, Shelf ends, Exclusion exclusion, Spans peers) {
   /**
    * The frame as ascending ranges of rows: a start and an end for each. A range may be empty, with
    * its end before its start.
    */
   int[] ranges(int row) {
-    int start = starts[row];
-    int end = ends[row];
+    int start = starts.intAt(row);
+    int end = ends.intAt(row);
     return switch (exclusion) {
       case NO_OTHERS -> new int[] {start, end};
       case CURRENT_ROW -> new int[] {start, Math.min(end, row), Math.max(start, row + 1), end};

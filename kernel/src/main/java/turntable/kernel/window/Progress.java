@@ -15,9 +15,7 @@ record Progress(long rows, long peerGroups, AggregateFunction.@Nullable Accumula
 
   long peerGroupsBefore(int row, Chunk chunk) {
     int start = chunk.partitions().start(row);
-    return (start == 0 ? peerGroups : 0)
-        + chunk.peers().numbers()[row]
-        - chunk.peers().numbers()[start];
+    return (start == 0 ? peerGroups : 0) + chunk.peers().number(row) - chunk.peers().number(start);
   }
 
   /** The progress through the chunk's last partition. */

@@ -1,7 +1,11 @@
 package turntable.kernel.window;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
+import turntable.kernel.spill.Shelf;
+import turntable.kernel.vector.Form;
 
 /**
  * Combines the values in any range of rows in logarithmic time, left to right, skipping NULLs.
@@ -9,31 +13,34 @@ import org.jspecify.annotations.Nullable;
  */
 final class SegmentTree {
   private final BinaryOperator<Object> operation;
-  private final int size;
 
-  /** Node i combines nodes 2i and 2i + 1, and the leaves start at {@code size}. */
-  private final @Nullable Object[] nodes;
+  /** The leaves, and then levels in which node i combines nodes 2i and 2i + 1 of the one below. */
+  private final List<Shelf> levels = new ArrayList<>();
 
-  private final int[] valuesBefore;
+  private final Shelf valuesBefore;
 
-  SegmentTree(@Nullable Object[] leaves, BinaryOperator<Object> operation) {
+  SegmentTree(Chunk chunk, Shelf leaves, BinaryOperator<Object> operation) {
     this.operation = operation;
-    size = leaves.length;
-    nodes = new Object[2 * size];
-    System.arraycopy(leaves, 0, nodes, size, size);
-    for (int node = size - 1; node > 0; node--) {
-      nodes[node] = combine(nodes[2 * node], nodes[2 * node + 1]);
+    levels.add(leaves);
+    while (levels.getLast().size() > 1) {
+      Shelf below = levels.getLast();
+      levels.add(chunk.newShelf(Form.BOXED, Chunk.MOVING_PAGES));
+      for (int node = 1; node < below.size(); node += 2) {
+        levels.getLast().add(combine(below.get(node - 1), below.get(node)));
+      }
     }
-    valuesBefore = new int[size + 1];
-    for (int row = 0; row < size; row++) {
-      valuesBefore[row + 1] = valuesBefore[row] + (leaves[row] == null ? 0 : 1);
+    valuesBefore = chunk.newShelf(Form.LONGS, Chunk.MOVING_PAGES);
+    valuesBefore.addInt(0);
+    for (int row = 0, count = 0; row < leaves.size(); row++) {
+      count += leaves.get(row) == null ? 0 : 1;
+      valuesBefore.addInt(count);
     }
   }
 
   long count(int[] ranges) {
     long count = 0;
     for (int i = 0; i < ranges.length; i += 2) {
-      count += Math.max(0, valuesBefore[ranges[i + 1]] - valuesBefore[ranges[i]]);
+      count += Math.max(0, valuesBefore.intAt(ranges[i + 1]) - valuesBefore.intAt(ranges[i]));
     }
     return count;
   }
@@ -42,14 +49,14 @@ final class SegmentTree {
     Object result = null;
     for (int i = 0; i < ranges.length; i += 2) {
       Object right = null;
-      for (int low = ranges[i] + size, high = ranges[i + 1] + size;
+      for (int level = 0, low = ranges[i], high = ranges[i + 1];
           low < high;
-          low /= 2, high /= 2) {
+          level++, low /= 2, high /= 2) {
         if (low % 2 == 1) {
-          result = combine(result, nodes[low++]);
+          result = combine(result, levels.get(level).get(low++));
         }
         if (high % 2 == 1) {
-          right = combine(nodes[--high], right);
+          right = combine(levels.get(level).get(--high), right);
         }
       }
       result = combine(result, right);

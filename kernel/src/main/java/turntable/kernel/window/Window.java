@@ -3,18 +3,17 @@ package turntable.kernel.window;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.runtime.KeyHint;
 import turntable.kernel.runtime.Operator;
-import turntable.kernel.runtime.Reservation;
 import turntable.kernel.runtime.RowStream;
 import turntable.kernel.runtime.Rows;
 import turntable.kernel.runtime.Run;
 import turntable.kernel.sort.Ordering;
-import turntable.kernel.vector.Batch;
-import turntable.kernel.vector.Batches;
+import turntable.kernel.spill.Shelf;
 import turntable.kernel.vector.RowOrder;
 import turntable.kernel.vector.Vector;
 
@@ -25,8 +24,6 @@ import turntable.kernel.vector.Vector;
 public record Window(
     Operator input, Ordering partition, Ordering order, List<WindowFunction> functions)
     implements Operator {
-  /** For each row: the indexes of its partition, peers and frame, and a boxed value or two. */
-  private static final int WORKING_BYTES = 128;
 
   @Override
   public List<RowStream> open(Run run, List<KeyHint> hints, int maxStreams) {
@@ -37,8 +34,7 @@ public record Window(
   private final class Chunks {
     private final Run run;
     private final RowStream sorted;
-    private final Reservation memory;
-    private final List<Batch> pending = new ArrayList<>();
+
     private final Reach reach =
         functions.stream()
             .map(WindowFunction::reach)
@@ -48,13 +44,16 @@ public record Window(
             ? new Ordering(Stream.concat(partition.keys().stream(), order.keys().stream()).toList())
             : partition;
     private final Progress[] progress = new Progress[functions.size()];
-    private @Nullable Rows previous;
-    private long pendingBytes;
+    private Chunk pending;
+
+    // The last row that was added, and whether the pending chunk continues a partition.
+    private @Nullable Rows last;
+    private boolean continues;
 
     Chunks(Run run) {
       this.run = run;
       this.sorted = input.open(run);
-      this.memory = new Reservation(run);
+      pending = new Chunk(run, partition, order);
     }
 
     @Nullable RowStream next() {
@@ -63,13 +62,13 @@ public record Window(
         if (start > 0) {
           keep(rows.slice(0, start));
         }
-        RowStream finished = start >= 0 && !pending.isEmpty() ? compute() : null;
+        RowStream finished = start >= 0 && pending.size() > 0 ? compute() : null;
         keep(start > 0 ? rows.slice(start, rows.size() - start) : rows);
         if (finished != null) {
           return finished;
         }
       }
-      return pending.isEmpty() ? null : compute().then(memory::release);
+      return pending.size() == 0 ? null : compute();
     }
 
     /** The last of these rows before which a chunk may end, or -1. */
@@ -82,33 +81,43 @@ public record Window(
       while (start > 0 && within.compare(start - 1, start) == 0) {
         start--;
       }
-      if (start > 0 || pending.isEmpty()) {
+      if (start > 0 || last == null) {
         return start;
       }
-      return together.between(Rows.of(pending.getLast()), rows).compare(0, 0) == 0 ? -1 : 0;
+      return together.between(last, rows).compare(0, 0) == 0 ? -1 : 0;
     }
 
     private void keep(Rows rows) {
+      if (pending.size() == 0) {
+        continues = last != null && partition.between(last, rows).compare(0, 0) == 0;
+      }
       pending.add(rows.toBatch());
-      pendingBytes += 2 * Batches.bytes(pending.getLast()) + (long) WORKING_BYTES * rows.size();
-      memory.hold(pendingBytes, "one window partition");
+      last = rows.slice(rows.size() - 1, 1);
     }
 
     private RowStream compute() {
-      Rows rows = Rows.of(Batches.concat(pending));
-      pending.clear();
-      pendingBytes = 0;
-      Chunk chunk = new Chunk(rows, run, Spans.of(rows, partition, null), order);
-      boolean continues = previous != null && partition.between(previous, rows).compare(0, 0) == 0;
-      previous = Rows.of(Batches.slice(rows.toBatch(), rows.size() - 1, 1));
-      Vector[] results = new Vector[progress.length];
-      for (int i = 0; i < results.length; i++) {
+      Chunk chunk = pending;
+      pending = new Chunk(run, partition, order);
+      List<Shelf> results = new ArrayList<>();
+      for (int i = 0; i < progress.length; i++) {
         WindowFunction.Computed computed =
             functions.get(i).compute(chunk, continues ? progress[i] : Progress.NONE);
-        results[i] = computed.values();
+        results.add(computed.values());
         progress[i] = computed.progress();
       }
-      return RowStream.of(rows.beside(new Rows(results, rows.size())));
+      AtomicInteger sent = new AtomicInteger();
+      return chunk
+          .rows()
+          .map(rows -> {
+            int start = sent.getAndAdd(rows.size());
+            return rows.beside(
+                new Rows(
+                    results.stream()
+                        .map(values -> values.slice(start, rows.size()))
+                        .toArray(Vector[]::new),
+                    rows.size()));
+          })
+          .then(chunk::release);
     }
   }
 }

@@ -8,10 +8,8 @@ import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.eval.Compiler;
 import turntable.kernel.eval.Evaluator;
-import turntable.kernel.eval.Selection;
-import turntable.kernel.vector.Batch;
-import turntable.kernel.vector.Vector;
-import turntable.kernel.vector.VectorBuilder;
+import turntable.kernel.spill.Shelf;
+import turntable.kernel.vector.Form;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.function.AggregateFunction;
@@ -51,14 +49,17 @@ public final class WindowFunction {
    * A chunk's results, and the progress to go on from if the next chunk continues its last
    * partition.
    */
-  record Computed(Vector values, Progress progress) {}
+  record Computed(Shelf values, Progress progress) {}
 
   Reach reach() {
     return Reach.of(call);
   }
 
   Computed compute(Chunk chunk, Progress before) {
-    Vector[] values = Evaluator.evaluateAll(arguments, chunk.rows(), chunk.run());
+    Shelf[] values =
+        arguments.stream()
+            .map(argument -> chunk.evaluate(argument, Chunk.MOVING_PAGES))
+            .toArray(Shelf[]::new);
     Spans partitions = chunk.partitions();
     Spans peers = chunk.peers();
     Frames frames =
@@ -69,10 +70,10 @@ public final class WindowFunction {
             ? null
             : new FrameAggregate(
                 function,
-                new Batch(values, chunk.size()),
-                filter == null ? null : Selection.isTrue(chunk.evaluate(filter)),
+                chunk,
+                List.of(values),
+                filter == null ? null : chunk.evaluate(filter, Chunk.MOVING_PAGES),
                 frames,
-                chunk.run().environment(),
                 before.accumulator());
     IntFunction<@Nullable Object> result =
         switch (call.kind()) {
@@ -106,15 +107,15 @@ public final class WindowFunction {
                           : -1);
           case AGGREGATE -> requireNonNull(aggregate)::result;
         };
-    VectorBuilder results = new VectorBuilder(call.output().type(), chunk.size());
+    Shelf results = chunk.newShelf(Form.of(call.output().type()), 1);
     for (int row = 0; row < chunk.size(); row++) {
-      results.append(result.apply(row));
+      results.add(result.apply(row));
     }
     return new Computed(
-        results.build(), before.after(chunk, aggregate == null ? null : aggregate.accumulator()));
+        results, before.after(chunk, aggregate == null ? null : aggregate.accumulator()));
   }
 
-  private static IntFunction<@Nullable Object> valueAt(Vector values, IntUnaryOperator place) {
+  private static IntFunction<@Nullable Object> valueAt(Shelf values, IntUnaryOperator place) {
     return row -> {
       int at = place.applyAsInt(row);
       return at < 0 ? null : values.get(at);
@@ -122,7 +123,7 @@ public final class WindowFunction {
   }
 
   private static @Nullable Object shifted(
-      Vector[] arguments, int row, int direction, Spans partitions) {
+      Shelf[] arguments, int row, int direction, Spans partitions) {
     if (!((arguments.length > 1 ? arguments[1].get(row) : 1L) instanceof Long distance)) {
       return null;
     }

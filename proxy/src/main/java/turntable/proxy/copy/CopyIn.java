@@ -7,7 +7,9 @@ import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import turntable.engineapi.EngineProtocol;
 import turntable.net.Deadline;
 import turntable.proxy.wire.Connection;
 import turntable.proxy.wire.ConnectionEnded;
@@ -64,6 +66,12 @@ public final class CopyIn implements Iterator<@Nullable Object[]> {
     @Nullable Object[] next = requireNonNull(row);
     row = null;
     return next;
+  }
+
+  /** Names the line that a writer's error is about, if it is about one. */
+  public SqlException explain(SqlException error) {
+    OptionalLong row = EngineProtocol.Supply.blamed(error);
+    return row.isPresent() ? parser.place(error, row.getAsLong()) : error;
   }
 
   byte @Nullable [] nextMessage() {

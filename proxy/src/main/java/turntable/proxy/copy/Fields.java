@@ -39,9 +39,29 @@ final class Fields {
       scratch = new byte[end - start];
     }
     for (int at = start; at <= end && fields.size() < max; at++) {
-      at = options.csv() ? csvField(line, at, end) : textField(line, at, end);
+      int stop = plainEnd(line, at, end);
+      if (stop == end || line[stop] == options.delimiter()) {
+        boolean isNull = isNullText(line, at, stop) && !options.forceNotNull().get(fields.size());
+        fields.add(isNull ? null : Utf8.decode(line, at, stop - at));
+        at = stop;
+      } else {
+        at = options.csv() ? csvField(line, at, end) : textField(line, at, end);
+      }
     }
     return fields;
+  }
+
+  /**
+   * Where the first delimiter, quote or backslash is. A field without the last two needs no copy.
+   */
+  private int plainEnd(byte[] line, int start, int end) {
+    byte delimiter = options.delimiter();
+    byte special = options.csv() ? options.quote() : (byte) '\\';
+    int at = start;
+    while (at < end && line[at] != delimiter && line[at] != special) {
+      at++;
+    }
+    return at;
   }
 
   /** Adds the field at {@code start}, and returns where it ends. */

@@ -1,5 +1,7 @@
 package turntable.proxy.copy;
 
+import java.util.stream.IntStream;
+
 /** Cuts text or CSV into records. The first record's line ending is the one that all must have. */
 final class Lines {
   private enum Ending {
@@ -16,6 +18,7 @@ final class Lines {
   /** -1 if it is the quote, as a doubled quote needs no care here. */
   private final int escape;
 
+  private final boolean[] special = new boolean[1 << Byte.SIZE];
   private Ending ending = Ending.UNKNOWN;
   private boolean finished;
   private int length;
@@ -27,6 +30,9 @@ final class Lines {
     this.csv = options.csv();
     this.quote = csv ? options.quote() : -1;
     this.escape = !csv ? '\\' : options.escape() == options.quote() ? -1 : options.escape();
+    IntStream.of('\n', '\r', '\\', quote, escape)
+        .filter(each -> each >= 0)
+        .forEach(each -> special[each] = true);
   }
 
   /** The line being read, counted from one. Line breaks inside quotes count too. */
@@ -48,6 +54,7 @@ final class Lines {
     number++;
     boolean quoted = false;
     for (int i = 0; ; i++) {
+      i = skipPlain(i);
       int next = input.at(i);
       if (next < 0) {
         return finish(i);
@@ -68,6 +75,16 @@ final class Lines {
         number += next == (ending == Ending.LF ? '\n' : '\r') ? 1 : 0;
       }
     }
+  }
+
+  /** Passes the bytes at hand that cannot end a record or a quote. */
+  private int skipPlain(int offset) {
+    byte[] bytes = input.bytes;
+    int at = input.start + offset;
+    while (at < input.end && !special[bytes[at] & 0xff]) {
+      at++;
+    }
+    return at - input.start;
   }
 
   private boolean escapes(int next) {

@@ -1,11 +1,14 @@
 package turntable.proxy.copy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import turntable.proxy.wire.Utf8;
 import turntable.sql.SqlException;
@@ -20,6 +23,11 @@ final class RowParser {
   /** PostgreSQL shows this much of a bad line or value. */
   private static final int MAX_SHOWN_LENGTH = 100;
 
+  /**
+   * Past this many records of several lines, a broken constraint is placed by its record's number.
+   */
+  private static final int MAX_LINE_OFFSETS = 100_000;
+
   private final Input input;
   private final String table;
   private final List<TableColumn> columns;
@@ -30,6 +38,16 @@ final class RowParser {
   private final Fields fields;
   private boolean started;
   private long binaryRows;
+  private long rows;
+
+  /**
+   * From each of these rows on, how far a row's line is past its own number. A header and quoted
+   * line breaks add to it.
+   */
+  private final NavigableMap<Long, Long> lineOffsets = new TreeMap<>();
+
+  private long lineOffset;
+  private long rowsWithLines;
 
   RowParser(
       Input input,
@@ -63,11 +81,35 @@ final class RowParser {
         input.drain();
       } else {
         requireValues(row);
+        noteLine();
       }
       return row;
     } catch (SqlException error) {
       throw located(error, "");
     }
+  }
+
+  private void noteLine() {
+    long offset = (options.binary() ? binaryRows : lines.number()) - rows;
+    if (rowsWithLines == rows && (offset == lineOffset || lineOffsets.size() < MAX_LINE_OFFSETS)) {
+      if (offset != lineOffset) {
+        lineOffsets.put(rows, offset);
+        lineOffset = offset;
+      }
+      rowsWithLines++;
+    }
+    rows++;
+  }
+
+  /** Says where a row that was read earlier is, given its number from zero. */
+  SqlException place(SqlException error, long row) {
+    return error.with(
+        'W',
+        "COPY "
+            + table
+            + (row < rowsWithLines
+                ? ", line " + (row + requireNonNull(lineOffsets.floorEntry(row)).getValue())
+                : ", record " + (row + 1)));
   }
 
   private void readHeader() {

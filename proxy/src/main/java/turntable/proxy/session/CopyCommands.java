@@ -67,6 +67,8 @@ final class CopyCommands {
             : null) {
       return queries.write(
           insert, new Call(List.of(), null, call.last()), file == null ? rows : file, false);
+    } catch (SqlException error) {
+      throw rows.explain(error);
     }
   }
 

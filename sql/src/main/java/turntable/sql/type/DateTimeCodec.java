@@ -1,16 +1,22 @@
 package turntable.sql.type;
 
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 
 /** Date, time and both timestamps. Their binary forms count from the year 2000. */
 record DateTimeCodec(SqlType type) implements LongCodec {
   @Override
   public String toText(Object value, Environment environment) {
-    return DateTimeText.of(
-        (Long) value,
-        type.kind(),
-        type.kind() == TypeKind.TIMESTAMPTZ ? environment.timeZone() : ZoneOffset.UTC,
-        false);
+    return DateTimeText.of((Long) value, type.kind(), zone(environment), false);
+  }
+
+  @Override
+  public void writeText(long value, int scale, Environment environment, WireBuffer out) {
+    DateTimeText.write(value, type.kind(), zone(environment), false, out);
+  }
+
+  private ZoneId zone(Environment environment) {
+    return type.kind() == TypeKind.TIMESTAMPTZ ? environment.timeZone() : ZoneOffset.UTC;
   }
 
   @Override
@@ -23,11 +29,19 @@ record DateTimeCodec(SqlType type) implements LongCodec {
 
   @Override
   public byte[] toBinary(Object value) {
-    long moment = (Long) value;
+    WireBuffer out = new WireBuffer(Long.BYTES);
+    writeBinary((Long) value, 0, out);
+    return out.toBytes();
+  }
+
+  @Override
+  public void writeBinary(long moment, int scale, WireBuffer out) {
     long sent = DateTimes.isFinite(moment) ? moment - origin() : moment;
-    return type.kind() == TypeKind.DATE
-        ? Wire.bigEndian(Math.clamp(sent, Integer.MIN_VALUE, Integer.MAX_VALUE), Integer.BYTES)
-        : Wire.bigEndian(sent, Long.BYTES);
+    if (type.kind() == TypeKind.DATE) {
+      out.addBigEndian(Math.clamp(sent, Integer.MIN_VALUE, Integer.MAX_VALUE), Integer.BYTES);
+    } else {
+      out.addBigEndian(sent, Long.BYTES);
+    }
   }
 
   @Override

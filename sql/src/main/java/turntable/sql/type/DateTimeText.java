@@ -7,44 +7,52 @@ import java.util.StringJoiner;
 
 /** Prints dates, times and intervals in PostgreSQL's default styles. */
 public final class DateTimeText {
+  private static final int USUAL_BYTES = 32;
+
   private DateTimeText() {}
 
   /** A date, time or timestamp. {@code xml} asks for the form that JSON uses. */
   public static String of(long value, TypeKind kind, ZoneId zone, boolean xml) {
+    return write(value, kind, zone, xml, new WireBuffer(USUAL_BYTES)).toString();
+  }
+
+  static WireBuffer write(long value, TypeKind kind, ZoneId zone, boolean xml, WireBuffer out) {
     if (!DateTimes.isFinite(value)) {
-      return value > 0 ? "infinity" : "-infinity";
+      return out.add(value > 0 ? "infinity" : "-infinity");
     }
-    StringBuilder out = new StringBuilder(32);
     if (kind == TypeKind.TIME) {
-      return clock(out, value).toString();
+      return clock(out, value);
     }
     int offset = kind == TypeKind.TIMESTAMPTZ ? DateTimes.offsetAt(value, zone) : 0;
     long local = value + offset * DateTimes.SECOND;
     LocalDate date = LocalDate.ofEpochDay(kind == TypeKind.DATE ? value : DateTimes.date(local));
     int year = date.getYear();
-    pad(out, year > 0 ? year : 1 - year, 4).append('-');
-    pad(out, date.getMonthValue(), 2).append('-');
-    pad(out, date.getDayOfMonth(), 2);
+    out.addDigits(year > 0 ? year : 1 - year, 4)
+        .add('-')
+        .addTwoDigits(date.getMonthValue())
+        .add('-')
+        .addTwoDigits(date.getDayOfMonth());
     if (kind != TypeKind.DATE) {
-      clock(out.append(xml ? 'T' : ' '), DateTimes.timeOfDay(local));
+      clock(out.add(xml ? 'T' : ' '), DateTimes.timeOfDay(local));
     }
     if (kind == TypeKind.TIMESTAMPTZ) {
-      out.append(offset(offset)).append(xml && offset % 3600 == 0 ? ":00" : "");
+      offset(out, offset, xml);
     }
-    return out.append(year > 0 ? "" : " BC").toString();
+    return year > 0 ? out : out.add(" BC");
   }
 
   /** An offset from UTC, with minutes and seconds only where needed. */
   public static String offset(int secondsEast) {
+    return offset(new WireBuffer(USUAL_BYTES), secondsEast, false).toString();
+  }
+
+  private static WireBuffer offset(WireBuffer out, int secondsEast, boolean withMinutes) {
     int seconds = Math.abs(secondsEast);
-    StringBuilder out = pad(new StringBuilder(secondsEast < 0 ? "-" : "+"), seconds / 3600, 2);
-    if (seconds % 3600 != 0) {
-      pad(out.append(':'), seconds / 60 % 60, 2);
+    out.add(secondsEast < 0 ? '-' : '+').addDigits(seconds / 3600, 2);
+    if (withMinutes || seconds % 3600 != 0) {
+      out.add(':').addTwoDigits(seconds / 60 % 60);
     }
-    if (seconds % 60 != 0) {
-      pad(out.append(':'), seconds % 60, 2);
-    }
-    return out.toString();
+    return seconds % 60 == 0 ? out : out.add(':').addTwoDigits(seconds % 60);
   }
 
   /** A positive field after a negative one shows its sign. */
@@ -66,35 +74,29 @@ public final class DateTimeText {
     if (interval.micros() != 0 || out.length() == 0) {
       out.add(
           clock(
-              new StringBuilder(interval.micros() < 0 ? "-" : afterNegative ? "+" : ""),
-              interval.micros()));
+                  new WireBuffer(USUAL_BYTES)
+                      .add(interval.micros() < 0 ? "-" : afterNegative ? "+" : ""),
+                  interval.micros())
+              .toString());
     }
     return out.toString();
   }
 
-  private static StringBuilder clock(StringBuilder out, long micros) {
+  private static WireBuffer clock(WireBuffer out, long micros) {
     long seconds = Math.abs(micros / DateTimes.SECOND);
-    pad(out, seconds / 3600, 2).append(':');
-    pad(out, seconds / 60 % 60, 2).append(':');
-    pad(out, seconds % 60, 2);
+    out.addDigits(seconds / 3600, 2)
+        .add(':')
+        .addTwoDigits((int) (seconds / 60 % 60))
+        .add(':')
+        .addTwoDigits((int) (seconds % 60));
     long fraction = Math.abs(micros % DateTimes.SECOND);
     if (fraction != 0) {
       int digits = 6;
       for (; fraction % 10 == 0; digits--) {
         fraction /= 10;
       }
-      pad(out.append('.'), fraction, digits);
+      out.add('.').addDigits(fraction, digits);
     }
     return out;
-  }
-
-  private static StringBuilder pad(StringBuilder out, long value, int width) {
-    long bound = 10;
-    for (int i = 1; i < width; i++, bound *= 10) {
-      if (value < bound) {
-        out.append('0');
-      }
-    }
-    return out.append(value);
   }
 }

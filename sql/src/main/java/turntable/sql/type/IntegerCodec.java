@@ -56,4 +56,14 @@ record IntegerCodec(TypeKind kind) implements LongCodec {
   public Object fromBinary(byte[] bytes) {
     return Wire.signed(bytes, Integers.width(kind));
   }
+
+  @Override
+  public void writeText(long value, int scale, Environment environment, WireBuffer out) {
+    out.addDecimal(value, 0);
+  }
+
+  @Override
+  public void writeBinary(long value, int scale, WireBuffer out) {
+    out.addBigEndian(value, Integers.width(kind));
+  }
 }

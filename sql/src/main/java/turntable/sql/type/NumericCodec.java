@@ -65,6 +65,39 @@ record NumericCodec(SqlType type) implements TypeCodec {
         groups - fractionGroups - 1, number.signum() < 0 ? NEGATIVE : 0, number.scale(), kept);
   }
 
+  @Override
+  public void writeText(long value, int scale, Environment environment, WireBuffer out) {
+    out.addDecimal(value, scale);
+  }
+
+  @Override
+  public void writeBinary(long value, int scale, WireBuffer out) {
+    if (value == 0
+        || scale < 0
+        || value > Long.MAX_VALUE / BASE
+        || value < -Long.MAX_VALUE / BASE) {
+      out.add(toBinary(BigDecimal.valueOf(value, scale)));
+      return;
+    }
+    long digits = Math.abs(value) * Math.powExact(10L, Math.floorMod(-scale, GROUP));
+    int lastWeight = -Math.ceilDiv(scale, GROUP);
+    for (; digits % BASE == 0; digits /= BASE) {
+      lastWeight++;
+    }
+    int count = 1;
+    long unit = 1;
+    for (; digits / BASE >= unit; unit *= BASE) {
+      count++;
+    }
+    out.addBigEndian(count, Short.BYTES)
+        .addBigEndian(lastWeight + count - 1L, Short.BYTES)
+        .addBigEndian(value < 0 ? NEGATIVE : 0, Short.BYTES)
+        .addBigEndian(scale, Short.BYTES);
+    for (; unit > 0; unit /= BASE) {
+      out.addBigEndian(digits / unit % BASE, Short.BYTES);
+    }
+  }
+
   private static int group(String digits, int fromRight) {
     int end = digits.length() - fromRight * GROUP;
     return Integer.parseInt(digits, Math.max(0, end - GROUP), end, 10);

@@ -18,5 +18,15 @@ public interface TypeCodec {
 
   byte[] toBinary(Object value);
 
+  /** As toText, for a value that is held unboxed: a Long, or a numeric's unscaled digits. */
+  default void writeText(long value, int scale, Environment environment, WireBuffer out) {
+    out.add(toText(value, environment));
+  }
+
+  /** As toBinary, for a value that is held unboxed. */
+  default void writeBinary(long value, int scale, WireBuffer out) {
+    out.add(toBinary(value));
+  }
+
   Object fromBinary(byte[] bytes);
 }

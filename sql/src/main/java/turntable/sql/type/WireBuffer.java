@@ -1,0 +1,117 @@
+package turntable.sql.type;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.stream.LongStream;
+
+/**
+ * Bytes on their way to a client. It prints numbers in place, so that a result makes no string for
+ * each value.
+ */
+public final class WireBuffer {
+  /** Any long has at most this many digits. */
+  private static final int MAX_DIGITS = 19;
+
+  private static final long[] POWERS_OF_TEN =
+      LongStream.iterate(1, power -> power * 10).limit(MAX_DIGITS).toArray();
+
+  private byte[] bytes;
+  private int size;
+
+  public WireBuffer(int capacity) {
+    bytes = new byte[capacity];
+  }
+
+  public int size() {
+    return size;
+  }
+
+  public byte[] toBytes() {
+    return Arrays.copyOf(bytes, size);
+  }
+
+  @Override
+  public String toString() {
+    return new String(bytes, 0, size, UTF_8);
+  }
+
+  /** One ASCII character. */
+  public WireBuffer add(char character) {
+    reserve(1);
+    bytes[size++] = (byte) character;
+    return this;
+  }
+
+  public WireBuffer add(byte[] more) {
+    reserve(more.length);
+    System.arraycopy(more, 0, bytes, size, more.length);
+    size += more.length;
+    return this;
+  }
+
+  public WireBuffer add(String text) {
+    return add(text.getBytes(UTF_8));
+  }
+
+  /** The low bytes of a number, the highest first. */
+  public WireBuffer addBigEndian(long value, int width) {
+    reserve(width);
+    setBigEndian(size, value, width);
+    size += width;
+    return this;
+  }
+
+  public void setBigEndian(int at, long value, int width) {
+    for (int i = 0; i < width; i++) {
+      bytes[at + i] = (byte) (value >> (Byte.SIZE * (width - 1 - i)));
+    }
+  }
+
+  /** A number from 0 to 99. */
+  WireBuffer addTwoDigits(int value) {
+    reserve(2);
+    bytes[size++] = (byte) ('0' + value / 10);
+    bytes[size++] = (byte) ('0' + value % 10);
+    return this;
+  }
+
+  /** A number that is not negative, with zeros in front up to a width. */
+  WireBuffer addDigits(long value, int width) {
+    int digits = Math.max(width, 1);
+    while (digits < MAX_DIGITS && value >= POWERS_OF_TEN[digits]) {
+      digits++;
+    }
+    reserve(digits);
+    long rest = value;
+    for (int at = size + digits - 1; at >= size; at--) {
+      bytes[at] = (byte) ('0' + rest % 10);
+      rest /= 10;
+    }
+    size += digits;
+    return this;
+  }
+
+  /** A decimal with {@code scale} digits after the point. */
+  WireBuffer addDecimal(long unscaled, int scale) {
+    if (unscaled == Long.MIN_VALUE || scale < 0 || scale >= MAX_DIGITS) {
+      return add(BigDecimal.valueOf(unscaled, scale).toPlainString());
+    }
+    if (unscaled < 0) {
+      add('-');
+    }
+    long magnitude = Math.abs(unscaled);
+    return scale == 0
+        ? addDigits(magnitude, 1)
+        : addDigits(magnitude / POWERS_OF_TEN[scale], 1)
+            .add('.')
+            .addDigits(magnitude % POWERS_OF_TEN[scale], scale);
+  }
+
+  private void reserve(int more) {
+    if (bytes.length - size < more) {
+      bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, more), 4 * bytes.length));
+    }
+  }
+}
