@@ -28,6 +28,7 @@ public final class Resources implements AutoCloseable {
    * @param threads how many threads may help large queries; with 0, each runs on its caller's
    *     thread alone
    */
+  @SuppressWarnings("ThreadPriorityCheck") // Only the latency of short statements depends on it.
   public Resources(long memoryBytes, Path spillDirectory, int threads) {
     this.memoryBytes = memoryBytes;
     this.spillDirectory = spillDirectory;
@@ -41,7 +42,11 @@ public final class Resources implements AutoCloseable {
             IDLE_SECONDS,
             TimeUnit.SECONDS,
             new SynchronousQueue<>(),
-            Thread.ofPlatform().daemon().name("query-helper-", 0).factory(),
+            Thread.ofPlatform()
+                .daemon()
+                .priority(Thread.MIN_PRIORITY)
+                .name("query-helper-", 0)
+                .factory(),
             new ThreadPoolExecutor.DiscardPolicy());
   }
 

@@ -21,11 +21,17 @@ final class Background implements AutoCloseable {
   private final ScheduledExecutorService threads;
   private final Set<Long> queued = ConcurrentHashMap.newKeySet();
 
+  @SuppressWarnings("ThreadPriorityCheck") // Only the latency of short statements depends on it.
   Background(String job, int threadCount) {
     this.job = job;
     threads =
         Executors.newScheduledThreadPool(
-            threadCount, Thread.ofPlatform().daemon().name(job + "-", 0).factory());
+            threadCount,
+            Thread.ofPlatform()
+                .daemon()
+                .priority(Thread.MIN_PRIORITY)
+                .name(job + "-", 0)
+                .factory());
   }
 
   void request(long tableId, Runnable work) {

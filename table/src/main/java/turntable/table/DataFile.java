@@ -28,6 +28,10 @@ final class DataFile implements Weighed {
     return this;
   }
 
+  void dropContents() {
+    store.cache().empty(contents);
+  }
+
   FileStore store() {
     return store;
   }

@@ -1,7 +1,10 @@
 package turntable.table;
 
 import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
@@ -15,6 +18,19 @@ final class FileStore {
   /** A file up to this size is fetched whole, and kept compressed. */
   static final int SMALL_FILE_BYTES = 128 << 10;
 
+  /**
+   * The slower the store answers, the larger a file is worth fetching whole to save a request. This
+   * is 100 MB/s.
+   */
+  private static final int NANOS_PER_BYTE = 10;
+
+  private static final int MAX_WHOLE_FILE_BYTES = 8 << 20;
+
+  /** From a store that takes this long, a read opens its first few files side by side. */
+  private static final long SLOW_NANOS = Duration.ofMillis(5).toNanos();
+
+  private static final int FILES_AHEAD = 3;
+
   private static final int MANIFESTS_AT_ONCE = 16;
 
   private record CachedManifest(List<Segment> entries, long weight) implements Weighed {}
@@ -23,6 +39,12 @@ final class FileStore {
   private final SharedCache cache;
   private final Decompressors decompressors = new Decompressors();
   private final SecureRandom random = new SecureRandom();
+
+  /**
+   * How long a request takes. It falls at once and rises slowly, so that a busy node is not taken
+   * for a distant store.
+   */
+  private final AtomicLong requestNanos = new AtomicLong(-1);
 
   FileStore(BlobStore blobs, SharedCache cache) {
     this.blobs = blobs;
@@ -55,11 +77,17 @@ final class FileStore {
   }
 
   byte[] get(FileName file, int offset, int length) {
-    return blobs.get(file.toString(), offset, length);
+    return get(file, new int[] {offset}, new int[] {length});
   }
 
   byte[] get(FileName file, int[] offsets, int[] lengths) {
-    return blobs.get(file.toString(), offsets, lengths);
+    long start = System.nanoTime();
+    byte[] bytes = blobs.get(file.toString(), offsets, lengths);
+    requestNanos.accumulateAndGet(
+        System.nanoTime() - start,
+        (usual, took) ->
+            usual < 0 || took < usual ? took : usual + Math.min(took - usual, usual) / 8);
+    return bytes;
   }
 
   List<Segment> entries(Segment manifest) {
@@ -76,11 +104,22 @@ final class FileStore {
   }
 
   DataFile open(Segment data) {
+    return open(
+        data,
+        Math.clamp(requestNanos.get() / NANOS_PER_BYTE, SMALL_FILE_BYTES, MAX_WHOLE_FILE_BYTES));
+  }
+
+  /** For a reader that will want every page. */
+  DataFile openWhole(Segment data) {
+    return open(data, MAX_WHOLE_FILE_BYTES);
+  }
+
+  private DataFile open(Segment data, int wholeBytes) {
     return cache.get(
         data.file(),
         DataFile.class,
         () -> {
-          if (data.bytes() > SMALL_FILE_BYTES) {
+          if (data.bytes() > wholeBytes) {
             return new DataFile(
                 this,
                 data.file(),
@@ -101,6 +140,60 @@ final class FileStore {
    */
   Supplier<@Nullable Segment> dataFiles(Segment root, KeyRange range, Pruner pruner) {
     return new FileWalk(this, root, range, pruner);
+  }
+
+  boolean isSlow() {
+    return requestNanos.get() >= SLOW_NANOS;
+  }
+
+  /**
+   * Opens the files in which a read starts side by side, where the read itself would ask for one at
+   * a time.
+   */
+  void openAhead(List<? extends Layer> layers, KeyRange range) {
+
+    List<Segment> roots = new ArrayList<>();
+    for (Layer layer : layers) {
+      if (layer instanceof Run run && range.overlaps(run.root())) {
+        roots.add(run.root());
+      }
+    }
+    openAhead(range, roots);
+  }
+
+  private void openAhead(KeyRange range, List<Segment> segments) {
+    List<Segment> cold = new ArrayList<>();
+    segments.forEach(segment -> collectCold(segment, range, cold));
+    if (!cold.isEmpty()) {
+      cold.stream()
+          .gather(
+              Gatherers.mapConcurrent(
+                  cold.size(),
+                  segment -> {
+                    if (segment.isData()) {
+                      open(segment);
+                    } else {
+                      openAhead(range, first(entries(segment), range));
+                    }
+                    return segment;
+                  }))
+          .forEach(_ -> {});
+    }
+  }
+
+  private void collectCold(Segment segment, KeyRange range, List<Segment> cold) {
+    Weighed cached = cache.peek(segment.file(), Weighed.class);
+    if (cached == null) {
+      cold.add(segment);
+    } else if (cached instanceof CachedManifest manifest) {
+      first(manifest.entries(), range).forEach(entry -> collectCold(entry, range, cold));
+    }
+  }
+
+  private static List<Segment> first(List<Segment> entries, KeyRange range) {
+    List<Segment> wanted = range.overlapping(entries);
+    return wanted.subList(
+        0, Math.min(wanted.size(), entries.getFirst().isData() ? FILES_AHEAD : 1));
   }
 
   /** Loads some manifests side by side. */

@@ -11,9 +11,9 @@ final class FileWalk implements Supplier<@Nullable Segment> {
   /**
    * A probe reads one manifest of each level. A walk that has read more is long, and reads ahead.
    */
-  private static final int READ_AHEAD_AFTER = 8;
+  private static final int READ_AHEAD_AFTER = 4;
 
-  private static final int READ_AHEAD_MANIFESTS = 64;
+  private static final int READ_AHEAD_MANIFESTS = 16;
 
   private static final class Level {
     private final List<Segment> segments;

@@ -12,11 +12,13 @@ import turntable.sql.SqlException;
 record LayerReader(FileStore store, Projection projection, boolean keep) {
   /** The newest row with this key, which may be a delete. */
   @Nullable Chunk find(List<? extends Layer> layers, Object[] key) {
+    KeyRange point = new KeyRange(projection.order(), key, true, key, true);
+    openAhead(layers, point);
     for (int i = 0; i < layers.size(); i++) {
       Chunk row =
           switch (requireKey(layers.get(i), projection.schema())) {
             case MemoryLayer memory -> memory.find(key, projection);
-            case Run run -> find(run, key, i == layers.size() - 1);
+            case Run run -> find(run, point, i == layers.size() - 1);
           };
       if (row != null) {
         return row;
@@ -25,8 +27,7 @@ record LayerReader(FileStore store, Projection projection, boolean keep) {
     return null;
   }
 
-  private @Nullable Chunk find(Run run, Object[] key, boolean likely) {
-    KeyRange point = new KeyRange(projection.order(), key, true, key, true);
+  private @Nullable Chunk find(Run run, KeyRange point, boolean likely) {
     Segment file =
         !point.overlaps(run.root())
             ? null
@@ -35,7 +36,14 @@ record LayerReader(FileStore store, Projection projection, boolean keep) {
                 : store.dataFiles(run.root(), point, Pruner.none(projection.schema())).get();
     return file == null
         ? null
-        : new PageReader(store.open(file), projection, keep).find(key, likely);
+        : new PageReader(store.open(file), projection, keep).find(point.low(), likely);
+  }
+
+  void openAhead(List<? extends Layer> layers, KeyRange range) {
+    if (store.isSlow()) {
+      layers.forEach(layer -> requireKey(layer, projection.schema()));
+      store.openAhead(layers, range);
+    }
   }
 
   /** Each key's newest row, deletes included. */

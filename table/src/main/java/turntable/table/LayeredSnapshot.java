@@ -90,6 +90,13 @@ final class LayeredSnapshot implements Snapshot {
     if (ranges == null) {
       return List.of(() -> null);
     }
+    // With other restrictions, the first files may be ones that the scan skips.
+    if (store.isSlow() && pruner.restrictions().isEmpty()) {
+      base.read(contents -> {
+        reader.openAhead(staged.over(contents), ranges.first());
+        return true;
+      });
+    }
     if (maxStreams < 2 || !ranges.isOneRange() || ranges.first().isOneKey()) {
       return List.of(new SnapshotScan(base, staged, reader, ranges, pruner));
     }

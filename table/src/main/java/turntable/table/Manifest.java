@@ -6,6 +6,9 @@ import java.util.List;
 record Manifest(List<Segment> entries) {
   static final Envelope<Manifest> STORED = new Envelope<>(Manifest.class, "manifest");
 
-  /** Three levels then hold 16 million files, and a manifest takes about 50 kB. */
-  static final int MAX_ENTRIES = 256;
+  /**
+   * Each level costs a cold read one request. Two hold four million files, and a full manifest
+   * takes about 400 kB.
+   */
+  static final int MAX_ENTRIES = 2048;
 }

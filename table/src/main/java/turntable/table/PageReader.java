@@ -107,6 +107,17 @@ final class PageReader {
     return picks.isEmpty() ? null : chunk(packed, 0, picks.elements(), picks.size());
   }
 
+  /** Brings a page into the cache, and returns its size there. */
+  int preload(int page) {
+    return load(
+            PackedPage.of(index, page, file.page(page).glance()),
+            columns.length,
+            page,
+            index.pages())
+        .bytes()
+        .length;
+  }
+
   private int compare(PackedPage page, int row, Object[] key) {
     int side = 0;
     for (int i = 0; side == 0 && i < key.length; i++) {

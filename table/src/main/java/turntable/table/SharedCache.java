@@ -170,7 +170,7 @@ final class SharedCache {
   synchronized void remove(Object key) {
     Place<Weighed> place = named.get(key);
     if (place != null) {
-      place.value = null;
+      empty(place);
     }
   }
 
@@ -193,8 +193,22 @@ final class SharedCache {
     }
   }
 
-  synchronized long heldBytes() {
-    return heldBytes;
+  long budget() {
+    return budget;
+  }
+
+  /**
+   * Whether a few more megabytes would evict nothing, and leave some for what statements ask for.
+   */
+  synchronized boolean hasRoom() {
+    return heldBytes < budget - budget / TRIAL_PARTS;
+  }
+
+  synchronized void empty(Place<?> place) {
+    if (place.value != null) {
+      place.value = null;
+      setWeight(place, ENTRY_BYTES);
+    }
   }
 
   /** Evicts the place that has reached the head of its queue, or gives it another turn. */

@@ -180,14 +180,18 @@ public final class StoredTables implements Tables, AutoCloseable {
     };
   }
 
-  /** One request to the catalog, and one to the blob store for each run that is not cached. */
+  /**
+   * One request to the catalog, and one to the blob store for each file that is not cached and has
+   * room.
+   */
   @Override
   public void warm(long tableId, long position, Definition.Table definition) {
-    versions.recent(tableId).schema(definition, schemas);
+    Preloader preloader =
+        new Preloader(store, versions.recent(tableId).schema(definition, schemas));
     Failures.run(() -> {
       for (Layer layer : versions.refresh(tableId, position).layers()) {
         if (layer instanceof Run run) {
-          store.openRoot(run);
+          preloader.load(run);
         }
       }
     });

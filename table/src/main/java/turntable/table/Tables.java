@@ -53,7 +53,7 @@ public interface Tables {
   /** A change's rows in key order as a snapshot's fields, then a boolean that marks deletes. */
   BatchStream read(Change change, Definition.Table definition);
 
-  /** Loads what the first statements on the table will need. */
+  /** Loads the table's metadata, and its pages while the cache has room, up to a tenth of it. */
   void warm(long tableId, long position, Definition.Table definition);
 
   /**

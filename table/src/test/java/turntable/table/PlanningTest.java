@@ -63,10 +63,10 @@ class PlanningTest {
       assertThat(
               plan(store, run, new Restriction.Range(0, 100_000_500L, true, 100_002_000L, false)))
           .containsExactly(100_000L, 100_001L);
-      assertThat(fixture.gets).hasValue(3);
+      assertThat(fixture.gets).hasValue(2);
       assertThat(plan(store, run, new Restriction.Range(1, 1_900_009L, false, 1_900_020L, true)))
           .containsExactly(190_001L, 190_002L);
-      assertThat(fixture.gets).hasValue(5);
+      assertThat(fixture.gets).hasValue(3);
       assertThat(plan(store, run, new Restriction.OneOf(2, List.of(7919L)))).containsExactly(1L);
     }
   }

@@ -46,7 +46,7 @@ class UnboxedFormsTest {
     numbers()
         .forEach(value -> {
           check(SqlType.INT8, value, 0, value);
-          check(SqlType.INT4, (int) value, 0, (long) (int) value);
+          check(SqlType.INT4, value >> Integer.SIZE, 0, value >> Integer.SIZE);
           for (int scale = 0; scale < 24; scale++) {
             check(SqlType.NUMERIC, value, scale, BigDecimal.valueOf(value, scale));
           }
