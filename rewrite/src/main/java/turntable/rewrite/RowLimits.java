@@ -13,6 +13,7 @@ import turntable.sql.pack.SparkType.Simple;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Plan;
+import turntable.sql.plan.Plans;
 import turntable.sql.plan.SortKey;
 import turntable.sql.type.SqlType;
 
@@ -24,8 +25,9 @@ record RowLimits(PlanPrinter plans) {
   private static final int RANK = -2;
 
   Select limit(Plan.Limit limit) {
-    if (!limit.ties().isEmpty()
-        || !Stream.of(limit.count(), limit.offset())
+    // In a correlated subquery Spark forgets the order, unless each key is in the select list.
+    boolean correlatedOrder = isSorted(limit.input()) && !Plans.freeColumns(limit).isEmpty();
+    if (correlatedOrder || !limit.ties().isEmpty() || !Stream.of(limit.count(), limit.offset())
             .filter(Objects::nonNull)
             .allMatch(ExprPrinter::isFoldable)) {
       return numberedLimit(limit);
