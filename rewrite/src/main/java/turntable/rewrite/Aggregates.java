@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.function.AggregateFunction;
@@ -18,6 +19,7 @@ import turntable.sql.pack.SparkType.Packed;
 import turntable.sql.pack.SparkType.Simple;
 import turntable.sql.plan.AggregateCall;
 import turntable.sql.plan.Expr;
+import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
 import turntable.sql.plan.SortKey;
@@ -125,7 +127,7 @@ record Aggregates(PlanPrinter plans) {
       AggregateFunction function,
       List<Expr> operands,
       boolean distinct,
-      List<SortKey> order) {
+      List<SortKey> statedOrder) {
     List<Sql> arguments = exprs.print(operands);
     String open = distinct ? "(DISTINCT " : "(";
     Sql own = own(exprs.context(), function, open, arguments);
@@ -133,6 +135,7 @@ record Aggregates(PlanPrinter plans) {
       return own;
     }
     exprs.context().use(Rule.PACK_AGGREGATE);
+    List<SortKey> order = distinct ? thenByEach(statedOrder, operands) : statedOrder;
     order.forEach(key -> arguments.add(exprs.print(key.value())));
     if (!order.isEmpty()) {
       arguments.addFirst(PackCalls.word(Directions.of(order)));
@@ -141,6 +144,21 @@ record Aggregates(PlanPrinter plans) {
     return Sql.atom(
         (order.isEmpty() ? "pg_agg" : "pg_ordered_agg") + open + Sql.list(arguments) + ")",
         SparkType.computed(function.result()));
+  }
+
+  /**
+   * PostgreSQL finds distinct arguments by sorting them, and the aggregate sees them in that order.
+   */
+  private static List<SortKey> thenByEach(List<SortKey> order, List<Expr> operands) {
+    return Stream.concat(
+            order.stream(),
+            operands.stream()
+                .filter(operand ->
+                    !ExprPrinter.isFoldable(operand)
+                        && order.stream().noneMatch(key -> key.value().equals(operand)))
+                .filter(operand -> !Exprs.any(operand, ExprPrinter::isVolatile))
+                .map(operand -> new SortKey(operand, false, false)))
+        .toList();
   }
 
   /** None of these depends on the order of its input. */

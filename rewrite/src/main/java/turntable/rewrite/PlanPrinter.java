@@ -1,6 +1,7 @@
 package turntable.rewrite;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,13 +37,16 @@ record PlanPrinter(Context context, Scope outer) {
             .keep(plan.output());
       }
       case Plan.Project project -> project(project);
-      case Plan.Join join ->
-          join.kind() == Plan.JoinKind.INNER && !subqueries(List.of(join.condition())).isEmpty()
-              ? filteredJoin(join)
-              : join(join);
+      case Plan.Join join -> {
+        Plan moved = JoinSubqueries.outOfCondition(join, context);
+        yield moved == null ? join(join) : select(moved);
+      }
       case Plan.Aggregate aggregate -> new Aggregates(this).print(aggregate);
       case Plan.Window window -> new Windows(this).print(window);
-      case Plan.Sort(var input, var keys) -> sort(select(input), keys);
+      case Plan.Sort sort ->
+          subqueries(Plans.expressions(sort)).isEmpty()
+              ? sort(select(sort.input()), sort.keys())
+              : keysFirst(sort);
       case Plan.Limit limit -> new RowLimits(this).limit(limit);
       case Plan.DistinctOn distinct -> new RowLimits(this).distinctOn(distinct);
       case Plan.SetOperation operation -> new Unions(this).setOperation(operation);
@@ -71,12 +75,31 @@ record PlanPrinter(Context context, Scope outer) {
     return select.orderBy(exprs(select).keys(keys));
   }
 
-  /** The node's input, ready for the node's expressions. */
-  Select openFor(Plan node, Select input) {
-    return handDown(input.open(), subqueries(Plans.expressions(node)));
+  /** Spark takes no correlated subquery among the keys of an ORDER BY. */
+  private Select keysFirst(Plan.Sort sort) {
+    Select input = openFor(sort, select(sort.input()));
+    Map<Integer, Sql> columns = new LinkedHashMap<>(input.columns());
+    List<SortKey> keys = new ArrayList<>();
+    for (SortKey key : sort.keys()) {
+      Column column = new Column(-1 - keys.size(), "key", key.value().type());
+      columns.put(column.id(), exprs(input).print(key.value()));
+      keys.add(new SortKey(new Expr.Reference(column), key.descending(), key.nullsFirst()));
+    }
+    return sort(input.compute(columns, "").nest(), keys).keep(sort.output());
   }
 
-  private static List<Plan> subqueries(List<Expr> exprs) {
+  /** The node's input, ready for the node's expressions. */
+  Select openFor(Plan node, Select input) {
+    return handDown(
+        input.open(),
+        Plans.expressions(node).stream()
+            .flatMap(expr -> Exprs.conjuncts(expr).stream())
+            .filter(term -> !subqueries(List.of(term)).isEmpty())
+            .flatMap(term -> Exprs.freeColumns(term).stream())
+            .toList());
+  }
+
+  static List<Plan> subqueries(List<Expr> exprs) {
     List<Plan> found = new ArrayList<>();
     for (Expr expr : exprs) {
       if (Exprs.subquery(expr) != null) {
@@ -87,13 +110,14 @@ record PlanPrinter(Context context, Scope outer) {
     return found;
   }
 
-  /** Adds, as columns of its own, those of enclosing queries that the subqueries need. */
-  private Select handDown(Select select, List<Plan> subqueries) {
+  /**
+   * Adds, as columns of its own, those of enclosing queries that a subquery, or a term that holds
+   * one, needs.
+   */
+  private Select handDown(Select select, Collection<Column> needed) {
     Map<Integer, Sql> columns = new LinkedHashMap<>(select.columns());
     if (outer.outer() != null) {
-      subqueries.forEach(query ->
-          Plans.freeColumns(query)
-              .forEach(column -> columns.computeIfAbsent(column.id(), _ -> outer.find(column))));
+      needed.forEach(column -> columns.computeIfAbsent(column.id(), _ -> outer.find(column)));
     }
     if (columns.size() == select.columns().size()) {
       return select;
@@ -190,7 +214,9 @@ record PlanPrinter(Context context, Scope outer) {
 
   private Select join(Plan.Join join) {
     Select left =
-        handDown(select(join.left()).bare(), join.lateral() ? List.of(join.right()) : List.of());
+        handDown(
+            select(join.left()).bare(),
+            join.lateral() ? Plans.freeColumns(join.right()) : List.of());
     Select right;
     if (join.lateral()) {
       right = new PlanPrinter(context, outer.with(left.columns())).select(join.right()).nest();
@@ -213,14 +239,6 @@ record PlanPrinter(Context context, Scope outer) {
                 + condition.text(),
             columns)
         .keep(join.output());
-  }
-
-  /** Spark takes few subqueries in ON, and an inner join means the same with them in WHERE. */
-  private Select filteredJoin(Plan.Join join) {
-    return select(
-        new Plan.Filter(
-            new Plan.Join(join.kind(), join.left(), join.right(), Exprs.TRUE, join.lateral()),
-            join.condition()));
   }
 
   private static boolean isJoin(Plan plan) {

@@ -27,7 +27,9 @@ record RowLimits(PlanPrinter plans) {
   Select limit(Plan.Limit limit) {
     // In a correlated subquery Spark forgets the order, unless each key is in the select list.
     boolean correlatedOrder = isSorted(limit.input()) && !Plans.freeColumns(limit).isEmpty();
-    if (correlatedOrder || !limit.ties().isEmpty() || !Stream.of(limit.count(), limit.offset())
+    if (correlatedOrder
+        || !limit.ties().isEmpty()
+        || !Stream.of(limit.count(), limit.offset())
             .filter(Objects::nonNull)
             .allMatch(ExprPrinter::isFoldable)) {
       return numberedLimit(limit);

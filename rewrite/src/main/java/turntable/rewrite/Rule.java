@@ -60,6 +60,9 @@ public enum Rule {
   NULL_IN_SUBQUERY(
       "Spark's IN over a subquery gives false where PostgreSQL's gives NULL. Its NOT IN forgets NULLs within a join's condition. So outside WHERE, a second subquery looks for them.",
       "SELECT merchant_id IN (SELECT parent_id FROM merchants) FROM payments"),
+  SUBQUERY_IN_JOIN(
+      "Spark takes no correlated subquery in the ON of an outer join, so the condition moves into a LATERAL subquery. A full join then adds the right rows that found no match.",
+      "SELECT m.id, p.id FROM merchants m LEFT JOIN payments p ON p.merchant_id = m.id AND p.qty > (SELECT min(l.mid) FROM limits l WHERE l.id = m.id)"),
   FAR_REFERENCE(
       "A subquery in Spark sees only the query just around it, so a column from further out is handed down a level at a time.",
       "SELECT (SELECT count(*) FROM payments p WHERE EXISTS (SELECT FROM limits l WHERE l.id = m.id AND l.mid > p.qty)) FROM merchants m"),
@@ -70,7 +73,7 @@ public enum Rule {
       "Spark has no DISTINCT ON, so the rows of each group are numbered.",
       "SELECT DISTINCT ON (status) id FROM payments ORDER BY status, id"),
   NUMBERED_LIMIT(
-      "Spark has no WITH TIES, and no LIMIT that depends on rows, so the rows are numbered.",
+      "Spark has no WITH TIES, no LIMIT that depends on rows, and may forget the order under a correlated LIMIT, so the rows are numbered.",
       "SELECT id FROM payments ORDER BY qty FETCH FIRST 2 ROWS WITH TIES"),
   GRAND_TOTAL(
       "Over no rows, Spark's empty grouping set gives no row and PostgreSQL's gives one, so it is computed on its own.",

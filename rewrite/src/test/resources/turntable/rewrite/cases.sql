@@ -179,3 +179,14 @@ SELECT m.id, t.id FROM merchants m LEFT JOIN LATERAL (SELECT m.id FROM limits WH
 SELECT lag(NULL::int, 1, 5) OVER (), lead(amount, 1, NULL) OVER (ORDER BY id), CASE WHEN captured THEN NULL::numeric END FROM payments
 SELECT id, n FROM merchants m, generate_series(1, (SELECT max(l.id) FROM limits l WHERE l.id < m.id)) n
 SELECT id, (SELECT m.parent_id FROM limits l ORDER BY l.id LIMIT 1) FROM (SELECT * FROM merchants ORDER BY parent_id DESC, id LIMIT 2) m
+
+-- Each of these once went wrong on real Spark.
+SELECT id, (SELECT p.id FROM payments p WHERE p.merchant_id = m.id ORDER BY p.paid_at DESC, p.id LIMIT $1) AS latest FROM merchants m ORDER BY id -- with 1
+SELECT array_agg(DISTINCT qty), string_agg(DISTINCT status, ','), min(amount) FROM payments
+SELECT m.id FROM merchants m WHERE EXISTS (SELECT FROM payments p WHERE p.merchant_id = m.id AND p.qty > $1) -- with 1
+SELECT p.id, q FROM payments p, generate_series(1, $1) q WHERE $2 < ANY (SELECT x.amount FROM payments x WHERE p.captured) -- with 2|1.00
+SELECT u.id, (SELECT count(*) FROM payments p WHERE p.merchant_id = u.id) FROM (SELECT id FROM merchants UNION ALL SELECT id FROM limits) u
+SELECT m.id, p.id FROM merchants m LEFT JOIN payments p ON p.merchant_id = m.id AND p.qty >= (SELECT max(x.qty) FROM payments x WHERE x.merchant_id = m.id)
+SELECT m.id, p.id FROM merchants m RIGHT JOIN payments p ON p.merchant_id = m.id AND EXISTS (SELECT FROM limits l WHERE l.id = m.id AND l.id <= p.id)
+SELECT m.id, p.id FROM merchants m FULL JOIN payments p ON p.merchant_id = m.id AND p.qty IN (SELECT x.qty FROM payments x WHERE x.id > m.id)
+SELECT m.id FROM merchants m ORDER BY (SELECT sum(p.qty) FROM payments p WHERE p.merchant_id = m.id), m.id

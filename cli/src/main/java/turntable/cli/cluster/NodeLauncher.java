@@ -54,7 +54,7 @@ public final class NodeLauncher {
   static List<String> jvmOptions(NodeDescription node, boolean crowded) {
     return Stream.of(
             List.of("-Xmx" + node.memoryMb() + "m"),
-            crowded ? FRUGAL : SHORT_PAUSES,
+            node.engine() != null ? List.of("-XX:+UseG1GC") : crowded ? FRUGAL : SHORT_PAUSES,
             JVM_OPTIONS,
             node.engine() == null ? List.<String>of() : INSTALLED_ENGINE)
         .flatMap(List::stream)

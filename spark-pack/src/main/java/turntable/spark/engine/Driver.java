@@ -38,6 +38,7 @@ final class Driver implements AutoCloseable {
   private final Resources resources;
   private final ExecutorService threads;
   private final SparkSession session;
+  private final InlineTasks inline;
 
   Driver(Path scratch) {
     resources = new Resources(Runtime.getRuntime().maxMemory() / 10, scratch, 0);
@@ -53,11 +54,16 @@ final class Driver implements AutoCloseable {
             });
     session =
         Transport.await(CompletableFuture.supplyAsync(() -> Sessions.start(scratch), threads));
+    inline = new InlineTasks(context());
   }
 
   /** For rows that wait to be read. */
   Resources resources() {
     return resources;
+  }
+
+  InlineTasks inline() {
+    return inline;
   }
 
   SparkContext context() {

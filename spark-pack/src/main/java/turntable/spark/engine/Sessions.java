@@ -6,11 +6,12 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.apache.spark.SparkConf;
 import org.apache.spark.sql.classic.SparkSession;
-import scala.runtime.BoxedUnit;
 import turntable.spark.SparkPack;
+import turntable.spark.SparkValues;
 
 /** How Spark is set up. */
 final class Sessions {
+  static final String CODEGEN_MODE = "spark.sql.codegen.factoryMode";
   private static final String LOOPBACK = "127.0.0.1";
 
   /** Optimizer rules of Spark 4.1 that gave wrong rows or errors for valid text. */
@@ -21,6 +22,11 @@ final class Sessions {
           "EliminateSorts",
           // Breaks some unions of limited queries.
           "RemoveRedundantAliases",
+          // These two lose the outer columns of a subquery in the select list above a union.
+          "PushProjectionThroughUnion",
+          "CombineUnions",
+          // Calls a set-returning function for rows that the WHERE clause drops.
+          "InferFiltersFromGenerate",
           // Overflows on an infinite date.
           "UnwrapCastInBinaryComparison");
 
@@ -36,11 +42,8 @@ final class Sessions {
             .config(meaning())
             .config(embedding(scratch))
             .config(shortQueries())
-            .withExtensions(extensions -> {
-              extensions.injectPreCBORule(_ -> new SinglePartitions());
-              return BoxedUnit.UNIT;
-            })
             .create();
+    session.experimental().extraOptimizations_$eq(SparkValues.seq(List.of(new SinglePartitions())));
     SparkPack.install(session, () -> SparkRun.current().forTasks());
     return session;
   }
@@ -98,14 +101,18 @@ final class Sessions {
   /** Spark's defaults suit jobs that run for minutes. See journal/real-spark.md. */
   private static Map<String, Object> shortQueries() {
     return Map.of(
+        "spark.sql.maxSinglePartitionBytes",
+        Long.MAX_VALUE,
         "spark.sql.shuffle.partitions",
         1,
         "spark.sql.adaptive.enabled",
         false,
+        "spark.sql.leafNodeDefaultParallelism",
+        1,
         // Generated code holds the parameters' values, so each run would compile its own.
         "spark.sql.codegen.wholeStage",
         false,
-        "spark.sql.codegen.factoryMode",
+        CODEGEN_MODE,
         "NO_CODEGEN",
         "spark.buffer.pageSize",
         "256k",
@@ -114,8 +121,6 @@ final class Sessions {
         "spark.ui.retainedJobs",
         10,
         "spark.ui.retainedStages",
-        10,
-        "spark.sql.ui.retainedExecutions",
         10);
   }
 }

@@ -1,23 +1,41 @@
 package turntable.spark.engine;
 
+import org.apache.spark.sql.catalyst.plans.logical.HintInfo;
+import org.apache.spark.sql.catalyst.plans.logical.Join;
+import org.apache.spark.sql.catalyst.plans.logical.JoinHint;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.Repartition;
+import org.apache.spark.sql.catalyst.plans.logical.SHUFFLE_MERGE$;
 import org.apache.spark.sql.catalyst.rules.Rule;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2ScanRelation;
+import scala.Option;
 
 /**
- * Tells the planner which scans are one partition, which a DataSource V2 cannot. Spark then sorts,
- * groups and joins them without a shuffle.
+ * Tells the planner which scans are one partition, which a DataSource V2 cannot, and not to
+ * broadcast in a join of those. Spark then runs a query of small tables as one task, with no
+ * shuffle.
  */
 final class SinglePartitions extends Rule<LogicalPlan> {
+  private static final JoinHint MERGE =
+      new JoinHint(
+          Option.apply(new HintInfo(Option.apply(SHUFFLE_MERGE$.MODULE$))), Option.empty());
+
   @Override
   public LogicalPlan apply(LogicalPlan plan) {
     return switch (plan) {
       case Repartition done -> done;
-      case DataSourceV2ScanRelation read
-          when read.scan() instanceof SlotScan scan && scan.partitions() == 1 ->
-          new Repartition(1, false, read);
+      case Join join when !join.hint().equals(MERGE) && !hasPartitionedScan(join) ->
+          apply(new Join(join.left(), join.right(), join.joinType(), join.condition(), MERGE));
+      case DataSourceV2ScanRelation _ when !hasPartitionedScan(plan) ->
+          new Repartition(1, false, plan);
       default -> plan.mapChildren(this::apply);
     };
+  }
+
+  private static boolean hasPartitionedScan(LogicalPlan plan) {
+    return plan.exists(node ->
+        node instanceof DataSourceV2ScanRelation read
+            && read.scan() instanceof SlotScan scan
+            && scan.partitions() > 1);
   }
 }

@@ -10,18 +10,24 @@ import java.util.function.IntFunction;
 import org.apache.spark.TaskContext;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.analysis.BindParameters;
+import org.apache.spark.sql.catalyst.analysis.CTESubstitution;
 import org.apache.spark.sql.catalyst.analysis.NameParameterizedQuery;
 import org.apache.spark.sql.catalyst.analysis.UnresolvedRelation;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.Literal;
+import org.apache.spark.sql.catalyst.expressions.WindowFunction;
+import org.apache.spark.sql.catalyst.expressions.aggregate.DeclarativeAggregate;
 import org.apache.spark.sql.catalyst.plans.logical.Join;
 import org.apache.spark.sql.catalyst.plans.logical.LateralJoin;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.trees.TreeNode;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.execution.CommandExecutionMode;
+import org.apache.spark.sql.execution.QueryExecution;
 import org.apache.spark.sql.execution.SQLExecution;
 import org.apache.spark.sql.execution.SparkPlan;
+import org.apache.spark.sql.types.StringType;
 import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
 import org.jspecify.annotations.Nullable;
@@ -67,7 +73,7 @@ final class SparkQuery implements PlannedQuery {
               try {
                 LogicalPlan plan = session.sessionState().sqlParser().parsePlan(text);
                 survey(plan);
-                return plan;
+                return CTESubstitution.apply(plan);
               } catch (org.apache.spark.sql.catalyst.parser.ParseException e) {
                 throw SparkErrors.translate(e);
               }
@@ -114,7 +120,7 @@ final class SparkQuery implements PlannedQuery {
     } catch (RuntimeException | Error failure) {
       RuntimeException own = run.abandon();
       if (!driver.context().isStopped()) {
-        driver.context().cancelJobGroup(run.id());
+        driver.context().cancelJobGroupAndFutureJobs(run.id());
       }
       if (own != null) {
         throw own;
@@ -126,19 +132,41 @@ final class SparkQuery implements PlannedQuery {
   private Object execute(SparkSession session, SparkRun run, List<@Nullable Object> parameters) {
     run.requireWanted();
     session.sparkContext().setJobGroup(run.id(), "", false);
-    SparkPlan plan =
-        session
-            .sessionState()
-            .executePlan(bound(parameters), CommandExecutionMode.SKIP())
-            .executedPlan();
+    QueryExecution query =
+        session.sessionState().executePlan(bound(parameters), CommandExecutionMode.SKIP());
+    SparkPlan plan = query.executedPlan();
+    if (keepsPackedValues(query.optimizedPlan())) {
+      session.sparkContext().setLocalProperty(Sessions.CODEGEN_MODE, "FALLBACK");
+    }
     RDD<InternalRow> rows = plan.execute();
     run.requireWanted();
-    return session
-        .sparkContext()
-        .runJob(
-            rows, new Collector(run.id(), plan.schema()), ClassTag$.MODULE$.apply(Boolean.class));
+    Collector collector = new Collector(run.id(), plan.schema());
+    return InlineTasks.isOneTask(rows)
+        ? driver
+            .inline()
+            .run(rows, collector, task -> run.onAbandon(() -> task.markInterrupted("abandoned")))
+        : session.sparkContext().runJob(rows, collector, ClassTag$.MODULE$.apply(Boolean.class));
   }
 
+  /**
+   * Spark's interpreter does not copy a collated string that an aggregate or a window keeps, so the
+   * next row overwrites it. Its generated code does.
+   */
+  private static boolean keepsPackedValues(LogicalPlan plan) {
+    return plan.exists(node ->
+        node.subqueries().exists(SparkQuery::keepsPackedValues)
+            || node.expressions()
+                .exists(whole ->
+                    whole.exists(part ->
+                        (part instanceof DeclarativeAggregate || part instanceof WindowFunction)
+                            && part.dataType() instanceof StringType text
+                            && text.collationId() != 0)));
+  }
+
+  /**
+   * Left to itself, Spark binds parameters midway through its analysis, and a subquery that has one
+   * may then lose its outer columns.
+   */
   private LogicalPlan bound(List<@Nullable Object> parameters) {
     List<String> names = new ArrayList<>();
     List<Expression> values = new ArrayList<>();
@@ -150,7 +178,8 @@ final class SparkQuery implements PlannedQuery {
     }
     return names.isEmpty()
         ? parsed
-        : new NameParameterizedQuery(parsed, SparkValues.seq(names), SparkValues.seq(values));
+        : BindParameters.apply(
+            new NameParameterizedQuery(parsed, SparkValues.seq(names), SparkValues.seq(values)));
   }
 
   /**

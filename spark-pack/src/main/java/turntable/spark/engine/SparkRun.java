@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
@@ -57,7 +58,7 @@ final class SparkRun {
   /** By partition. Guarded by this. */
   private final Map<Integer, Spool> output = new TreeMap<>();
 
-  private volatile boolean abandoned;
+  private final CompletableFuture<Void> abandoned = new CompletableFuture<>();
 
   SparkRun(
       List<Source> sources, List<SqlType> types, Environment environment, Resources resources) {
@@ -141,8 +142,12 @@ final class SparkRun {
     return scans.get(number);
   }
 
+  void onAbandon(Runnable stop) {
+    var _ = abandoned.thenRun(stop);
+  }
+
   void requireWanted() {
-    if (abandoned) {
+    if (abandoned.isDone()) {
       throw new CancellationException();
     }
   }
@@ -193,9 +198,9 @@ final class SparkRun {
    * one.
    */
   synchronized @Nullable RuntimeException abandon() {
-    abandoned = true;
-    UNDER_WAY.remove(id);
     RuntimeException first = failure.get();
+    abandoned.complete(null);
+    UNDER_WAY.remove(id);
     scratch.close();
     return first;
   }

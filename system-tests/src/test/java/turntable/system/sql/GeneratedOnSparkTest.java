@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -24,7 +25,6 @@ import turntable.sql.plan.Rewritten;
 import turntable.system.EmbeddedCluster;
 import turntable.system.Postgres;
 import turntable.system.Server;
-import turntable.system.sql.ThreeWays.Verdict;
 
 /**
  * The generated statements, with real Spark as engine B. It runs with -Pspark and {@code
@@ -36,10 +36,19 @@ class GeneratedOnSparkTest {
   private static final int THREADS = Integer.getInteger("turntable.spark.threads", 2);
   private static final long SEED = Long.getLong("turntable.spark.seed", 1);
 
-  private final Map<Verdict, LongAdder> counts = new ConcurrentSkipListMap<>();
+  /** Spark's answer beside PostgreSQL's. */
+  private enum Outcome {
+    SAME,
+    OTHER_LEGAL_ORDER,
+    UNPROVEN_ORDER,
+    BLOCKED,
+    WRONG
+  }
+
+  private final Map<Outcome, LongAdder> counts = new ConcurrentSkipListMap<>();
   private final LongAdder shapes = new LongAdder();
   private final LongAdder shapesWithPack = new LongAdder();
-  private final Map<Integer, ThreeWays.Result> differing = new ConcurrentSkipListMap<>();
+  private final Queue<Integer> toExplain = new ConcurrentLinkedQueue<>();
   private final AtomicInteger next = new AtomicInteger();
 
   /**
@@ -52,37 +61,52 @@ class GeneratedOnSparkTest {
     try (Postgres postgres = new Postgres();
         EmbeddedCluster cluster =
             new EmbeddedCluster(root, (_, network) -> new WithoutWitnesses(network), "spark")) {
-      Sessions.Task compare =
-          ways -> {
-            for (int i = next.getAndIncrement(); i < STATEMENTS; i = next.getAndIncrement()) {
-              ThreeWays.Result result =
-                  ways.attempt(GeneratedStatement.in(ways, grammar, SEED, i).node().text());
-              counts.computeIfAbsent(result.verdict(), _ -> new LongAdder()).increment();
-              if (result.verdict() != Verdict.SAME) {
-                differing.put(i, result);
-              }
-            }
-          };
-      sideBySide(postgres, cluster, compare);
-      System.out.printf(
-          "on Spark: %s; %s of %s shapes use the pack%n", counts, shapesWithPack, shapes);
-      Queue<Integer> unshrunk = new ConcurrentLinkedQueue<>(differing.keySet());
       sideBySide(
           postgres,
           cluster,
           ways -> {
-            for (Integer i = unshrunk.poll(); i != null; i = unshrunk.poll()) {
-              ThreeWays.Result result = differing.get(i);
+            for (int i = next.getAndIncrement(); i < STATEMENTS; i = next.getAndIncrement()) {
+              Outcome outcome = judge(ways, GeneratedStatement.in(ways, grammar, SEED, i).node());
+              counts.computeIfAbsent(outcome, _ -> new LongAdder()).increment();
+              if (outcome != Outcome.SAME && outcome != Outcome.OTHER_LEGAL_ORDER) {
+                toExplain.add(i);
+              }
+            }
+          });
+      System.out.printf(
+          "on Spark: %s; %s of %s shapes use the pack%n", counts, shapesWithPack, shapes);
+      sideBySide(
+          postgres,
+          cluster,
+          ways -> {
+            for (Integer i = toExplain.poll(); i != null; i = toExplain.poll()) {
+              Grammar.Node statement = GeneratedStatement.in(ways, grammar, SEED, i).node();
+              Outcome outcome = judge(ways, statement);
               Grammar.Node small =
-                  grammar.shrink(
-                      GeneratedStatement.in(ways, grammar, SEED, i).node(),
-                      variant -> ways.attempt(variant.text()).isLike(result));
-              System.out.println(
-                  result.verdict() + " " + i + ": " + ways.attempt(small.text()).report());
+                  grammar.shrink(statement, variant -> judge(ways, variant) == outcome);
+              System.out.println(outcome + " " + i + ": " + ways.attempt(small.text()).report());
             }
           });
     }
-    assertThat(counts).doesNotContainKey(Verdict.WRONG);
+    assertThat(counts).doesNotContainKey(Outcome.WRONG);
+  }
+
+  private static Outcome judge(ThreeWays ways, Grammar.Node statement) {
+    ThreeWays.Result both = ways.attempt(statement.text());
+    Answer spark = both.ours().getLast();
+    return switch (new ThreeWays.Result(both.sql(), both.expected(), List.of(spark)).verdict()) {
+      case SAME -> Outcome.SAME;
+      case REFUSED -> Outcome.BLOCKED;
+      case WRONG -> Outcome.WRONG;
+      case EVALUATION_ORDER, ENGINES_DIFFER -> {
+        if (statement.symbol().equals("single")) {
+          yield Outcome.WRONG;
+        }
+        yield OrderProof.holds(ways, statement, both.expected(), spark)
+            ? Outcome.OTHER_LEGAL_ORDER
+            : Outcome.UNPROVEN_ORDER;
+      }
+    };
   }
 
   private static void sideBySide(Server postgres, Server cluster, Sessions.Task task)

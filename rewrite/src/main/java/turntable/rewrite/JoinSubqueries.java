@@ -1,0 +1,71 @@
+package turntable.rewrite;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.plan.Column;
+import turntable.sql.plan.Expr;
+import turntable.sql.plan.Exprs;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Plans;
+
+/** Spark takes few subqueries in ON, so a condition that has them moves to a WHERE clause. */
+final class JoinSubqueries {
+  private JoinSubqueries() {}
+
+  /** The same rows by joins that Spark can plan, or null if this one needs no change. */
+  static @Nullable Plan outOfCondition(Plan.Join join, Context context) {
+    List<Plan> subqueries = PlanPrinter.subqueries(List.of(join.condition()));
+    if (subqueries.isEmpty()) {
+      return null;
+    }
+    if (join.kind() == Plan.JoinKind.INNER) {
+      return new Plan.Filter(
+          new Plan.Join(join.kind(), join.left(), join.right(), Exprs.TRUE, join.lateral()),
+          join.condition());
+    }
+    boolean correlated =
+        join.lateral()
+            || subqueries.stream().anyMatch(query -> !Plans.freeColumns(query).isEmpty());
+    // Each form below may compute an input more than once.
+    if (!correlated || Plans.anyExpression(join, ExprPrinter::isVolatile)) {
+      return null;
+    }
+    context.use(Rule.SUBQUERY_IN_JOIN);
+    return switch (join.kind()) {
+      case INNER, LEFT -> keepingAll(join.left(), join.right(), join.condition());
+      case RIGHT -> keepingAll(join.right(), join.left(), join.condition());
+      case FULL -> full(join, context);
+    };
+  }
+
+  private static Plan keepingAll(Plan kept, Plan matched, Expr condition) {
+    return new Plan.Join(
+        Plan.JoinKind.LEFT, kept, new Plan.Filter(matched, condition), Exprs.TRUE, true);
+  }
+
+  private static Plan full(Plan.Join join, Context context) {
+    List<Column> output = join.output().stream().filter(context::isInUse).toList();
+    Plan unmatched =
+        new Plan.Filter(
+            join.right(),
+            new Expr.Not(
+                new Expr.Exists(
+                    new Plan.Project(new Plan.Filter(join.left(), join.condition()), List.of()))));
+    List<Plan.Assignment> padded =
+        output.stream()
+            .map(column ->
+                new Plan.Assignment(
+                    column,
+                    join.left().output().contains(column)
+                        ? new Expr.Constant(null, column.type())
+                        : new Expr.Reference(column)))
+            .toList();
+    return new Plan.SetOperation(
+        Plan.SetKind.UNION,
+        true,
+        new Plan.Project(
+            keepingAll(join.left(), join.right(), join.condition()), Plans.passOn(output)),
+        new Plan.Project(unmatched, padded),
+        output);
+  }
+}
