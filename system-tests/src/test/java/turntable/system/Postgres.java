@@ -35,7 +35,12 @@ public final class Postgres implements Server {
         "-l",
         directory + "/log",
         "-o",
-        "-p " + port + " -k " + directory + " -h 127.0.0.1 -F -c timezone=UTC -c jit=off",
+        "-p "
+            + port
+            + " -k "
+            + directory
+            + " -h 127.0.0.1 -F -c timezone=UTC -c jit=off "
+            + System.getProperty("postgres.options", ""),
         "start");
   }
 

@@ -33,8 +33,6 @@ final class FileStore {
 
   private static final int MANIFESTS_AT_ONCE = 16;
 
-  private record CachedManifest(List<Segment> entries, long weight) implements Weighed {}
-
   private final BlobStore blobs;
   private final SharedCache cache;
   private final Decompressors decompressors = new Decompressors();
@@ -91,16 +89,17 @@ final class FileStore {
   }
 
   List<Segment> entries(Segment manifest) {
-    return cache
-        .get(
-            manifest.file(),
-            CachedManifest.class,
-            () -> {
-              List<Segment> entries =
-                  Manifest.STORED.unwrap(get(manifest.file(), 0, manifest.bytes())).entries();
-              return new CachedManifest(entries, manifest.bytes() + 160L * entries.size());
-            })
-        .entries();
+    return manifest(manifest).entries();
+  }
+
+  CachedManifest manifest(Segment manifest) {
+    return cache.get(
+        manifest.file(),
+        CachedManifest.class,
+        () ->
+            new CachedManifest(
+                Manifest.STORED.unwrap(get(manifest.file(), 0, manifest.bytes())).entries(),
+                manifest.bytes()));
   }
 
   DataFile open(Segment data) {

@@ -60,7 +60,7 @@ final class FileWalk implements Supplier<@Nullable Segment> {
                   .filter(pruner::mayMatch)
                   .toList());
         }
-        path.push(new Level(range.overlapping(store.entries(segment))));
+        path.push(new Level(store.manifest(segment).candidates(range, pruner)));
       }
     }
     return null;

@@ -136,8 +136,15 @@ record KeyRange(
 
   /** Those of these consecutive segments that reach into the range. */
   List<Segment> overlapping(List<Segment> segments) {
-    int start = KeyOrder.countWhile(0, segments.size(), i -> startsAfter(segments.get(i)));
-    return segments.subList(
-        start, KeyOrder.countWhile(start, segments.size(), i -> !endsBefore(segments.get(i))));
+    int start = firstOverlapping(segments);
+    return segments.subList(start, endOfOverlap(segments, start));
+  }
+
+  int firstOverlapping(List<Segment> segments) {
+    return KeyOrder.countWhile(0, segments.size(), i -> startsAfter(segments.get(i)));
+  }
+
+  int endOfOverlap(List<Segment> segments, int start) {
+    return KeyOrder.countWhile(start, segments.size(), i -> !endsBefore(segments.get(i)));
   }
 }

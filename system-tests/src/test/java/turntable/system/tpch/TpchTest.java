@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -25,6 +26,7 @@ import turntable.system.TextRows;
 /**
  * All TPC-H queries on both engines, against PostgreSQL. To time them, give {@code -Dtpch.scale=1
  * -Dtpch.runs=3}, and {@code -Dtpch.external} to use the cluster that the PG* variables name.
+ * {@code -Dpostgres.options} sets up the peer.
  */
 class TpchTest {
   private static final double SCALE = Double.parseDouble(System.getProperty("tpch.scale", "0.01"));
@@ -47,10 +49,11 @@ class TpchTest {
         System.getProperty("tpch.external") == null
             ? EmbeddedCluster.shared().connect()
             : Endpoint.fromEnvironment(System.getenv()).connect();
-    for (Connection connection : List.of(oracle, turntable)) {
-      execute(connection, "CREATE SCHEMA tpch; SET search_path = tpch");
-      Tpch.load(connection, SCALE);
-    }
+    Stream.of(oracle, turntable)
+        .map(connection ->
+            CompletableFuture.runAsync(() -> fill(connection), Thread::startVirtualThread))
+        .toList()
+        .forEach(CompletableFuture::join);
     // Without these indexes PostgreSQL takes hours over the correlated subqueries.
     execute(
         oracle,
@@ -58,6 +61,15 @@ class TpchTest {
             + (Runtime.getRuntime().availableProcessors() - 1));
     execute(oracle, "VACUUM ANALYZE");
     execute(turntable, "SET turntable.result_cache = off");
+  }
+
+  private static void fill(Connection connection) {
+    try {
+      execute(connection, "CREATE SCHEMA tpch; SET search_path = tpch");
+      Tpch.load(connection, SCALE);
+    } catch (SQLException | IOException e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   @AfterAll
