@@ -40,7 +40,7 @@ public final class ControlProtocol {
   /** The shapes that have passed under the proxy's builds since {@code verdictsSeen}. */
   public record Verdicts(long verdictsSeen, long[] passed, boolean rehearse) {}
 
-  /** The time that checks took is counted apart. */
+  /** The two times are the engines' processor time, on samples and on clients' statements. */
   public record Traffic(
       EngineTraffic a, EngineTraffic b, long checks, long checkMicros, long engineMicros) {
     public static final Traffic NONE = new Traffic(EngineTraffic.NONE, EngineTraffic.NONE, 0, 0, 0);

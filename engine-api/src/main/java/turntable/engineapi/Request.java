@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.CommitId;
 import turntable.catalog.api.TableHead;
+import turntable.engineapi.witness.Sample;
 import turntable.net.Address;
 import turntable.sql.schema.Definition;
 
@@ -22,11 +23,16 @@ public record Request(long id, long owner, Address caller, Work work, int lockTi
 
   public sealed interface Work {}
 
-  /**
-   * Runs a query. Of a write, it runs only the {@code changes} query. Only clients' statements are
-   * counted.
-   */
-  public record Read(Call call, boolean counted) implements Work {}
+  /** Runs a statement without changing anything. */
+  public record Read(Call call, Purpose purpose) implements Work {}
+
+  public enum Purpose {
+    CLIENT,
+    /** Warms the engine. Of a write, only the {@code changes} query runs. */
+    REHEARSAL,
+    /** For a drift check. In place of rows, the reply's bytes are one {@link Sample}. */
+    SAMPLE
+  }
 
   /**
    * Runs a write or a locking read.

@@ -2,7 +2,6 @@ package turntable.engine;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import turntable.catalog.api.Catalog;
@@ -16,12 +15,14 @@ import turntable.engine.run.PlannedQuery;
 import turntable.engine.run.QueryEngine;
 import turntable.engine.run.Services;
 import turntable.engine.run.StagedViews;
+import turntable.engine.write.Preview;
 import turntable.engine.write.Writer;
 import turntable.engineapi.Call;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.StagedPart;
+import turntable.engineapi.witness.Sample;
 import turntable.net.EagerThreads;
 import turntable.net.Method;
 import turntable.net.Transport;
@@ -57,13 +58,14 @@ public final class EngineNode implements AutoCloseable {
   private final Writer writer;
   private final Jobs jobs = new Jobs();
   private final Sweeper sweeper;
-  private final LongAdder statements = new LongAdder();
+  private final Costs costs;
 
   /** The node closes {@code queries} when it is closed. */
   public EngineNode(
       Transport transport, Catalog catalog, Tables tables, QueryEngine queries, Settings settings) {
     Engine engine = settings.self().role() == Member.Role.ENGINE_A ? Engine.A : Engine.B;
     this.queries = queries;
+    costs = new Costs(queries.computesElsewhere());
     services =
         new Services(
             engine,
@@ -77,7 +79,7 @@ public final class EngineNode implements AutoCloseable {
     sweeper = new Sweeper(transport, writer, jobs);
     serve(transport, tables);
     if (engine == Engine.B) {
-      WitnessService.serve(transport, queries);
+      WitnessService.serve(transport, queries, costs);
     }
     // Proxies report the positions of all that an engine reads.
     catalog.join(settings.self(), () -> Long.MAX_VALUE);
@@ -85,12 +87,13 @@ public final class EngineNode implements AutoCloseable {
 
   private void serve(Transport transport, Tables tables) {
     transport.serve(
-        EngineProtocol.RUN, request -> jobs.start(request, job -> run(job, request.work())));
+        EngineProtocol.RUN,
+        request -> jobs.start(request, costs.timerFor(request), job -> run(job, request.work())));
     transport.serve(EngineProtocol.FETCH, id -> jobs.fetch(id.request()));
     transport.serve(
         EngineProtocol.PROBE, id -> CompletableFuture.completedFuture(jobs.progress(id.request())));
     transport.serve(
-        EngineProtocol.STATEMENTS, _ -> CompletableFuture.completedFuture(statements.sum()));
+        EngineProtocol.STATEMENTS, _ -> CompletableFuture.completedFuture(costs.statements()));
     transport.serve(
         EngineProtocol.LOCK_WAITS, _ -> CompletableFuture.completedFuture(writer.lockWaits()));
     transport.serveBlocking(EngineProtocol.CANCEL, silently(id -> jobs.cancel(id.request())));
@@ -158,16 +161,21 @@ public final class EngineNode implements AutoCloseable {
       EagerThreads.giveWay();
     }
     return switch (work) {
-      case Request.Read(Call call, boolean counted) -> {
-        if (counted) {
-          statements.increment();
+      case Request.Read(Call call, Request.Purpose purpose)
+          when purpose == Request.Purpose.SAMPLE ->
+          costs
+              .sample(() -> Preview.of(new Execution(services, job, call)))
+              .thenApply(sample -> new Reply.Rows(Sample.CODEC.toBytes(sample), 1, false));
+      case Request.Read(Call call, Request.Purpose purpose) -> {
+        if (purpose == Request.Purpose.CLIENT) {
+          costs.countStatement();
         }
         yield CompletableFuture.completedFuture(read(new Execution(services, job, call)));
       }
       case Request.Write write -> {
         Execution execution = new Execution(services, job, write.call());
         if (write.draft() == null) {
-          statements.increment();
+          costs.countStatement();
         }
         yield writer.write(job, write, execution);
       }
@@ -189,14 +197,15 @@ public final class EngineNode implements AutoCloseable {
     return execution.answer(execution.open(query), query.types());
   }
 
-  public long statementCount() {
-    return statements.sum();
+  public Costs costs() {
+    return costs;
   }
 
   @Override
   public void close() {
     sweeper.close();
     jobs.abandonAll();
+    costs.close();
     queries.close();
   }
 }

@@ -8,6 +8,8 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import turntable.blob.BlobException;
@@ -30,20 +32,22 @@ final class Jobs {
 
   private final Map<Long, Job> running = new ConcurrentHashMap<>();
 
-  CompletableFuture<Reply> start(Request request, Function<Job, CompletableFuture<Reply>> work) {
+  CompletableFuture<Reply> start(
+      Request request, @Nullable LongConsumer timer, Function<Job, CompletableFuture<Reply>> work) {
     Job job = new Job(request);
     running.put(job.id(), job);
-    return run(job, work);
+    return run(job, timer, work);
   }
 
   CompletableFuture<Reply> fetch(long id) {
     Job job = running.get(id);
     return job == null
         ? CompletableFuture.completedFuture(new Reply.Again(Reply.Why.UNAVAILABLE))
-        : run(job, _ -> CompletableFuture.completedFuture(job.fetch()));
+        : run(job, null, _ -> CompletableFuture.completedFuture(job.fetch()));
   }
 
-  private CompletableFuture<Reply> run(Job job, Function<Job, CompletableFuture<Reply>> work) {
+  private CompletableFuture<Reply> run(
+      Job job, @Nullable LongConsumer timer, Function<Job, CompletableFuture<Reply>> work) {
     CompletableFuture<Reply> answered = new CompletableFuture<>();
     EagerThreads.unstarted(
             "request",
@@ -60,7 +64,8 @@ final class Jobs {
                         }
                         answered.complete(reply);
                       });
-            })
+            },
+            timer)
         .start();
     return answered;
   }

@@ -19,11 +19,12 @@ import turntable.sql.plan.Rewritten;
 final class WitnessService {
   private WitnessService() {}
 
-  static void serve(Transport transport, QueryEngine engine) {
+  static void serve(Transport transport, QueryEngine engine, Costs costs) {
     long version = engine.version();
     transport.serve(Trial.BUILD, _ -> CompletableFuture.completedFuture(version));
-    transport.serveBlocking(
-        Trial.RUN, request -> answers(engine, request.statement(), request.trial()));
+    transport.serve(
+        Trial.RUN,
+        request -> costs.witness(() -> answers(engine, request.statement(), request.trial())));
   }
 
   private static Trial.Answers answers(QueryEngine engine, Rewritten statement, Trial trial) {
@@ -31,7 +32,7 @@ final class WitnessService {
       Compiled compiled =
           engine.compile(PlanHash.of(statement), new StatementText.Spark(statement));
       return new Trial.Answers(
-          Trial.queries(compiled.program()).stream()
+          compiled.program().queries().stream()
               .flatMap(query ->
                   trial.run(query, query.types(), compiled.sources(), ZoneOffset.UTC).stream())
               .toList(),
@@ -41,7 +42,7 @@ final class WitnessService {
           ? new Trial.Answers(List.of(), e.getMessage())
           : new Trial.Answers(
               Collections.nCopies(
-                  Trial.queries(statement.program()).size() * trial.rounds().size(),
+                  statement.program().queries().size() * trial.rounds().size(),
                   Answer.failed(e.state())),
               null);
     }

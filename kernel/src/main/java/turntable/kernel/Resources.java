@@ -5,6 +5,7 @@ import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 
 /** The memory, scratch disk and spare threads that all the queries on one node share. */
 public final class Resources implements AutoCloseable {
@@ -16,6 +17,8 @@ public final class Resources implements AutoCloseable {
 
   private static final long MIN_VECTOR_BYTES = 16 << 20;
   private static final int IDLE_SECONDS = 30;
+
+  private static final ScopedValue<Boolean> ALONE = ScopedValue.newInstance();
 
   private final long memoryBytes;
   private final Path spillDirectory;
@@ -112,7 +115,17 @@ public final class Resources implements AutoCloseable {
 
   /** Runs the work on a helper thread if one is free, and otherwise not at all. */
   public void offer(Runnable work) {
-    helpers.execute(work);
+    if (!ALONE.isBound()) {
+      helpers.execute(work);
+    }
+  }
+
+  /**
+   * Keeps the work's queries on the calling thread, whose processor time is then all that they
+   * cost.
+   */
+  public static <T> T withoutHelpers(Supplier<T> work) {
+    return ScopedValue.where(ALONE, true).call(work::get);
   }
 
   @Override

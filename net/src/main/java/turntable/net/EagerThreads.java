@@ -6,6 +6,8 @@ import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.FastThreadLocal;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.netty.util.internal.ThreadExecutorMap;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.time.Duration;
@@ -18,6 +20,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.AbstractOwnableSynchronizer;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +35,7 @@ public final class EagerThreads {
 
   private static final long LONG_TURN_NANOS = 2_000_000;
   private static final Duration LENT = Duration.ofNanos(150_000);
+  private static final ThreadMXBean CLOCKS = ManagementFactory.getThreadMXBean();
   private static final Executor POOL;
   private static final Constructor<?> BUILDER;
   private static final Field SCHEDULER;
@@ -69,7 +73,12 @@ public final class EagerThreads {
   private EagerThreads() {}
 
   public static Thread unstarted(String name, Runnable work) {
-    Scheduler scheduler = new Scheduler();
+    return unstarted(name, work, null);
+  }
+
+  /** {@code cpuNanos} is told the processor time of each of the thread's turns. */
+  public static Thread unstarted(String name, Runnable work, @Nullable LongConsumer cpuNanos) {
+    Scheduler scheduler = new Scheduler(cpuNanos);
     try {
       Thread thread = ((Thread.Builder) BUILDER.newInstance(scheduler)).name(name).unstarted(work);
       scheduler.thread = thread;
@@ -176,6 +185,11 @@ public final class EagerThreads {
     private volatile boolean lastTurnWasLong;
     private volatile boolean leaving;
     private volatile boolean left;
+    private final @Nullable LongConsumer cpuNanos;
+
+    Scheduler(@Nullable LongConsumer cpuNanos) {
+      this.cpuNanos = cpuNanos;
+    }
 
     @Override
     @SuppressWarnings("ReferenceEquality")
@@ -187,7 +201,7 @@ public final class EagerThreads {
         POOL.execute(turn);
       } else if (leaving) {
         left = true;
-        LONG_WORK.execute(turn);
+        LONG_WORK.execute(() -> run(turn));
       } else if (lastTurnWasLong
           || !(Thread.currentThread() instanceof FastThreadLocalThread)
           || awaitsLock()
@@ -204,7 +218,13 @@ public final class EagerThreads {
 
     private void run(Runnable turn) {
       long start = System.nanoTime();
-      turn.run();
+      if (cpuNanos == null) {
+        turn.run();
+      } else {
+        long before = CLOCKS.getCurrentThreadCpuTime();
+        turn.run();
+        cpuNanos.accept(CLOCKS.getCurrentThreadCpuTime() - before);
+      }
       lastTurnWasLong = System.nanoTime() - start > LONG_TURN_NANOS;
     }
   }

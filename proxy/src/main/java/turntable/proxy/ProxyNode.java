@@ -71,8 +71,7 @@ public final class ProxyNode implements AutoCloseable {
       Transport transport, EventLoopGroup loops, Catalog catalog, ProxySettings settings) {
     SslContext tls = settings.tls() == null ? null : sslContext(settings.tls());
     IdSource ids = new IdSource(catalog);
-    Dispatcher dispatcher =
-        new FleetDispatcher(transport, catalog, ids, settings.self().address(), _ -> {});
+    Dispatcher dispatcher = new FleetDispatcher(transport, catalog, ids, settings.self().address());
     ScheduledThreadPoolExecutor timer =
         new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("statement-timeouts").daemon().factory());

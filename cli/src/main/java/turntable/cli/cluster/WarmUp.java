@@ -79,7 +79,7 @@ final class WarmUp {
             new EngineNode(
                 transport, catalog, tables, queries, EngineNode.Settings.defaults(self))) {
       Dispatcher dispatcher =
-          new FleetDispatcher(transport, catalog, new IdSource(catalog), self.address(), _ -> {});
+          new FleetDispatcher(transport, catalog, new IdSource(catalog), self.address());
       schema
           .run(
               dispatcher,

@@ -78,7 +78,7 @@ public final class FaultyEngineB implements BiFunction<String, Transport, Transp
               request.id(),
               request.owner(),
               request.caller(),
-              new Request.Read(edit(read.call()), read.counted()));
+              new Request.Read(edit(read.call()), read.purpose()));
       case Request request when request.work() instanceof Request.Write write ->
           new Request(
               request.id(),

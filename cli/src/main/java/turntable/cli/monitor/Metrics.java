@@ -111,7 +111,12 @@ public final class Metrics {
     page.value(
         "engine_statements_total",
         "Statements that this node ran for clients.",
-        engine.statementCount());
+        engine.costs().statements());
+    page.values(
+        "engine_cpu_seconds_total",
+        "Processor time on clients' statements and on drift checks.",
+        "purpose",
+        engine.costs().seconds());
   }
 
   private static String label(Enum<?> value) {

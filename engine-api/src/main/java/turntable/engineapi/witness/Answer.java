@@ -1,8 +1,18 @@
 package turntable.engineapi.witness;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import turntable.kernel.vector.Batch;
+import turntable.kernel.vector.BatchStream;
+import turntable.kernel.vector.Batches;
+import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.type.Environment;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.Types;
 
 /**
  * A query's rows as text, or its error.
@@ -15,11 +25,55 @@ public record Answer(List<List<String>> rows, @Nullable SqlState error, boolean 
 
   public static final Answer STOPPED = new Answer(List.of(), null, false);
 
+  /** Several answers travel in one message. */
+  private static final int MAX_CHARACTERS = 8 << 20;
+
+  private static final Set<String> FAULT_CLASSES = Set.of("08", "0A", "40", "53", "57", "72", "XX");
+
   public static Answer of(List<List<String>> rows) {
     return new Answer(rows, null, true);
   }
 
   public static Answer failed(SqlState error) {
     return new Answer(List.of(), error, true);
+  }
+
+  /** Prints a query's rows, and hands each to {@code values} too. */
+  public static Answer read(
+      BatchStream stream,
+      List<SqlType> columns,
+      Environment session,
+      int maxRows,
+      Consumer<@Nullable Object[]> values) {
+    List<List<String>> rows = new ArrayList<>();
+    long characters = 0;
+    for (Batch batch = stream.next(); batch != null; batch = stream.next()) {
+      for (int index = 0; index < batch.size(); index++) {
+        @Nullable Object[] row = Batches.row(batch, index);
+        List<String> texts = new ArrayList<>(columns.size());
+        for (int column = 0; column < columns.size(); column++) {
+          Object value = row[column];
+          texts.add(value == null ? NULL : Types.codec(columns.get(column)).toText(value, session));
+          characters += texts.getLast().length();
+        }
+        if (rows.size() == maxRows || characters > MAX_CHARACTERS) {
+          return STOPPED;
+        }
+        rows.add(texts);
+        values.accept(row);
+      }
+    }
+    return of(rows);
+  }
+
+  /**
+   * Whether the error says something about the fleet, and nothing about the statement's meaning.
+   */
+  public static boolean isFault(SqlException error) {
+    return FAULT_CLASSES.contains(error.state().code().substring(0, 2));
+  }
+
+  public boolean hasRows() {
+    return whole && error == null;
   }
 }

@@ -4,14 +4,12 @@ import java.time.Duration;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.engineapi.Values;
 import turntable.kernel.MemorySource;
 import turntable.kernel.Planner;
 import turntable.kernel.PreparedQuery;
 import turntable.kernel.Resources;
-import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.BatchStream;
 import turntable.net.Method;
 import turntable.sql.SqlException;
@@ -23,7 +21,6 @@ import turntable.sql.plan.Rewritten;
 import turntable.sql.plan.Source;
 import turntable.sql.type.Environment;
 import turntable.sql.type.SqlType;
-import turntable.sql.type.Types;
 
 /**
  * Rounds of inputs for one statement.
@@ -57,29 +54,13 @@ public record Trial(List<Round> rounds, String zone, long time) {
    */
   public record Answers(List<Answer> answers, @Nullable String limit) {}
 
-  /** A program's queries, in the order of its fields. */
-  public static <Q> List<Q> queries(Program<Q> program) {
-    return switch (program) {
-      case Program.Read<Q> read -> List.of(read.query());
-      case Program.Write<Q> write ->
-          Stream.of(
-                  Stream.of(write.changes()),
-                  Stream.ofNullable(
-                      write.onConflict() == null ? null : write.onConflict().update()),
-                  Stream.ofNullable(write.violations()),
-                  Stream.ofNullable(write.returning()))
-              .flatMap(query -> query)
-              .toList();
-    };
-  }
-
   /**
    * {@code engineZone} is the zone that the dialect computes in. Answers are printed in the
    * session's.
    */
   public Answers run(Program<Plan> program, List<Source> sources, ZoneId engineZone) {
     List<Answer> answers = new ArrayList<>();
-    for (Plan plan : queries(program)) {
+    for (Plan plan : program.queries()) {
       PreparedQuery query = Planner.prepare(plan, sources, _ -> 1, Resources.serial());
       answers.addAll(run(query, Plans.types(plan.output()), sources, engineZone));
     }
@@ -101,7 +82,7 @@ public record Trial(List<Round> rounds, String zone, long time) {
       Round round,
       Sandbox sandbox) {
     Sandbox session = new Sandbox(ZoneId.of(zone));
-    List<List<String>> rows = new ArrayList<>();
+
     try (BatchStream stream =
         query.open(
             slot ->
@@ -109,23 +90,7 @@ public record Trial(List<Round> rounds, String zone, long time) {
                     sources.get(slot).types(), Values.decodeRows(round.slots().get(slot))),
             Values.decode(round.parameters()),
             sandbox)) {
-      for (Batch batch = stream.next(); batch != null; batch = stream.next()) {
-        if (rows.size() + batch.size() > MAX_ROWS) {
-          return Answer.STOPPED;
-        }
-        for (int row = 0; row < batch.size(); row++) {
-          List<String> texts = new ArrayList<>();
-          for (int column = 0; column < columns.size(); column++) {
-            Object value = batch.columns()[column].get(row);
-            texts.add(
-                value == null
-                    ? Answer.NULL
-                    : Types.codec(columns.get(column)).toText(value, session));
-          }
-          rows.add(texts);
-        }
-      }
-      return Answer.of(rows);
+      return Answer.read(stream, columns, session, MAX_ROWS, _ -> {});
     } catch (SqlException e) {
       if (e.state() == SqlState.BEYOND_ENGINE) {
         throw e;

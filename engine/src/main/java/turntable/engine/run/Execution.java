@@ -15,6 +15,7 @@ import turntable.engineapi.Call;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Values;
 import turntable.kernel.DataSource;
+import turntable.kernel.MemorySource;
 import turntable.kernel.vector.BatchStream;
 import turntable.net.Transport;
 import turntable.sql.plan.Program;
@@ -144,6 +145,16 @@ public final class Execution {
         query,
         slot -> statement.sources().get(slot).role() == role ? rows : rowsIn(slot),
         role == Source.Role.TARGET);
+  }
+
+  public BatchStream open(PlannedQuery query, Source.Role role, List<@Nullable Object[]> rows) {
+    List<SqlType> types = List.of();
+    for (Source source : statement.sources()) {
+      if (source.role() == role) {
+        types = source.types();
+      }
+    }
+    return open(query, role, MemorySource.ofRows(types, rows));
   }
 
   private BatchStream open(PlannedQuery query, IntFunction<DataSource> data, boolean recheck) {

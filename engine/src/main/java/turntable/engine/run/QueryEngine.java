@@ -30,6 +30,14 @@ public interface QueryEngine extends AutoCloseable {
    */
   long version();
 
+  /**
+   * Whether queries run on threads of the engine's own, so that a drift check must be charged for
+   * all the time that it takes.
+   */
+  default boolean computesElsewhere() {
+    return true;
+  }
+
   @Override
   void close();
 }

@@ -40,6 +40,11 @@ public record StandInA(Resources resources) implements QueryEngine {
   }
 
   @Override
+  public boolean computesElsewhere() {
+    return false;
+  }
+
+  @Override
   public void close() {
     resources.close();
   }

@@ -27,6 +27,11 @@ public record StandInB(Resources resources) implements QueryEngine {
   }
 
   @Override
+  public boolean computesElsewhere() {
+    return false;
+  }
+
+  @Override
   public void close() {
     resources.close();
   }

@@ -86,7 +86,7 @@ final class Constraints {
     String name =
         violations == null || rows.isEmpty()
             ? null
-            : firstName(run.over(violations, Source.Role.CHANGED, rows));
+            : firstName(run.execution().open(violations, Source.Role.CHANGED, rows));
     if (name == null) {
       return;
     }

@@ -113,6 +113,16 @@ final class Layout {
     return keys;
   }
 
+  /** The row's keys that ON CONFLICT watches: the one on these columns, or with null any. */
+  List<RowKey> arbiters(Row row, @Nullable List<Integer> columnIds) {
+    List<RowKey> keys = keys(row);
+    keys.removeIf(key -> {
+      Definition.Key constraint = constraint(key.constraint());
+      return constraint == null || (columnIds != null && !columnIds.equals(constraint.columnIds()));
+    });
+    return keys;
+  }
+
   /** A row laid out as a snapshot's fields. */
   @Nullable Object[] fields(Row row) {
     @Nullable Object[] fields = Arrays.copyOf(row.values(), columns() + 2);

@@ -52,6 +52,14 @@ record Proposal(
     return inserts() || action == Program.Action.UPDATE;
   }
 
+  /** This insert with the stored row that has its key, as the CONFLICTS slot holds them. */
+  @Nullable Object[] meeting(Row stored, Layout layout) {
+    int width = layout.columns();
+    @Nullable Object[] both = Arrays.copyOf(layout.fields(stored), 2 * width + 2);
+    System.arraycopy(changed, 0, both, width + 2, width);
+    return both;
+  }
+
   Row toRow(long rowId, long newStamp, Layout layout) {
     return new Row(
         rowId, newStamp, action == Program.Action.DELETE, Arrays.copyOf(changed, layout.columns()));

@@ -16,7 +16,6 @@ import turntable.engineapi.Request;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.plan.Program;
-import turntable.sql.schema.Definition;
 import turntable.table.Change;
 import turntable.table.Row;
 import turntable.table.Snapshot;
@@ -195,11 +194,8 @@ final class RowWrite {
   }
 
   private @Nullable RowKey conflict(Row row, @Nullable List<Integer> arbiter) {
-    for (RowKey key : layout.keys(row)) {
-      Definition.Key constraint = layout.constraint(key.constraint());
-      if (constraint != null
-          && (arbiter == null || arbiter.equals(constraint.columnIds()))
-          && rows.take(key).row() != null) {
+    for (RowKey key : layout.arbiters(row, arbiter)) {
+      if (rows.take(key).row() != null) {
         return key;
       }
     }

@@ -3,7 +3,6 @@ package turntable.engine.write;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -17,7 +16,6 @@ import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.StagedPart;
 import turntable.kernel.DataSource;
-import turntable.kernel.MemorySource;
 import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.BatchStream;
 import turntable.kernel.vector.Batches;
@@ -26,7 +24,6 @@ import turntable.sql.SqlState;
 import turntable.sql.plan.Program;
 import turntable.sql.plan.Source;
 import turntable.sql.schema.Relation;
-import turntable.sql.type.SqlType;
 import turntable.table.Change;
 import turntable.table.Row;
 import turntable.table.Snapshot;
@@ -96,11 +93,13 @@ record WriteRun(
 
   /** What ON CONFLICT DO UPDATE does to a stored row; null if its condition fails. */
   @Nullable Proposal resolve(PlannedQuery update, Row stored, Proposal proposed) {
-    int width = layout.columns();
-    @Nullable Object[] both = Arrays.copyOf(layout.fields(stored), 2 * width + 2);
-    System.arraycopy(proposed.changed(), 0, both, width + 2, width);
+
     List<Proposal> updates =
-        proposals(over(update, Source.Role.CONFLICTS, Collections.singletonList(both)));
+        proposals(
+            execution.open(
+                update,
+                Source.Role.CONFLICTS,
+                Collections.singletonList(proposed.meeting(stored, layout))));
     return updates.isEmpty() ? null : updates.getFirst();
   }
 
@@ -125,7 +124,7 @@ record WriteRun(
     if (query == null || (changed.isEmpty() && !program.enclosed())) {
       return List.of();
     }
-    try (BatchStream rows = over(query, Source.Role.CHANGED, changed)) {
+    try (BatchStream rows = execution.open(query, Source.Role.CHANGED, changed)) {
       return Batches.drain(rows);
     }
   }
@@ -148,16 +147,6 @@ record WriteRun(
         changes,
         new Execution.View(table, table, false),
         stamp);
-  }
-
-  BatchStream over(PlannedQuery query, Source.Role role, List<@Nullable Object[]> rows) {
-    List<SqlType> types = List.of();
-    for (Source source : execution.statement().sources()) {
-      if (source.role() == role) {
-        types = source.types();
-      }
-    }
-    return execution.open(query, role, MemorySource.ofRows(types, rows));
   }
 
   /**

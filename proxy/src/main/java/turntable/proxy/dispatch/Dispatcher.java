@@ -7,6 +7,7 @@ import turntable.catalog.api.Engine;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableLog;
 import turntable.engineapi.EngineProtocol;
+import turntable.engineapi.witness.Sample;
 import turntable.sql.plan.Rewritten;
 import turntable.sql.schema.Relation;
 
@@ -29,10 +30,16 @@ public interface Dispatcher extends Runner {
   Routing explain(Statement statement, Invocation invocation, ReadPoint point);
 
   /**
-   * For drift checks: the rows of a read, or of a write's {@code changes} query, from the forced
+   * For rehearsals: the rows of a read, or of a write's {@code changes} query, from the forced
    * engine. Nothing is locked or committed.
    */
   Result dryRun(Statement write, Invocation invocation, ReadPoint point);
+
+  /**
+   * For drift checks: all that the statement would answer and change on the forced engine. Nothing
+   * is locked or committed.
+   */
+  Sample sample(Statement statement, Invocation invocation, ReadPoint point);
 
   /** How many statements the running nodes of each engine have run. */
   Map<Engine, Long> statementCounts();

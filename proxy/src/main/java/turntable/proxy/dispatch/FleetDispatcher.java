@@ -9,7 +9,6 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Engine;
@@ -21,6 +20,7 @@ import turntable.catalog.api.TableLog;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Futures;
 import turntable.engineapi.Request;
+import turntable.engineapi.witness.Sample;
 import turntable.net.Address;
 import turntable.net.Deadline;
 import turntable.net.Method;
@@ -40,15 +40,7 @@ public final class FleetDispatcher implements Dispatcher {
 
   private final Links links;
 
-  /**
-   * {@code onBlocker} is told each time that a statement is kept from engine B. It must not block.
-   */
-  public FleetDispatcher(
-      Transport transport,
-      Catalog catalog,
-      IdSource ids,
-      Address self,
-      Consumer<Blocker> onBlocker) {
+  public FleetDispatcher(Transport transport, Catalog catalog, IdSource ids, Address self) {
     this.links =
         new Links(
             transport,
@@ -59,8 +51,7 @@ public final class FleetDispatcher implements Dispatcher {
             new OpenWork(transport),
             new Admission(Admission.Limits.DEFAULT),
             new Shipments(),
-            new ReadPointDelay(),
-            onBlocker);
+            new ReadPointDelay());
   }
 
   @Override
@@ -176,7 +167,19 @@ public final class FleetDispatcher implements Dispatcher {
 
   @Override
   public Result dryRun(Statement write, Invocation invocation, ReadPoint point) {
-    return new Reading(links, write, invocation, Scope.of(point)).uncounted().run();
+    return new Reading(links, write, invocation, Scope.of(point))
+        .asA(Request.Purpose.REHEARSAL)
+        .run();
+  }
+
+  @Override
+  public Sample sample(Statement statement, Invocation invocation, ReadPoint point) {
+    try (Result result =
+        new Reading(links, statement, invocation, Scope.of(point))
+            .asA(Request.Purpose.SAMPLE)
+            .run()) {
+      return Sample.CODEC.fromBytes(requireNonNull(result.next()).dataRows());
+    }
   }
 
   @Override

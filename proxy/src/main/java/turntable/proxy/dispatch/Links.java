@@ -2,7 +2,6 @@ package turntable.proxy.dispatch;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.CommitId;
@@ -27,8 +26,7 @@ record Links(
     OpenWork open,
     Admission admission,
     Shipments shipments,
-    ReadPointDelay delay,
-    Consumer<Blocker> onBlocker) {
+    ReadPointDelay delay) {
   /** A commit that takes longer is resolved, while there is time left to do so. */
   private static final Duration COMMIT_WAIT = Duration.ofSeconds(4);
 

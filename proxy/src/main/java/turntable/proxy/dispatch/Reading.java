@@ -27,15 +27,14 @@ final class Reading {
   private final Statement statement;
   private final Invocation invocation;
   private final Scope scope;
-  private boolean counted = true;
+  private Request.Purpose purpose = Request.Purpose.CLIENT;
   private final Patience patience;
   private final List<Attempt> attempts = new ArrayList<>(2);
   private final @Nullable TableHead largest;
   private boolean resend;
 
-  /** Leaves the run out of the engine's count of client statements. */
-  Reading uncounted() {
-    counted = false;
+  Reading asA(Request.Purpose other) {
+    purpose = other;
     return this;
   }
 
@@ -154,7 +153,7 @@ final class Reading {
       return false;
     }
     Request.Read read =
-        new Request.Read(scope.call(statement, shipment, invocation, node, resend), counted);
+        new Request.Read(scope.call(statement, shipment, invocation, node, resend), purpose);
     attempts.add(
         new Attempt(Exchange.start(links, node, links.newId(), owner, read), engine, shipment));
     return true;
@@ -162,11 +161,9 @@ final class Reading {
 
   private @Nullable Shipment shipmentForB() {
     Shipments.ForB forB = links.shipments().forB(statement, invocation.zone());
-    if (forB.blocker() != null) {
-      links.onBlocker().accept(new Blocker(statement, forB.blocker().getMessage()));
-      if (invocation.forced() == Engine.B || links.nodes().all(Engine.A).isEmpty()) {
-        throw forB.blocker();
-      }
+    if (forB.blocker() != null
+        && (invocation.forced() == Engine.B || links.nodes().all(Engine.A).isEmpty())) {
+      throw forB.blocker();
     }
     return forB.shipment();
   }

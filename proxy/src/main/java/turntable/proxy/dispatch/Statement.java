@@ -101,7 +101,7 @@ public final class Statement {
   }
 
   /** The table that it writes or locks; null for a plain read. */
-  @Nullable Relation target() {
+  public @Nullable Relation target() {
     return bound.program() instanceof Program.Write<Plan> write
         ? bound.relations().get(write.target())
         : null;
@@ -130,7 +130,7 @@ public final class Statement {
   }
 
   /** As the engines run it. */
-  BoundStatement shipped() {
+  public BoundStatement shipped() {
     return shipped;
   }
 

@@ -233,7 +233,7 @@ final class Writing {
     if (blocker == null) {
       return head.route().engine();
     }
-    links.onBlocker().accept(new Blocker(statement, blocker.getMessage()));
+
     if (invocation.forced() != null || links.nodes().all(Engine.A).isEmpty()) {
       throw blocker;
     }

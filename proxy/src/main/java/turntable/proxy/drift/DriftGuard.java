@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -22,6 +21,7 @@ import turntable.controlapi.DriftReport;
 import turntable.controlapi.KnownShape;
 import turntable.controlapi.KnownShape.Verdict;
 import turntable.controlapi.Quarantine;
+import turntable.engineapi.witness.Answer;
 import turntable.net.RpcException;
 import turntable.net.Transport;
 import turntable.proxy.dispatch.Dispatcher;
@@ -32,6 +32,7 @@ import turntable.proxy.dispatch.StalePlanException;
 import turntable.proxy.dispatch.Statement;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.schema.Relation;
 
 /**
  * Stands between sessions and the engines, and keeps off engine B whatever has not been shown to
@@ -50,7 +51,7 @@ public final class DriftGuard implements AutoCloseable {
   private final Sampler sampler;
   private final Rehearsal rehearsal;
   private final ScheduledExecutorService timers =
-      Executors.newScheduledThreadPool(3, Thread.ofPlatform().daemon().name("drift-", 1).factory());
+      Executors.newScheduledThreadPool(4, Thread.ofPlatform().daemon().name("drift-", 1).factory());
 
   /** {@code rebind} gives a recorded shape's statement under today's definitions. */
   public DriftGuard(
@@ -64,12 +65,13 @@ public final class DriftGuard implements AutoCloseable {
     this.quarantines = quarantines;
     Findings findings = new Findings(quarantines, shapes, catalog);
     witnesses = new WitnessCheck(transport, catalog, shapes, findings);
-    shadow = new Shadow(dispatcher, findings);
+    shadow = new Shadow(dispatcher, findings, meter);
     sampler = new Sampler(shadow, meter);
     rehearsal = new Rehearsal(dispatcher, meter);
     ControllerLink link = new ControllerLink(transport, catalog, shapes, meter, rehearsal);
     transport.serveBlocking(ControlProtocol.CHECK, shape -> check(shape, rebind));
     every(250, () -> link.exchange(witnesses.builds()));
+    every(10, witnesses::refreshBuilds);
     every(10, this::checkAhead);
     every(
         500,
@@ -116,7 +118,6 @@ public final class DriftGuard implements AutoCloseable {
    * Checks shapes while their tables are still on A, so that few statements ever wait for a check.
    */
   private void checkAhead() {
-    witnesses.refreshBuilds();
     List<Watch> fresh = new ArrayList<>();
     shapes.fresh.drainTo(fresh, 8);
     fresh.forEach(witnesses::rewrite);
@@ -178,10 +179,7 @@ public final class DriftGuard implements AutoCloseable {
     boolean toB = mayReachB(statement, invocation, point);
     // A read of tables on A may still fail over to B, unless it is forced to stay.
     Invocation allowed =
-        toB
-                || (invocation.forced() == null
-                    && Targets.of(statement).isEmpty()
-                    && ban(watch).isPresent())
+        toB || (invocation.forced() == null && statement.target() == null && ban(watch).isPresent())
             ? admit(watch, statement, invocation, point, committedSchema)
             : invocation;
     long start = System.nanoTime();
@@ -205,7 +203,7 @@ public final class DriftGuard implements AutoCloseable {
       }
       meter.failed(toB ? Engine.B : Engine.A, e);
       // An error is an answer too, and may be one that only engine B gives.
-      if (toB && committedSchema && !Meter.isFault(e)) {
+      if (toB && committedSchema && !Answer.isFault(e)) {
         long now = System.nanoTime();
         sampler.offer(watch, statement, invocation, point, now, (now - start) / 1_000);
       }
@@ -214,9 +212,9 @@ public final class DriftGuard implements AutoCloseable {
   }
 
   private boolean mayReachB(Statement statement, Invocation invocation, ReadPoint point) {
-    OptionalLong target = Targets.of(statement);
-    if (target.isPresent()) {
-      return isOnB(target.getAsLong(), point);
+    Relation target = statement.target();
+    if (target != null) {
+      return isOnB(target.id(), point);
     }
     if (invocation.forced() != null) {
       return invocation.forced() == Engine.B;
@@ -249,7 +247,9 @@ public final class DriftGuard implements AutoCloseable {
       if (obstacle.isEmpty()
           && committedSchema
           && mustVerify(watch, statement, invocation, point)
-          && !shadow.agree(watch, statement, invocation, point, DriftReport.Layer.VERIFY)) {
+          && !shadow
+              .compare(watch, statement, invocation, point, DriftReport.Layer.VERIFY)
+              .agreed()) {
         obstacle = obstacle(watch, witnesses::ensureInTime);
       }
       if (obstacle.isEmpty()) {
@@ -265,14 +265,14 @@ public final class DriftGuard implements AutoCloseable {
               SqlState.SERIALIZATION_FAILURE,
               "this statement could not be checked on engine B: " + e.getMessage());
     }
-    OptionalLong target = Targets.of(statement);
+    Relation target = statement.target();
     if (invocation.forced() == Engine.B
         || !runs(Engine.A)
-        || (target.isPresent() && refusal.state() != SqlState.FEATURE_NOT_SUPPORTED)) {
+        || (target != null && refusal.state() != SqlState.FEATURE_NOT_SUPPORTED)) {
       throw refusal;
     }
-    if (target.isPresent()) {
-      dispatcher.flip(target.stream().toArray(), Engine.A, false);
+    if (target != null) {
+      dispatcher.flip(new long[] {target.id()}, Engine.A, false);
       throw new StalePlanException();
     }
     return new Invocation(

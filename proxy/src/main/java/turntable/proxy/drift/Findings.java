@@ -9,10 +9,10 @@ import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.ReadPoint;
 import turntable.controlapi.DriftReport;
-import turntable.engineapi.witness.Trial;
 import turntable.proxy.dispatch.Statement;
 import turntable.rewrite.Rewriter;
 import turntable.sql.plan.Rewritten;
+import turntable.sql.schema.Relation;
 
 /** Turns a mismatch into a report and a quarantine. */
 final class Findings {
@@ -37,13 +37,14 @@ final class Findings {
       String witness,
       Comparison.Difference difference) {
     Statement statement = run.statement();
-    Rewritten rewritten = Rewriter.rewrite(statement.bound(), run.zone());
+    Rewritten rewritten = Rewriter.rewrite(statement.shipped(), run.zone());
     String parameters =
         run.parameters() == null
             ? ""
             : Witnesses.literals(run.parameters(), statement.bound().parameters(), run.zone());
     String suspect = layer == DriftReport.Layer.WITNESS ? null : leastTested(rewritten.rules());
     boolean canMoveBack = point != null && catalog.fleet().writer(Engine.A, 0) != null;
+    Relation target = statement.target();
     quarantines.open(
         id ->
             new DriftReport(
@@ -56,7 +57,7 @@ final class Findings {
                 statement.tableIds(),
                 watch.known.writes(),
                 statement.text(),
-                String.join(";\n", Trial.queries(rewritten.program())),
+                String.join(";\n", rewritten.program().queries()),
                 parameters,
                 run.zone().getId(),
                 rewritten.rules(),
@@ -64,7 +65,7 @@ final class Findings {
                 witness,
                 difference.expected(),
                 difference.actual()),
-        canMoveBack ? Targets.of(statement).stream().toArray() : new long[0]);
+        canMoveBack && target != null ? new long[] {target.id()} : new long[0]);
     LOG.error(
         "drift in shape {}, found by {}: see turntable.drift", Long.toHexString(watch.key), layer);
   }

@@ -1,7 +1,8 @@
 package turntable.proxy.drift;
 
 import java.util.Arrays;
-import java.util.Set;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
@@ -14,10 +15,8 @@ import turntable.sql.SqlState;
 
 /** Counts this proxy's statements and checks, and earns the checks' budget. */
 final class Meter {
-  /** A statement that sleeps or waits for a lock would otherwise earn time that no engine spent. */
-  private static final long MAX_COUNTED_MICROS = 100_000;
-
-  private static final Set<String> FAULT_CLASSES = Set.of("08", "0A", "40", "53", "57", "72", "XX");
+  /** No statement costs an engine less. It stands in until a sample has brought a figure. */
+  private static final double LEAST_CPU_MICROS = 10;
 
   private final LongAdder[][] waits =
       Stream.generate(() ->
@@ -27,22 +26,19 @@ final class Meter {
           .limit(Engine.values().length)
           .toArray(LongAdder[][]::new);
   private final AtomicLongArray faults = new AtomicLongArray(Engine.values().length);
-  private final LongAdder engineMicros = new LongAdder();
+  private final AtomicLong engineMicros = new AtomicLong();
+  private final Map<Engine, Double> usualCpuMicros = new ConcurrentHashMap<>();
   private final LongAdder rehearsals = new LongAdder();
   private final AtomicLong checks = new AtomicLong();
   private final AtomicLong checkMicros = new AtomicLong();
-  private long reportedEngineMicros;
 
-  /**
-   * Whether the error says something about the fleet, and nothing about the statement's meaning.
-   */
-  static boolean isFault(SqlException error) {
-    return FAULT_CLASSES.contains(error.state().code().substring(0, 2));
+  /** Notes what an engine has lately spent on a statement. */
+  void price(Engine engine, double cpuMicros) {
+    usualCpuMicros.put(engine, cpuMicros);
   }
 
   void ran(Engine engine, long micros) {
     waits[engine.ordinal()][EngineTraffic.bucketOf(micros)].increment();
-    engineMicros.add(Math.min(micros, MAX_COUNTED_MICROS));
   }
 
   /** Only what no client could bring about by itself counts against an engine. */
@@ -66,20 +62,24 @@ final class Meter {
     checkMicros.addAndGet(micros);
   }
 
+  /** The engines' processor time on this proxy's statements, up to the last {@link #take}. */
   long engineMicros() {
-    return engineMicros.sum();
+    return engineMicros.get();
   }
 
   /** What has happened since the last call. Called by one thread. */
   Traffic take() {
-    long before = reportedEngineMicros;
-    reportedEngineMicros = engineMicros();
-    return new Traffic(
-        take(Engine.A),
-        take(Engine.B),
-        checks.getAndSet(0),
-        checkMicros.getAndSet(0),
-        reportedEngineMicros - before);
+    EngineTraffic a = take(Engine.A);
+    EngineTraffic b = take(Engine.B);
+    long micros = cpuMicros(Engine.A, a) + cpuMicros(Engine.B, b);
+    engineMicros.addAndGet(micros);
+    return new Traffic(a, b, checks.getAndSet(0), checkMicros.getAndSet(0), micros);
+  }
+
+  private long cpuMicros(Engine engine, EngineTraffic traffic) {
+    return (long)
+        (traffic.statements()
+            * Math.max(LEAST_CPU_MICROS, usualCpuMicros.getOrDefault(engine, 0.0)));
   }
 
   private EngineTraffic take(Engine engine) {

@@ -57,7 +57,7 @@ final class Rehearsal {
               Shadow.on(
                   Engine.B,
                   invocation,
-                  Targets.of(statement).isPresent() ? List.of() : invocation.binary()),
+                  statement.target() != null ? List.of() : invocation.binary()),
               point));
     }
   }

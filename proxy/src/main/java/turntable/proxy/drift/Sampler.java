@@ -5,25 +5,29 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import turntable.catalog.api.ReadPoint;
 import turntable.controlapi.DriftReport;
 import turntable.controlapi.KnownShape;
 import turntable.proxy.dispatch.Invocation;
 import turntable.proxy.dispatch.Statement;
+import turntable.sql.SqlException;
 
 /**
- * The second layer. It spends a hundredth of the engines' time on shadow runs, always on the shape
- * that has had the least.
+ * The second layer. It spends a hundredth of the engines' processor time on shadow runs, always on
+ * the shape that has had the least.
  */
 final class Sampler {
+  private static final Logger LOG = LoggerFactory.getLogger(Sampler.class);
   private static final double BUDGET = 0.01;
 
   /** Enough savings for a query of half a minute. */
   private static final double MAX_CREDIT_MICROS = 60e6;
 
   /**
-   * How far the budget may be overdrawn for a shape's first sample. Later samples wait until that
-   * is paid back.
+   * How much may be borrowed for shapes' first samples. Half of what is earned pays it back, so
+   * later samples go on meanwhile.
    */
   private static final double MAX_DEBT_MICROS = 1e6;
 
@@ -42,12 +46,20 @@ final class Sampler {
       Invocation invocation,
       ReadPoint point,
       long at,
-      long micros) {}
+      long micros) {
+    /**
+     * Until the shape has been sampled, its time at the proxy stands for its cost on each engine.
+     */
+    long expectedMicros() {
+      return watch.sampledMicros == 0 ? 2 * micros : watch.lastSampleMicros;
+    }
+  }
 
   private final Map<Watch, Offer> offers = new ConcurrentHashMap<>();
   private final Shadow shadow;
   private final Meter meter;
   private double creditMicros;
+  private double debtMicros;
   private long earnedFrom;
 
   Sampler(Shadow shadow, Meter meter) {
@@ -75,7 +87,10 @@ final class Sampler {
   /** Runs a few samples if the budget allows. Called by one thread. */
   void takeTurn(Predicate<Watch> allowed) {
     long earned = meter.engineMicros();
-    creditMicros = Math.min(MAX_CREDIT_MICROS, creditMicros + (earned - earnedFrom) * BUDGET);
+    double income = (earned - earnedFrom) * BUDGET;
+    double repaid = Math.min(debtMicros, income / 2);
+    debtMicros -= repaid;
+    creditMicros = Math.min(MAX_CREDIT_MICROS, creditMicros + income - repaid);
     earnedFrom = earned;
     long now = System.nanoTime();
     offers.values().removeIf(offer -> now - offer.at() > MAX_AGE_NANOS);
@@ -83,39 +98,52 @@ final class Sampler {
     // dear one in its turn.
     Comparator<Offer> leastSampled =
         Comparator.comparing((Offer offer) -> !isFirst(offer))
-            .thenComparingLong(offer -> offer.watch().sampledMicros + offer.micros());
+            .thenComparingLong(offer -> offer.watch().sampledMicros + offer.expectedMicros());
     for (Offer next :
         offers.values().stream().sorted(leastSampled).limit(SAMPLES_PER_TURN).toList()) {
-      if (creditMicros + (isFirst(next) ? MAX_DEBT_MICROS : 0) < 2.0 * next.micros()) {
+      boolean paidFor = creditMicros >= next.expectedMicros();
+      if (!paidFor && !(isFirst(next) && debtMicros + next.expectedMicros() <= MAX_DEBT_MICROS)) {
         return;
       }
       offers.remove(next.watch());
       if (allowed.test(next.watch())) {
-        sample(next);
+        long micros = sample(next);
+        if (paidFor) {
+          creditMicros -= micros;
+        } else {
+          debtMicros += micros;
+        }
       }
     }
   }
 
   /** A dear statement has to save up like any other. */
   private static boolean isFirst(Offer offer) {
-    return offer.watch().sampledMicros == 0 && 2.0 * offer.micros() < MAX_DEBT_MICROS;
+    return offer.watch().sampledMicros == 0 && offer.expectedMicros() < MAX_DEBT_MICROS;
   }
 
-  private void sample(Offer offer) {
-    long start = System.nanoTime();
+  /** Returns what it cost. */
+  private long sample(Offer offer) {
+    long micros;
     try {
-      shadow.agree(
-          offer.watch(),
-          offer.statement(),
-          offer.invocation(),
-          offer.point(),
-          DriftReport.Layer.SAMPLE);
-    } finally {
-      long micros = (System.nanoTime() - start) / 1_000;
-      // A wait for a failed node is not engine time, and must not put sampling off for hours.
-      creditMicros -= Math.min(micros, 20 * offer.micros() + 100_000);
-      offer.watch().sampledMicros += micros;
-      meter.sampled(micros);
+      micros =
+          Math.max(
+              1,
+              shadow
+                  .compare(
+                      offer.watch(),
+                      offer.statement(),
+                      offer.invocation(),
+                      offer.point(),
+                      DriftReport.Layer.SAMPLE)
+                  .cpuMicros());
+    } catch (SqlException e) {
+      LOG.debug("a sample was skipped: {}", e.getMessage());
+      micros = Math.max(1, offer.expectedMicros());
     }
+    offer.watch().sampledMicros += micros;
+    offer.watch().lastSampleMicros = micros;
+    meter.sampled(micros);
+    return micros;
   }
 }

@@ -1,41 +1,40 @@
 package turntable.proxy.drift;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.ReadPoint;
 import turntable.controlapi.DriftReport;
 import turntable.engineapi.witness.Answer;
-import turntable.engineapi.witness.Trial;
+import turntable.engineapi.witness.Sample;
 import turntable.proxy.dispatch.Cancellation;
 import turntable.proxy.dispatch.Dispatcher;
 import turntable.proxy.dispatch.Invocation;
-import turntable.proxy.dispatch.Result;
 import turntable.proxy.dispatch.Statement;
 import turntable.sql.SqlException;
-import turntable.sql.SqlState;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.plan.BoundStatement;
+import turntable.sql.plan.Plan;
 
 /**
  * Runs a statement on both engines at one read point and clock, and compares. A write only says
- * what it would change.
+ * what it would change and return.
  */
 final class Shadow {
-  private static final int MAX_ROWS = 100_000;
+  /** {@code cpuMicros} is what the two engines spent. */
+  record Outcome(boolean agreed, long cpuMicros) {}
 
   private final Dispatcher dispatcher;
   private final Findings findings;
+  private final Meter meter;
 
-  Shadow(Dispatcher dispatcher, Findings findings) {
+  Shadow(Dispatcher dispatcher, Findings findings, Meter meter) {
     this.dispatcher = dispatcher;
     this.findings = findings;
+    this.meter = meter;
   }
 
   /** Whether running it again gives the same answer, and changes nothing. */
@@ -45,19 +44,17 @@ final class Shadow {
         && Arrays.stream(statement.tableIds()).allMatch(point.tables()::containsKey);
   }
 
-  /** Reports a mismatch and returns false. Throws SqlException if an engine could not be asked. */
-  boolean agree(
+  /** Reports any mismatch. Throws SqlException if an engine could not be asked. */
+  Outcome compare(
       Watch watch,
       Statement statement,
       Invocation invocation,
       ReadPoint point,
       DriftReport.Layer layer) {
-    BoundStatement bound = statement.bound();
+    Sample a = sample(Engine.A, statement, invocation, point);
+    Sample b = sample(Engine.B, statement, invocation, point);
     Optional<Comparison.Difference> difference =
-        Comparison.of(Trial.queries(bound.program()).getFirst(), bound.sources())
-            .difference(
-                answer(Engine.A, statement, invocation, point),
-                answer(Engine.B, statement, invocation, point));
+        difference(statement.shipped(), a.answers(), b.answers());
     difference.ifPresent(found ->
         findings.report(
             watch,
@@ -66,7 +63,31 @@ final class Shadow {
             point,
             "",
             found));
-    return difference.isEmpty();
+    return new Outcome(difference.isEmpty(), a.cpuMicros() + b.cpuMicros());
+  }
+
+  /**
+   * Each query reads the rows of earlier ones. So once the engines have rightly chosen different
+   * rows, the rest says nothing.
+   */
+  private static Optional<Comparison.Difference> difference(
+      BoundStatement bound, List<Answer> expected, List<Answer> actual) {
+    List<Plan> queries = Sample.order(bound.program());
+    int common = Math.min(expected.size(), actual.size());
+    for (int i = 0; i < common; i++) {
+      Optional<Comparison.Difference> found =
+          Comparison.of(queries.get(i), bound.sources()).difference(expected.get(i), actual.get(i));
+      if (found.isPresent()
+          || i == common - 1
+          || !counted(expected.get(i)).equals(counted(actual.get(i)))) {
+        return found;
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static Map<List<String>, Long> counted(Answer answer) {
+    return answer.rows().stream().collect(Collectors.groupingBy(row -> row, Collectors.counting()));
   }
 
   /** The client's run, forced to one engine and beyond the reach of the client's cancel. */
@@ -82,33 +103,17 @@ final class Shadow {
         null);
   }
 
-  private Answer answer(Engine engine, Statement statement, Invocation client, ReadPoint point) {
-    Invocation invocation = on(engine, client, List.of());
-    List<List<String>> rows = new ArrayList<>();
-    try (Result result = dispatcher.dryRun(statement, invocation, point)) {
-      for (Result.Chunk chunk = result.next(); chunk != null; chunk = result.next()) {
-        if (rows.size() > MAX_ROWS) {
-          return Answer.STOPPED;
-        }
-        for (ByteBuf messages = Unpooled.wrappedBuffer(chunk.dataRows()); messages.isReadable(); ) {
-          rows.add(row(messages));
-        }
-      }
-      return Answer.of(rows);
+  private Sample sample(Engine engine, Statement statement, Invocation client, ReadPoint point) {
+    try {
+      Sample sample = dispatcher.sample(statement, on(engine, client, List.of()), point);
+      meter.price(engine, sample.usualCpuMicros());
+      return sample;
     } catch (SqlException e) {
-      if (Meter.isFault(e)) {
+      if (Answer.isFault(e)) {
         throw e;
       }
-      return e.state() == SqlState.BEYOND_ENGINE ? Answer.STOPPED : Answer.failed(e.state());
+      // The engine could not compile it.
+      return new Sample(List.of(Answer.failed(e.state())), 0, 0);
     }
-  }
-
-  private static List<String> row(ByteBuf messages) {
-    List<String> row = new ArrayList<>();
-    for (int left = messages.skipBytes(1 + Integer.BYTES).readShort(); left > 0; left--) {
-      int length = messages.readInt();
-      row.add(length < 0 ? Answer.NULL : messages.readString(length, UTF_8));
-    }
-    return row;
   }
 }

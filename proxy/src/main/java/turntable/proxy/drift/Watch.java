@@ -28,8 +28,9 @@ final class Watch {
   /** When a run was last offered as a sample. */
   volatile long offeredAt = System.nanoTime() - TimeUnit.HOURS.toNanos(1);
 
-  /** Guarded by the sampler's thread. */
+  // The engines' processor time on its samples. Guarded by the sampler's thread.
   long sampledMicros;
+  long lastSampleMicros;
 
   Watch(long key, Example example) {
     this.key = key;

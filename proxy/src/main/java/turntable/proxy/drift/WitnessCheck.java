@@ -2,6 +2,7 @@ package turntable.proxy.drift;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Catalog;
@@ -65,7 +67,7 @@ final class WitnessCheck {
   private final Findings findings;
   private final long rulesBuild = Builds.of(Rewriter.class, Plan.class);
   private volatile long builds;
-  private final Map<Member, Long> buildOf = new HashMap<>();
+  private final Map<Member, Long> buildOf = new ConcurrentHashMap<>();
   private long buildsFromFleet = -1;
 
   WitnessCheck(Transport transport, Catalog catalog, Shapes shapes, Findings findings) {
@@ -170,7 +172,7 @@ final class WitnessCheck {
   @Nullable Rewritten rewrite(Watch watch) {
     try {
       Rewritten rewritten =
-          Rewriter.rewrite(watch.example.statement().bound(), watch.example.zone());
+          Rewriter.rewrite(watch.example.statement().shipped(), watch.example.zone());
       watch.rules = rewritten.rules();
       return rewritten;
     } catch (SqlException refusal) {
@@ -182,12 +184,23 @@ final class WitnessCheck {
   private boolean agree(Watch watch, Rewritten rewritten) {
     EagerThreads.giveWay();
     Watch.Example example = watch.example;
-    BoundStatement bound = example.statement().bound();
+    BoundStatement bound = example.statement().shipped();
     Trial trial = Witnesses.of(bound, example.parameters(), example.zone(), watch.key);
     List<Answer> expected = trial.run(bound.program(), bound.sources(), example.zone()).answers();
-    List<Answer> actual = onEngineB(watch.key, new Trial.Request(rewritten, trial));
+    return nodesByBuild().stream()
+        .allMatch(nodes ->
+            agree(
+                watch,
+                trial,
+                expected,
+                onEngineB(nodes, watch.key, new Trial.Request(rewritten, trial))));
+  }
+
+  private boolean agree(Watch watch, Trial trial, List<Answer> expected, List<Answer> actual) {
+    Watch.Example example = watch.example;
+    BoundStatement bound = example.statement().shipped();
     List<Comparison> comparisons =
-        Trial.queries(bound.program()).stream()
+        bound.program().queries().stream()
             .map(query -> Comparison.of(query, bound.sources()))
             .toList();
     int rounds = trial.rounds().size();
@@ -217,8 +230,20 @@ final class WitnessCheck {
     return catalog.fleet().withRole(Member.Role.ENGINE_B);
   }
 
-  private List<Answer> onEngineB(long key, Trial.Request request) {
+  /** During an upgrade a shape must pass on each build, as any of them may run it. */
+  private Collection<List<Member>> nodesByBuild() {
     List<Member> nodes = awaitEngineB();
+    Map<Long, List<Member>> known = new HashMap<>();
+    for (Member node : nodes) {
+      Long build = buildOf.get(node);
+      if (build != null) {
+        known.computeIfAbsent(build, _ -> new ArrayList<>()).add(node);
+      }
+    }
+    return known.isEmpty() ? List.of(nodes) : known.values();
+  }
+
+  private List<Answer> onEngineB(List<Member> nodes, long key, Trial.Request request) {
     RpcException failure =
         new RpcException(RpcException.Reason.NOT_SENT, "no engine B node is running");
     for (int attempt = 0; attempt < Math.min(3, nodes.size()); attempt++) {

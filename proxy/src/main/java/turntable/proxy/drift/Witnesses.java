@@ -99,7 +99,7 @@ final class Witnesses {
     session = new Session(zone, TIME, TIME);
     sources = statement.sources();
     parameters = given != null ? given : madeUp(statement.parameters());
-    parts = PlanParts.of(Trial.queries(statement.program()));
+    parts = PlanParts.of(statement.program().queries());
     own = new OwnValues(parts, parameters, session);
     sought = own.sought();
   }

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import turntable.cli.demo.FaultyEngineB;
 import turntable.system.EmbeddedCluster;
 
@@ -156,6 +157,32 @@ class DriftTest {
     assertThat(sql.run(reports())).isEqualTo("verify");
   }
 
+  /** Each fault is in a query other than the write's main one. */
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "upsert; \\.qty \\+; .qty -; INSERT INTO @ (id, qty) VALUES (2, 5), (900, 1) ON CONFLICT (id) DO UPDATE SET qty = @.qty + excluded.qty",
+        "returning; \\.big \\*; .big +; DELETE FROM @ WHERE id = 3 RETURNING big * 3",
+        "upsert's returning; \\.big \\*; .big +; INSERT INTO @ (id) VALUES (4) ON CONFLICT (id) DO UPDATE SET qty = 0 RETURNING big * 3",
+        "constraint; \\.merchant <; .merchant >; UPDATE @ SET merchant = 99 WHERE id = 5"
+      })
+  void aVerifiedWriteIsComparedInAllThatItDoes(
+      String fault, String pattern, String replacement, String write) throws SQLException {
+    for (String name : List.of(table, table + "_on_a")) {
+      sql.run("ALTER TABLE " + name + " ADD CONSTRAINT small CHECK (merchant < 50)");
+    }
+    sql.run("CALL turntable.verify_table('public', '" + table + "', true)");
+    ENGINE_B.plant(pattern, replacement, true);
+    String answer = sql.answer(write.replace("@", table));
+    ENGINE_B.heal();
+    assertThat(sql.run(reports())).as(fault).isEqualTo("verify");
+    assertEngineBCouldRun(fault);
+    assertThat(answer).isEqualTo(sql.answer(write.replace("@", table + "_on_a")));
+    assertThat(sql.run("SELECT * FROM " + table + " ORDER BY id"))
+        .isEqualTo(sql.run("SELECT * FROM " + table + "_on_a ORDER BY id"));
+  }
+
   @Test
   void tiesLimitsFloatSumsAndClocksRaiseNoAlarm() throws SQLException {
     sql.run("CALL turntable.verify_table('public', '" + table + "', true)");
@@ -170,6 +197,9 @@ class DriftTest {
             "SELECT id, row_number() OVER (ORDER BY merchant) FROM @",
             "SELECT id, now() - at, random() FROM @",
             "SELECT id FROM @ WHERE at < now() ORDER BY random() LIMIT 2",
+            "UPDATE @ SET qty = 1 WHERE id IN (SELECT id FROM @ ORDER BY merchant LIMIT 3) RETURNING id",
+            "WITH few AS MATERIALIZED (SELECT id FROM @ LIMIT 2) DELETE FROM @ WHERE id IN (SELECT id FROM few) RETURNING id, now()",
+            "INSERT INTO @ (id, risk) SELECT 500, sum(risk / 7) FROM @ ON CONFLICT (id) DO UPDATE SET risk = excluded.risk RETURNING risk * 3",
             "UPDATE @ SET at = now(), risk = random() WHERE id < 5")) {
       sql.run(query.replace("@", table));
     }

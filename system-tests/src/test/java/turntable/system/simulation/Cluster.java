@@ -182,7 +182,7 @@ final class Cluster {
 
   private static Dispatcher dispatcher(Member self, Transport transport, Catalog catalog) {
     Dispatcher dispatcher =
-        new FleetDispatcher(transport, catalog, new IdSource(catalog), self.address(), _ -> {});
+        new FleetDispatcher(transport, catalog, new IdSource(catalog), self.address());
     catalog.join(self, dispatcher::oldestOpenPosition);
     return dispatcher;
   }

@@ -142,7 +142,7 @@ class GeneratedOnSparkTest {
           .anyMatch(text -> text.matches("(?s).*\\bpg_[a-z_]+\\(.*"))) {
         shapesWithPack.increment();
       }
-      int count = Trial.queries(statement.program()).size() * trial.rounds().size();
+      int count = statement.program().queries().size() * trial.rounds().size();
       return CompletableFuture.completedFuture(
           (R)
               new Trial.Answers(

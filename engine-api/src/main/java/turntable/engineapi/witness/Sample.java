@@ -1,0 +1,28 @@
+package turntable.engineapi.witness;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import turntable.net.Codec;
+import turntable.sql.plan.Program;
+
+/**
+ * All that one engine made of a statement that it only tried.
+ *
+ * @param answers one for each query in {@link #order}, as far as the first that failed or was
+ *     stopped
+ * @param cpuMicros the processor time that this took
+ * @param usualCpuMicros what the node has lately spent on a client's statement
+ */
+public record Sample(List<Answer> answers, long cpuMicros, double usualCpuMicros) {
+  public static final Codec<Sample> CODEC = Codec.of(Sample.class);
+
+  /** A program's queries, each after those whose rows it reads. */
+  public static <Q> List<Q> order(Program<Q> program) {
+    List<Q> queries = new ArrayList<>(program.queries());
+    if (program instanceof Program.Write<Q> write) {
+      Collections.rotate(queries, write.saved().size());
+    }
+    return queries;
+  }
+}
