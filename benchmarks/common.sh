@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# Shared by turntable.sh and peers.sh. Needs Linux and jq.
+# Shared by the scripts here. Needs Linux and jq.
 #   WORK       where data and reports go
 #   PORT       the first of 100 free ports
 #   TURNTABLE  the launcher of the checkout to measure; the load always comes from this checkout
@@ -80,4 +80,15 @@ bench() {
       print ""
     }' "$out.cpu-from" "$out.cpu-until"
   return "$status"
+}
+
+# library PROGRAM ARGUMENT...: runs a program of libraries/ with the peers' jars and the product's.
+# JAVA_HOME or the PATH must give Java 25.
+library() {
+  local jars=$benchmarks/libraries/target/dependency product=$benchmarks/../cli/target/current java
+  "$benchmarks/../turntable" --version >/dev/null
+  [ -d "$jars" ] || "$benchmarks/../mvnw" -B -q -f "$benchmarks/libraries/pom.xml" dependency:copy-dependencies >&2
+  java=${JAVA_HOME:+$JAVA_HOME/bin/}java
+  "$java" -XX:+UseParallelGC --sun-misc-unsafe-memory-access=allow -Dlogback.configurationFile="$benchmarks/libraries/logback.xml" \
+    -cp "$product/*:$jars/*" "$benchmarks/libraries/$1.java" "${@:2}"
 }

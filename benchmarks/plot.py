@@ -1,5 +1,8 @@
 #!/usr/bin/env python3
-"""Plots the CSV of `turntable bench --timeline` as SVG: plot.py timeline.csv >timeline.svg"""
+"""Plots the CSV of `turntable bench --timeline` as SVG.
+
+Usage: plot.py TIMELINE [EVENTS] >timeline.svg, where each line of EVENTS is "time,label".
+"""
 
 import csv
 import itertools
@@ -7,7 +10,7 @@ import math
 import sys
 
 LEFT, TOP, WIDTH, HEIGHT = 70, 30, 700, 240
-DECADES = 4  # From 0.1 ms to 1 s. Longer waits are drawn at the top.
+DECADES = 5  # From 0.1 ms to 10 s. Longer waits are drawn at the top.
 SERIES = {"worst_ms": "#999999", "p99_ms": "#d55e00", "p50_ms": "#0072b2"}
 
 
@@ -19,7 +22,7 @@ def text(left, top, words, extra=""):
     return f'<text x="{left:.0f}" y="{top:.0f}" {extra}>{words}</text>'
 
 
-def shapes(rows):
+def shapes(rows, events):
     def x(second):
         return LEFT + WIDTH * second / len(rows)
 
@@ -33,6 +36,9 @@ def shapes(rows):
         left = x(next(seconds))
         yield f'<path d="M{left:.0f} {TOP - 20}v{HEIGHT + 20}" stroke="#999"/>'
         yield text(left + 5, TOP - 8, phase)
+    for at, row in enumerate(rows):
+        if row["time"] in events:
+            yield text(x(at), TOP + 12, events[row["time"]], 'text-anchor="middle"')
     for column, colour in SERIES.items():
         points = " ".join(f"{x(at):.0f},{y(float(row[column])):.0f}" for at, row in enumerate(rows))
         yield f'<polyline points="{points}" fill="none" stroke="{colour}" stroke-width="1.5"/>'
@@ -40,17 +46,21 @@ def shapes(rows):
 
 
 def main():
-    if len(sys.argv) != 2:
+    if len(sys.argv) not in (2, 3):
         sys.exit(__doc__)
     with open(sys.argv[1], newline="") as file:
         rows = [row for row in csv.DictReader(file) if row["phase"]]
+    events = {}
+    if len(sys.argv) == 3:
+        with open(sys.argv[2], newline="") as file:
+            events = dict(csv.reader(file))
     if not rows:
         sys.exit(f"{sys.argv[1]} has no timed seconds")
     print(
         f'<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 {LEFT + WIDTH + 50} {TOP + HEIGHT + 30}"'
         ' font-family="sans-serif" font-size="12">',
         '<rect width="100%" height="100%" fill="white"/>',
-        *shapes(rows),
+        *shapes(rows, events),
         "</svg>",
         sep="\n",
     )
