@@ -1,1 +1,0 @@
-<configuration><root level="OFF"/></configuration>
