@@ -79,9 +79,12 @@ public record Report(
       text.append(
           String.format(
               Locale.ROOT,
-              "Moves of every table: %d, the first in %.1f s%n",
+              "Moves of every table: %d, the first in %.1f s%s%n",
               moveSeconds.size(),
-              moveSeconds.getFirst()));
+              moveSeconds.getFirst(),
+              moveSeconds.size() > 1
+                  ? String.format(Locale.ROOT, ", back in %.1f s", moveSeconds.get(1))
+                  : ""));
     }
     text.append(
         String.format(

@@ -78,8 +78,6 @@ public record Migration(
   }
 
   public static Optional<Entry> newest(Stream<Entry> entries) {
-    return entries
-        .filter(TYPE::holds)
-        .max(Comparator.comparingLong(entry -> TYPE.read(entry).id()));
+    return entries.filter(TYPE::holds).max(Comparator.comparingLong(TYPE::number));
   }
 }

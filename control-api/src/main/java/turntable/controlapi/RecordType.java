@@ -33,6 +33,11 @@ public final class RecordType<T> {
     return entry.kind() == Entry.Kind.RECORD && entry.name().name().startsWith(prefix);
   }
 
+  /** The key of a record whose kind is keyed by number. */
+  public long number(Entry entry) {
+    return Long.parseLong(entry.name().name().substring(prefix.length()));
+  }
+
   public T read(Entry entry) {
     ByteBuf bytes = Unpooled.wrappedBuffer(entry.definition());
     byte format = bytes.readByte();

@@ -3,6 +3,7 @@ package turntable.control;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import org.slf4j.Logger;
@@ -12,6 +13,7 @@ import turntable.blob.BlobStore;
 import turntable.blob.ReplicatedStore;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Engine;
+import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.IdSource;
 import turntable.catalog.api.Member;
 import turntable.controlapi.ControlProtocol;
@@ -52,16 +54,18 @@ public final class ControllerNode implements AutoCloseable {
     transport.serveBlocking(ControlProtocol.TRAFFIC, _ -> traffic.recent());
     transport.serveBlocking(ControlProtocol.READINESS, this::readiness);
     catalog.join(self, () -> Long.MAX_VALUE);
+    RecordWriter records = new RecordWriter(catalog, new IdSource(catalog));
     Migrator migrator =
         new Migrator(
             catalog,
             entries,
-            new RecordWriter(catalog, new IdSource(catalog)),
+            records,
             new Warmer(transport, catalog),
             traffic,
             stage,
             this::survey);
     every(Duration.ofMillis(100), "migration", migrator::runIfAsked);
+    every(Duration.ofMinutes(10), "pruning records", () -> prune(records));
     every(Duration.ofSeconds(30), "saving shapes", archive::saveIfChanged);
     storage = new StorageChores(transport, catalog, store);
     every(StorageChores.FLUSH_PAUSE, "flushing tails", storage::flush);
@@ -100,6 +104,14 @@ public final class ControllerNode implements AutoCloseable {
             }));
   }
 
+  private void prune(RecordWriter records) {
+    entries.refresh();
+    List<EntryChange> drops = Pruning.DEFAULT.drops(entries.records().toList());
+    if (!drops.isEmpty()) {
+      records.commit(drops.toArray(EntryChange[]::new));
+    }
+  }
+
   private Survey survey(Set<Long> tables) {
     archive.restore();
     return Survey.take(
@@ -125,10 +137,7 @@ public final class ControllerNode implements AutoCloseable {
     entries.refresh();
     Set<Long> tables = Set.copyOf(entries.tables(new TablePattern(pattern)));
     Survey survey = survey(tables);
-    long onB =
-        Transport.await(catalog.allTables(EntryCache.deadline())).tables().values().stream()
-            .filter(head -> tables.contains(head.id()) && head.route().engine() == Engine.B)
-            .count();
+    long onB = Collections.frequency(entries.owners(List.copyOf(tables)).values(), Engine.B);
     return new Readiness(tables.size(), onB, survey.shapes(), survey.obstacles());
   }
 

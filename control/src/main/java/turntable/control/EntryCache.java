@@ -7,8 +7,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import turntable.catalog.api.Catalog;
+import turntable.catalog.api.Engine;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryUpdates;
 import turntable.catalog.api.ReadPoint;
@@ -21,6 +23,8 @@ import turntable.sql.schema.StoredObject;
 /** The catalog's entries, as of the last refresh. */
 final class EntryCache {
   private static final Duration MAX_WAIT = Duration.ofSeconds(8);
+
+  private static final int TABLES_PER_READ_POINT = 250;
 
   private final Catalog catalog;
   private final Map<Long, Entry> objects = new HashMap<>();
@@ -62,8 +66,19 @@ final class EntryCache {
     return List.copyOf(records.values()).stream();
   }
 
-  synchronized boolean exists(long id) {
-    return objects.containsKey(id);
+  /**
+   * The engine of each of these tables that still exists. They are asked for in slices, as the
+   * catalog does nothing else meanwhile.
+   */
+  Map<Long, Engine> owners(List<Long> tables) {
+    Map<Long, Engine> owners = new HashMap<>();
+    for (List<Long> slice :
+        tables.stream().gather(Gatherers.windowFixed(TABLES_PER_READ_POINT)).toList()) {
+      Transport.await(catalog.readPoint(slice.stream().mapToLong(id -> id).toArray(), deadline()))
+          .tables()
+          .forEach((id, head) -> owners.put(id, head.route().engine()));
+    }
+    return owners;
   }
 
   /** The ids of the matching tables, oldest first. */

@@ -1,9 +1,8 @@
 package turntable.control;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -20,7 +19,6 @@ import turntable.catalog.api.Engine;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.Member;
-import turntable.catalog.api.TableHead;
 import turntable.controlapi.ControlProtocol;
 import turntable.controlapi.DriftReport;
 import turntable.controlapi.EngineTraffic;
@@ -29,7 +27,6 @@ import turntable.controlapi.Migration.State;
 import turntable.controlapi.RecordWriter;
 import turntable.controlapi.TablePattern;
 import turntable.controlapi.Wave;
-import turntable.net.Transport;
 
 /**
  * Runs the newest migration. What is left to move is always worked out from the catalog's routes,
@@ -79,17 +76,13 @@ final class Migrator {
       end(migration, State.HALTED, "no engine " + to + " node is running");
       return;
     }
-    Map<Long, TableHead> heads = heads();
-    List<Long> chosen =
-        (migration.undoes() == 0
-                ? entries.tables(new TablePattern(migration.pattern())).stream()
-                : movedBy(migration.undoes()))
-            .filter(heads::containsKey)
-            .toList();
-    List<Long> elsewhere =
-        chosen.stream()
-            .filter(table -> requireNonNull(heads.get(table)).route().engine() != to)
-            .toList();
+    List<Long> named =
+        migration.undoes() == 0
+            ? entries.tables(new TablePattern(migration.pattern()))
+            : movedBy(migration.undoes()).toList();
+    Map<Long, Engine> owners = entries.owners(named);
+    List<Long> chosen = named.stream().filter(owners::containsKey).toList();
+    List<Long> elsewhere = chosen.stream().filter(table -> owners.get(table) != to).toList();
     Survey survey = to == Engine.B ? surveyor.apply(Set.copyOf(elsewhere)) : Survey.EMPTY;
     Set<Long> held = survey.held();
     long rehearsed =
@@ -113,10 +106,14 @@ final class Migrator {
         Waves.plan(
             elsewhere.stream().filter(table -> !held.contains(table)).toList(),
             survey.usedTogether())) {
-      warmer.warm(
-          wave.stream().flatMap(table -> entries.table(table).stream()).toList(),
-          to,
-          entries.refresh());
+      // A way back is wanted in a hurry, and engine A has the tables cached or loads them as they
+      // are used.
+      if (to == Engine.B) {
+        warmer.warm(
+            wave.stream().flatMap(table -> entries.table(table).stream()).toList(),
+            to,
+            entries.refresh());
+      }
       if (haltedForHarm(migration, before, startedAt)
           || !flip(migration, wave, moved, chosen.size(), evidence)) {
         return;
@@ -133,10 +130,6 @@ final class Migrator {
                   .at(total, chosen.size(), System.currentTimeMillis())
                   .in(State.DONE, System.currentTimeMillis(), note));
     }
-  }
-
-  private Map<Long, TableHead> heads() {
-    return Transport.await(catalog.allTables(EntryCache.deadline())).tables();
   }
 
   private Stream<Wave> wavesOf(long migration) {
@@ -219,7 +212,7 @@ final class Migrator {
   }
 
   private String verdictOnEngineA(int heldBack) {
-    long onA = heads().values().stream().filter(head -> head.route().engine() == Engine.A).count();
+    long onA = Collections.frequency(entries.owners(entries.tables(ALL)).values(), Engine.A);
     long needingA =
         surveyor.apply(Set.copyOf(entries.tables(ALL))).obstacles().stream()
             .map(ControlProtocol.Obstacle::statement)

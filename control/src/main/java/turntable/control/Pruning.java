@@ -1,0 +1,69 @@
+package turntable.control;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import turntable.catalog.api.Entry;
+import turntable.catalog.api.EntryChange;
+import turntable.controlapi.DriftReport;
+import turntable.controlapi.Migration;
+import turntable.controlapi.Quarantine;
+import turntable.controlapi.RecordType;
+import turntable.controlapi.Wave;
+
+/** Which records of migrations and drift to drop. Every proxy holds all of them in memory. */
+record Pruning(int migrations, long moves, int releasedReports) {
+  /** The moves take 8 MB, and are 25 of a whole fleet of 40,000 tables. */
+  static final Pruning DEFAULT = new Pruning(1_000, 1_000_000, 1_000);
+
+  List<EntryChange> drops(List<Entry> records) {
+    return Stream.concat(oldMigrations(records), oldReports(records))
+        .<EntryChange>map(entry -> new EntryChange.Drop(entry.id(), entry.definedAt()))
+        .toList();
+  }
+
+  /** The newest two always stay, as one may be undoing the other. */
+  private Stream<Entry> oldMigrations(List<Entry> records) {
+    Map<Long, List<Entry>> waves =
+        records.stream()
+            .filter(Wave.TYPE::holds)
+            .collect(Collectors.groupingBy(entry -> Wave.TYPE.read(entry).migration()));
+    List<Entry> old = new ArrayList<>();
+    int seen = 0;
+    long moved = 0;
+    for (Entry migration : newestFirst(Migration.TYPE, records)) {
+      List<Entry> own = waves.getOrDefault(Migration.TYPE.number(migration), List.of());
+      seen++;
+      moved += own.stream().mapToLong(wave -> Wave.TYPE.read(wave).tableIds().length).sum();
+      if (seen > 2 && (seen > migrations || moved > moves)) {
+        old.add(migration);
+        old.addAll(own);
+      }
+    }
+    return old.stream();
+  }
+
+  private Stream<Entry> oldReports(List<Entry> records) {
+    Set<Long> open =
+        Quarantine.TYPE.readAll(records.stream()).stream()
+            .flatMap(quarantine -> quarantine.bans().stream())
+            .map(Quarantine.Ban::report)
+            .collect(Collectors.toSet());
+    return records.stream()
+        .filter(DriftReport.TYPE::holds)
+        .filter(entry -> !open.contains(DriftReport.TYPE.number(entry)))
+        .sorted(Comparator.comparingLong(Entry::definedAt).reversed())
+        .skip(releasedReports);
+  }
+
+  private static List<Entry> newestFirst(RecordType<?> type, List<Entry> records) {
+    return records.stream()
+        .filter(type::holds)
+        .sorted(Comparator.comparingLong(type::number).reversed())
+        .toList();
+  }
+}
