@@ -49,6 +49,9 @@ public final class BlobNode implements AutoCloseable {
   /** Syncs overlap on these threads, and keep off the ones that serve reads. */
   private static final int WRITER_THREADS = 16;
 
+  /** Each way. A quarter of a gigabit link, and a fifth of a spinning disk. */
+  private static final long REPAIR_BYTES_PER_SECOND = 32 << 20;
+
   private static final int MAX_LISTED_NAMES = 100_000;
 
   private final Settings settings;
@@ -99,18 +102,32 @@ public final class BlobNode implements AutoCloseable {
         BlobProtocol.DIGESTS,
         fence -> {
           fence(fence.map());
-          return directory.digests();
+          return directory.digests(fence.groups());
         });
     transport.serveBlocking(
         BlobProtocol.INVENTORY,
         group -> {
           fence(group.map());
-          return new BlobProtocol.Names(directory.inGroup(group.group()));
+          return new BlobProtocol.Names(directory.inGroup(group.group(), group.groups()));
         });
     transport.serve(
-        BlobProtocol.SCRUB,
-        group -> CompletableFuture.supplyAsync(() -> scrub(group.group()), writers));
+        BlobProtocol.SCRUB, group -> CompletableFuture.supplyAsync(() -> scrub(group), writers));
     transport.serveBlocking(BlobProtocol.RELEASE, this::release);
+    Throttle sending = new Throttle(REPAIR_BYTES_PER_SECOND);
+    Throttle fetching = new Throttle(REPAIR_BYTES_PER_SECOND);
+    transport.serveBlocking(
+        BlobProtocol.COPY,
+        get ->
+            new BlobProtocol.Got(
+                sending.run(() -> directory.get(get.name(), get.offsets(), get.lengths()))));
+    transport.serveBlocking(
+        BlobProtocol.PULL,
+        pull ->
+            new Puller(
+                    transport,
+                    fetching,
+                    put -> Transport.await(CompletableFuture.supplyAsync(() -> put(put), writers)))
+                .pull(pull));
     starting = Thread.ofVirtual().name("blob-start").start(() -> found(catalog));
   }
 
@@ -177,7 +194,9 @@ public final class BlobNode implements AutoCloseable {
   }
 
   private Method.Nothing release(BlobProtocol.InGroup left) {
-    alone(left.map(), () -> directory.inGroup(left.group()).forEach(directory::delete));
+    alone(
+        left.map(),
+        () -> directory.inGroup(left.group(), left.groups()).forEach(directory::delete));
     return Method.NOTHING;
   }
 
@@ -194,9 +213,9 @@ public final class BlobNode implements AutoCloseable {
     }
   }
 
-  private BlobProtocol.Names scrub(int group) {
+  private BlobProtocol.Names scrub(BlobProtocol.InGroup group) {
     return new BlobProtocol.Names(
-        directory.inGroup(group).stream()
+        directory.inGroup(group.group(), group.groups()).stream()
             .filter(name ->
                 directory.contains(name) && directory.get(name, new int[0], new int[0]) == null)
             .toList());

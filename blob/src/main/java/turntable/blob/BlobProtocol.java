@@ -1,8 +1,10 @@
 package turntable.blob;
 
 import java.util.List;
+import java.util.Map;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import turntable.net.Address;
 import turntable.net.Method;
 
 /**
@@ -33,12 +35,29 @@ final class BlobProtocol {
   /**
    * Once a node has answered this, it holds every put that it will ever take under an older map.
    */
-  record Fence(long map) {}
+  record Fence(long map, int groups) {}
 
-  /** For each group, a sum of the hashes of its names, and their count. */
-  record Digests(long[] hashes, int[] counts) {}
+  /** A sum of the hashes of a group's names, and their count. */
+  record Digest(long hash, int count) {
+    static final Digest EMPTY = new Digest(0, 0);
 
-  record InGroup(long map, int group) {}
+    Digest plus(Digest other) {
+      return new Digest(hash + other.hash, count + other.count);
+    }
+  }
+
+  /** For each group that the node has objects of. */
+  record Digests(Map<Integer, Digest> groups) {}
+
+  /** One of {@code groups} groups. */
+  record InGroup(long map, int group, int groups) {}
+
+  record Wanted(String name, List<Address> holders) {}
+
+  record Pull(long map, List<Wanted> objects) {}
+
+  /** With {@code late}, the node ran out of time before the end. */
+  record Pulled(int copied, boolean late) {}
 
   static final Method<Put, Stored> PUT = Method.of("blob.put", Put.class, Stored.class);
   static final Method<Get, Got> GET = Method.of("blob.get", Get.class, Got.class);
@@ -49,6 +68,12 @@ final class BlobProtocol {
       Method.of("blob.digests", Fence.class, Digests.class);
   static final Method<InGroup, Names> INVENTORY =
       Method.of("blob.inventory", InGroup.class, Names.class);
+
+  /** Has a node fetch objects that it lacks. */
+  static final Method<Pull, Pulled> PULL = Method.of("blob.pull", Pull.class, Pulled.class);
+
+  /** A get for repair, which waits its turn. */
+  static final Method<Get, Got> COPY = Method.of("blob.copy", Get.class, Got.class);
 
   /** Reads every object of a group, and names those that it found damaged. */
   static final Method<InGroup, Names> SCRUB = Method.of("blob.scrub", InGroup.class, Names.class);

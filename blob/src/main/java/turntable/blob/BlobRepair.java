@@ -1,22 +1,22 @@
 package turntable.blob;
 
-import static java.util.Objects.requireNonNull;
-
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Member;
+import turntable.net.Address;
 import turntable.net.Transport;
 
 /**
@@ -31,9 +31,16 @@ public final class BlobRepair {
    * @param copied copies made
    * @param shortGroups groups that still have a member that is down, full or lacks an object
    * @param movingGroups groups that are changing nodes
+   * @param unfinished whether copying stopped only because the round was over
    */
   public record Report(
-      long objects, long copied, int shortGroups, int movingGroups, List<String> nodesDown) {
+      long objects,
+      long copied,
+      int shortGroups,
+      int movingGroups,
+      List<String> nodesDown,
+      int nodes,
+      boolean unfinished) {
     public boolean healthy() {
       return shortGroups == 0 && movingGroups == 0;
     }
@@ -43,10 +50,22 @@ public final class BlobRepair {
   private static final Duration WAIT = Duration.ofSeconds(10);
   private static final Duration SCRUB_WAIT = Duration.ofMinutes(30);
 
-  /** Each holds one object in memory. */
-  private static final int GROUPS_AT_ONCE = 8;
+  private static final Duration PULL_WAIT = Duration.ofMinutes(1);
 
-  public static final int GROUPS = Placement.GROUPS;
+  /** More than a node copies in one round. */
+  private static final int MAX_PULLED = 10_000;
+
+  /**
+   * Each holds a group's names in memory. The nodes pace the copying themselves, so more nodes get
+   * more groups at once.
+   */
+  private static final int LEAST_GROUPS_AT_ONCE = 8;
+
+  /** The parts in which a scrub goes through every node's objects. */
+  public static final int GROUPS = Placement.LEAST_GROUPS;
+
+  /** The members that are now known to hold everything that was acknowledged before the round. */
+  private record Outcome(List<String> complete, long copied, boolean unfinished) {}
 
   private final Nodes nodes;
   private final PlacementEntry entry;
@@ -62,60 +81,66 @@ public final class BlobRepair {
     PlacementEntry.Found found = entry.require();
     Placement map = found.placement();
     Map<String, BlobProtocol.Digests> digests = digests(map);
-    LongAdder copied = new LongAdder();
-    List<List<String>> complete = eachGroup(group -> repairGroup(map, group, digests, copied));
+    Map<Integer, Map<String, BlobProtocol.Digest>> held = new HashMap<>();
+    digests.forEach((node, own) ->
+        own.groups()
+            .forEach((group, digest) ->
+                held.computeIfAbsent(group, _ -> new TreeMap<>()).put(node, digest)));
+    List<Outcome> outcomes =
+        each(
+            map.groups().size(),
+            Math.max(LEAST_GROUPS_AT_ONCE, digests.size()),
+            group -> repairGroup(map, group, digests.keySet(), held.getOrDefault(group, Map.of())));
     // A move may end with one member down or full: the other two then hold as much as any put left.
     Placement next =
-        map.advance(
-                group -> complete.get(group).size() >= map.groups().get(group).acknowledgements())
+        map.advance(group ->
+                !outcomes.get(group).unfinished()
+                    && outcomes.get(group).complete().size()
+                        >= map.groups().get(group).acknowledgements())
             .filter(changed -> entry.replace(found, changed))
             .orElse(map);
-    long objects =
-        IntStream.range(0, GROUPS)
-            .mapToLong(group ->
-                digests.values().stream().mapToInt(node -> node.counts()[group]).max().orElse(0))
-            .sum();
     return new Report(
-        objects,
-        copied.sum(),
+        held.values().stream()
+            .mapToLong(group ->
+                group.values().stream().mapToInt(BlobProtocol.Digest::count).max().orElse(0))
+            .sum(),
+        outcomes.stream().mapToLong(Outcome::copied).sum(),
         (int)
-            IntStream.range(0, GROUPS)
-                .filter(
-                    group -> complete.get(group).size() < map.groups().get(group).members().size())
+            IntStream.range(0, outcomes.size())
+                .filter(group ->
+                    outcomes.get(group).complete().size()
+                        < map.groups().get(group).members().size())
                 .count(),
         (int) next.groups().stream().filter(Placement.Group::isMoving).count(),
-        map.names().stream().filter(node -> !digests.containsKey(node)).toList());
+        next.names().stream().filter(node -> !digests.containsKey(node)).toList(),
+        map.nodes().size(),
+        outcomes.stream().anyMatch(Outcome::unfinished));
   }
 
-  /**
-   * Returns the members that are now known to hold everything that was acknowledged before the
-   * round.
-   */
-  private List<String> repairGroup(
-      Placement map, int number, Map<String, BlobProtocol.Digests> digests, LongAdder copied) {
+  private Outcome repairGroup(
+      Placement map, int number, Set<String> up, Map<String, BlobProtocol.Digest> held) {
     Placement.Group group = map.groups().get(number);
     List<String> heard =
-        digests.entrySet().stream()
-            .filter(node ->
-                group.holders().contains(node.getKey()) || node.getValue().counts()[number] > 0)
-            .map(Map.Entry::getKey)
+        Stream.concat(group.holders().stream().filter(up::contains), held.keySet().stream())
+            .distinct()
             .toList();
-    List<String> complete = group.members().stream().filter(heard::contains).toList();
-    BlobProtocol.InGroup request = new BlobProtocol.InGroup(map.version(), number);
+    Outcome outcome = new Outcome(group.members().stream().filter(up::contains).toList(), 0, false);
+    BlobProtocol.InGroup request =
+        new BlobProtocol.InGroup(map.version(), number, map.groups().size());
     if (heard.stream()
-            .map(node -> requireNonNull(digests.get(node)).hashes()[number])
+            .map(node -> held.getOrDefault(node, BlobProtocol.Digest.EMPTY))
             .distinct()
             .count()
         > 1) {
       Map<String, BlobProtocol.Names> inventories =
           nodes.ask(map, heard, BlobProtocol.INVENTORY, request, WAIT);
       heard = List.copyOf(inventories.keySet());
-      complete = copyMissing(map, group, inventories, copied);
+      outcome = copyMissing(map, group, inventories);
     }
     if (!group.isCoveredBy(heard)) {
-      return List.of();
+      return new Outcome(List.of(), outcome.copied(), outcome.unfinished());
     }
-    if (complete.size() == group.members().size()) {
+    if (outcome.complete().size() == group.members().size()) {
       nodes.ask(
           map,
           heard.stream().filter(node -> !group.holders().contains(node)).toList(),
@@ -123,71 +148,59 @@ public final class BlobRepair {
           request,
           WAIT);
     }
-    return complete;
+    return outcome;
   }
 
-  /** Returns the members that now hold every object of the inventories. */
-  private List<String> copyMissing(
-      Placement map,
-      Placement.Group group,
-      Map<String, BlobProtocol.Names> inventories,
-      LongAdder copied) {
+  /** Has each member fetch what it lacks of the inventories. */
+  private Outcome copyMissing(
+      Placement map, Placement.Group group, Map<String, BlobProtocol.Names> inventories) {
     Map<String, List<String>> holders = new TreeMap<>();
     inventories.forEach((node, held) ->
         held.names()
             .forEach(name -> holders.computeIfAbsent(name, _ -> new ArrayList<>()).add(node)));
-    List<String> willing =
-        new ArrayList<>(group.members().stream().filter(inventories::containsKey).toList());
-    List<String> complete = new ArrayList<>(willing);
-    holders.forEach((name, having) -> {
-      List<String> lacking = willing.stream().filter(node -> !having.contains(node)).toList();
-      // An object that cannot be fetched may just have been deleted. The next round will tell.
-      byte[] contents = lacking.isEmpty() ? null : fetch(map, name, having);
-      Map<String, BlobProtocol.Stored> replies =
-          contents == null
-              ? Map.of()
-              : nodes.ask(
-                  map,
-                  lacking,
-                  BlobProtocol.PUT,
-                  new BlobProtocol.Put(
-                      map.version(), name, contents, BlobProtocol.checksum(contents)),
-                  WAIT);
-      for (String node : lacking) {
-        if (replies.get(node) == BlobProtocol.Stored.YES) {
-          copied.increment();
-        } else {
-          complete.remove(node);
-          if (contents != null) {
-            willing.remove(node);
-          }
+    List<String> complete = new ArrayList<>();
+    long copied = 0;
+    boolean unfinished = false;
+    for (String member : group.members().stream().filter(inventories::containsKey).toList()) {
+      List<BlobProtocol.Wanted> lacking =
+          holders.entrySet().stream()
+              .filter(object -> !object.getValue().contains(member))
+              .map(object -> wanted(map, object.getKey(), object.getValue()))
+              .toList();
+      BlobProtocol.Pulled pulled =
+          lacking.isEmpty()
+              ? new BlobProtocol.Pulled(0, false)
+              : nodes
+                  .ask(
+                      map,
+                      List.of(member),
+                      BlobProtocol.PULL,
+                      new BlobProtocol.Pull(
+                          map.version(), lacking.stream().limit(MAX_PULLED).toList()),
+                      PULL_WAIT)
+                  .get(member);
+      if (pulled != null) {
+        copied += pulled.copied();
+        unfinished |= pulled.late() || pulled.copied() == MAX_PULLED;
+        if (pulled.copied() == lacking.size()) {
+          complete.add(member);
         }
       }
-    });
-    return complete;
+    }
+    return new Outcome(complete, copied, unfinished);
   }
 
-  private byte @Nullable [] fetch(Placement map, String name, List<String> holders) {
-    for (String node : holders) {
-      BlobProtocol.Got got =
-          nodes
-              .ask(
-                  map,
-                  List.of(node),
-                  BlobProtocol.GET,
-                  new BlobProtocol.Get(name, new int[0], new int[0]),
-                  WAIT)
-              .get(node);
-      if (got != null && got.bytes() != null) {
-        return got.bytes();
-      }
-    }
-    return null;
+  /** The holders take turns at being asked first. */
+  private BlobProtocol.Wanted wanted(Placement map, String name, List<String> holders) {
+    List<Address> addresses =
+        new ArrayList<>(holders.stream().map(node -> nodes.addressOf(map, node)).toList());
+    Collections.rotate(addresses, name.hashCode());
+    return new BlobProtocol.Wanted(name, addresses);
   }
 
   /**
-   * Has a group's nodes read all their copies, and returns how many were damaged. The next round
-   * replaces those.
+   * Has the nodes read all their copies in one part, and returns how many were damaged. The next
+   * round replaces those.
    */
   public int scrub(int group) {
     Placement map = entry.require().placement();
@@ -197,16 +210,17 @@ public final class BlobRepair {
   public int scrubAll() {
     Placement map = entry.require().placement();
     Set<String> up = digests(map).keySet();
-    return eachGroup(group -> scrub(map, group, up)).stream().reduce(0, Integer::sum);
+    return each(GROUPS, LEAST_GROUPS_AT_ONCE, group -> scrub(map, group, up)).stream()
+        .reduce(0, Integer::sum);
   }
 
   private int scrub(Placement map, int group, Set<String> up) {
     return nodes
         .ask(
             map,
-            map.groups().get(group).holders().stream().filter(up::contains).toList(),
+            up,
             BlobProtocol.SCRUB,
-            new BlobProtocol.InGroup(map.version(), group),
+            new BlobProtocol.InGroup(map.version(), group, GROUPS),
             SCRUB_WAIT)
         .values()
         .stream()
@@ -219,15 +233,12 @@ public final class BlobRepair {
         map,
         nodes.preferAlive(map.names(), 1),
         BlobProtocol.DIGESTS,
-        new BlobProtocol.Fence(map.version()),
+        new BlobProtocol.Fence(map.version(), map.groups().size()),
         WAIT);
   }
 
-  private static <T> List<T> eachGroup(Function<Integer, T> work) {
-    return IntStream.range(0, GROUPS)
-        .boxed()
-        .gather(Gatherers.mapConcurrent(GROUPS_AT_ONCE, work))
-        .toList();
+  private static <T> List<T> each(int count, int atOnce, Function<Integer, T> work) {
+    return IntStream.range(0, count).boxed().gather(Gatherers.mapConcurrent(atOnce, work)).toList();
   }
 
   /** Gives a running blob node its share of the groups, over the next rounds. */
@@ -257,6 +268,9 @@ public final class BlobRepair {
             .node(name)
             .orElseThrow(() ->
                 new IllegalArgumentException("no blob node named \"" + name + "\" holds data"));
+    if (node.leaving()) {
+      return;
+    }
     long staying =
         found.placement().nodes().stream()
             .filter(other -> !other.leaving() && !other.equals(node))

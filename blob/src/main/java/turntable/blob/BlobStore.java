@@ -16,7 +16,7 @@ public interface BlobStore extends AutoCloseable {
 
   byte[] getWhole(String name);
 
-  /** Up to {@code limit} names after {@code after}, in order. */
+  /** Up to {@code limit} names after {@code after}, in order. Only an empty list means the end. */
   List<String> list(String after, int limit);
 
   /** Only clean-up deletes, and only behind the horizon. */

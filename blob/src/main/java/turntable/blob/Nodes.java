@@ -36,12 +36,12 @@ final class Nodes {
 
   <Q, R> CompletableFuture<R> call(
       Placement placement, String node, Method<Q, R> method, Q request, Deadline deadline) {
+    return transport.call(addressOf(placement, node), method, request, deadline);
+  }
+
+  Address addressOf(Placement placement, String node) {
     Address now = alive().get(node);
-    return transport.call(
-        now != null ? now : placement.node(node).orElseThrow().address(),
-        method,
-        request,
-        deadline);
+    return now != null ? now : placement.node(node).orElseThrow().address();
   }
 
   /** Asks several nodes at once, and gives the replies of those that answered. */

@@ -11,24 +11,25 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A node's objects: a file each, in a directory for each group. A name is listed only once its file
- * is durable.
+ * A node's objects: a file each, in a directory for each of the first 256 groups, which also holds
+ * those that were split from it. A name is listed only once its file is durable.
  */
 final class ObjectDirectory {
   private static final Logger LOG = LoggerFactory.getLogger(ObjectDirectory.class);
@@ -40,7 +41,8 @@ final class ObjectDirectory {
   private final Path incoming;
   private final Path damaged;
   private final List<NavigableSet<String>> names = new ArrayList<>();
-  private final AtomicLongArray hashes = new AtomicLongArray(Placement.GROUPS);
+  private final AtomicLongArray hashes = new AtomicLongArray(Placement.MOST_GROUPS);
+  private final AtomicIntegerArray counts = new AtomicIntegerArray(Placement.MOST_GROUPS);
   private final AtomicLong uploads = new AtomicLong();
 
   ObjectDirectory(Path root) throws IOException {
@@ -50,12 +52,12 @@ final class ObjectDirectory {
     for (Path unfinished : filesIn(incoming)) {
       Files.delete(unfinished);
     }
-    for (int group = 0; group < Placement.GROUPS; group++) {
+    for (int group = 0; group < Placement.LEAST_GROUPS; group++) {
       names.add(new ConcurrentSkipListSet<>());
       List<Path> files = filesIn(Files.createDirectories(directory(group)));
       for (Path file : files) {
         String name = file.getFileName().toString().replace('+', '/');
-        if (isValid(name) && Placement.groupOf(name) == group) {
+        if (isValid(name) && directoryOf(name) == group) {
           remember(name);
         }
       }
@@ -78,7 +80,7 @@ final class ObjectDirectory {
   }
 
   boolean contains(String name) {
-    return names.get(Placement.groupOf(name)).contains(name);
+    return names.get(directoryOf(name)).contains(name);
   }
 
   /** A failed write or sync leaves nothing listed, so it is never taken for a copy. */
@@ -91,7 +93,7 @@ final class ObjectDirectory {
       Files.deleteIfExists(upload);
       throw e;
     }
-    sync(directory(Placement.groupOf(name)));
+    sync(directory(directoryOf(name)));
     remember(name);
   }
 
@@ -137,8 +139,10 @@ final class ObjectDirectory {
     }
   }
 
-  List<String> inGroup(int group) {
-    return List.copyOf(names.get(group));
+  List<String> inGroup(int group, int groups) {
+    return names.get(group % Placement.LEAST_GROUPS).stream()
+        .filter(name -> Placement.groupOf(name, groups) == group)
+        .toList();
   }
 
   List<String> list(String after, int limit) {
@@ -156,9 +160,9 @@ final class ObjectDirectory {
 
   /** Notices directories that were emptied under the running node, so that repair refills them. */
   private void replaceLostDirectories() throws IOException {
-    for (int group = 0; group < Placement.GROUPS; group++) {
+    for (int group = 0; group < Placement.LEAST_GROUPS; group++) {
       if (!Files.isDirectory(directory(group))) {
-        inGroup(group).forEach(this::forget);
+        names.get(group).forEach(this::forget);
         Files.createDirectories(directory(group));
         sync(objects);
         sync(requireNonNull(objects.getParent()));
@@ -168,31 +172,46 @@ final class ObjectDirectory {
     Files.createDirectories(damaged);
   }
 
-  BlobProtocol.Digests digests() {
+  BlobProtocol.Digests digests(int groups) {
     try {
       replaceLostDirectories();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return new BlobProtocol.Digests(
-        IntStream.range(0, Placement.GROUPS).mapToLong(hashes::get).toArray(),
-        names.stream().mapToInt(Set::size).toArray());
+    Map<Integer, BlobProtocol.Digest> digests = new HashMap<>();
+    for (int fine = 0; fine < Placement.MOST_GROUPS; fine++) {
+      if (counts.get(fine) > 0) {
+        digests.merge(
+            fine % groups,
+            new BlobProtocol.Digest(hashes.get(fine), counts.get(fine)),
+            BlobProtocol.Digest::plus);
+      }
+    }
+    return new BlobProtocol.Digests(digests);
   }
 
   private void remember(String name) {
-    int group = Placement.groupOf(name);
-    if (names.get(group).add(name)) {
-      hashes.addAndGet(group, hash(name));
+    if (names.get(directoryOf(name)).add(name)) {
+      tally(name, 1);
     }
   }
 
   private boolean forget(String name) {
-    int group = Placement.groupOf(name);
-    boolean known = names.get(group).remove(name);
+    boolean known = names.get(directoryOf(name)).remove(name);
     if (known) {
-      hashes.addAndGet(group, -hash(name));
+      tally(name, -1);
     }
     return known;
+  }
+
+  private void tally(String name, int change) {
+    int fine = Placement.groupOf(name, Placement.MOST_GROUPS);
+    hashes.addAndGet(fine, change * hash(name));
+    counts.addAndGet(fine, change);
+  }
+
+  private static int directoryOf(String name) {
+    return Placement.groupOf(name, Placement.LEAST_GROUPS);
   }
 
   private static long hash(String name) {
@@ -206,7 +225,7 @@ final class ObjectDirectory {
   }
 
   private Path path(String name) {
-    return directory(Placement.groupOf(name)).resolve(name.replace('/', '+'));
+    return directory(directoryOf(name)).resolve(name.replace('/', '+'));
   }
 
   private static List<Path> filesIn(Path directory) throws IOException {

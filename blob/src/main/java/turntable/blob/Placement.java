@@ -2,11 +2,8 @@ package turntable.blob;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import it.unimi.dsi.fastutil.HashCommon;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
-import java.util.HashSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -18,10 +15,18 @@ import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Member;
 import turntable.net.Address;
 
-/** Which nodes hold which objects. Names hash to a fixed number of groups. */
+/** Which nodes hold which objects. Names hash to groups, whose number is a power of two. */
 record Placement(long version, List<Node> nodes, List<Group> groups) {
-  /** Enough to spread over a hundred nodes, and few enough to compare in one message. */
-  static final int GROUPS = 256;
+  static final int LEAST_GROUPS = 256;
+
+  /** The placement then takes about 120 kB, which every proxy and engine holds. */
+  static final int MOST_GROUPS = 4_096;
+
+  /**
+   * With this many, shares are even to a few percent, and about a hundred nodes help to rebuild
+   * one.
+   */
+  private static final int GROUPS_PER_NODE = 40;
 
   static final int COPIES = 3;
 
@@ -41,6 +46,10 @@ record Placement(long version, List<Node> nodes, List<Group> groups) {
   record Group(List<String> members, @Nullable String joining, @Nullable String draining) {
     boolean isMoving() {
       return joining != null || draining != null;
+    }
+
+    Group atRest() {
+      return new Group(members, null, null);
     }
 
     int acknowledgements() {
@@ -71,20 +80,30 @@ record Placement(long version, List<Node> nodes, List<Group> groups) {
 
   static Placement first(List<Member> founders) {
     List<Node> nodes = founders.stream().map(Node::of).toList();
-    return new Placement(
-        1,
-        nodes,
-        IntStream.range(0, GROUPS)
-            .mapToObj(group -> new Group(choose(nodes, group), null, null))
-            .toList());
+    List<Group> groups =
+        split(Collections.nCopies(LEAST_GROUPS, new Group(List.of(), null, null)), nodes.size());
+    for (int copy = 0; copy < COPIES; copy++) {
+      groups = new Balancer(nodes, groups).step().stream().map(Group::atRest).toList();
+    }
+    return new Placement(1, nodes, groups);
   }
 
-  static int groupOf(String name) {
-    return Math.floorMod(BlobProtocol.checksum(name.getBytes(UTF_8)), GROUPS);
+  /**
+   * Doubles the groups until there are enough. Each half stays where the whole was, so no object
+   * moves.
+   */
+  private static List<Group> split(List<Group> groups, int nodes) {
+    return groups.size() >= MOST_GROUPS || groups.size() * COPIES >= nodes * GROUPS_PER_NODE
+        ? groups
+        : split(Collections.nCopies(2, groups).stream().flatMap(List::stream).toList(), nodes);
+  }
+
+  static int groupOf(String name, int groups) {
+    return Math.floorMod(BlobProtocol.checksum(name.getBytes(UTF_8)), groups);
   }
 
   Group groupFor(String name) {
-    return groups.get(groupOf(name));
+    return groups.get(groupOf(name, groups.size()));
   }
 
   List<String> names() {
@@ -97,12 +116,11 @@ record Placement(long version, List<Node> nodes, List<Group> groups) {
 
   /** The next version, with this node in place of any of its name. */
   Placement with(Node node) {
-    return new Placement(
-        version + 1,
+    List<Node> all =
         Stream.concat(
                 nodes.stream().filter(other -> !other.name().equals(node.name())), Stream.of(node))
-            .toList(),
-        groups);
+            .toList();
+    return new Placement(version + 1, all, split(groups, all.size()));
   }
 
   /**
@@ -110,12 +128,13 @@ record Placement(long version, List<Node> nodes, List<Group> groups) {
    * at rest takes a step toward where it belongs. Empty if nothing would change.
    */
   Optional<Placement> advance(IntPredicate complete) {
-    List<Group> next = new ArrayList<>();
-    for (int i = 0; i < GROUPS; i++) {
-      Group group = groups.get(i);
-      next.add(
-          group.isMoving() && !complete.test(i) ? group : step(group.members(), choose(nodes, i)));
-    }
+    List<Group> next =
+        new Balancer(
+                nodes,
+                IntStream.range(0, groups.size())
+                    .mapToObj(i -> complete.test(i) ? groups.get(i).atRest() : groups.get(i))
+                    .toList())
+            .step();
     Set<String> used =
         next.stream().flatMap(group -> group.holders().stream()).collect(Collectors.toSet());
     List<Node> kept =
@@ -123,46 +142,5 @@ record Placement(long version, List<Node> nodes, List<Group> groups) {
     return next.equals(groups) && kept.equals(nodes)
         ? Optional.empty()
         : Optional.of(new Placement(version + 1, kept, next));
-  }
-
-  private Group step(List<String> members, List<String> wanted) {
-    String joining =
-        wanted.stream().filter(name -> !members.contains(name)).findFirst().orElse(null);
-    // A node that is being removed goes first, since it may be dead and hold up every other step.
-    String draining =
-        members.size() < wanted.size()
-            ? null
-            : members.stream()
-                .filter(name -> !wanted.contains(name))
-                .max(Comparator.comparing(name -> node(name).orElseThrow().leaving()))
-                .orElse(null);
-    return new Group(
-        Stream.concat(
-                members.stream().filter(name -> !name.equals(draining)), Stream.ofNullable(joining))
-            .toList(),
-        joining,
-        draining);
-  }
-
-  /**
-   * Ranks the nodes by a hash, so that few groups move when one comes or goes, and takes new zones
-   * first.
-   */
-  private static List<String> choose(List<Node> nodes, int group) {
-    List<Node> ranked =
-        nodes.stream()
-            .filter(node -> !node.leaving())
-            .sorted(
-                Comparator.comparingLong((Node node) ->
-                        HashCommon.murmurHash3(((long) group << 32) + node.name().hashCode()))
-                    .thenComparing(Node::name))
-            .toList();
-    Set<String> zones = new HashSet<>();
-    List<Node> spread = ranked.stream().filter(node -> zones.add(node.zone())).toList();
-    return Stream.concat(spread.stream(), ranked.stream())
-        .map(Node::name)
-        .distinct()
-        .limit(COPIES)
-        .toList();
   }
 }

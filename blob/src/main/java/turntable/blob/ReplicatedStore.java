@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -52,6 +53,8 @@ public final class ReplicatedStore implements BlobStore {
 
   /** A node this far behind with its third copies is skipped, and repair makes them later. */
   private static final long MAX_UNANSWERED_BYTES = 64 << 20;
+
+  private static final int LEAST_LISTED = 100;
 
   private final Nodes nodes;
   private final PlacementEntry entry;
@@ -228,16 +231,27 @@ public final class ReplicatedStore implements BlobStore {
         "list objects",
         (map, _, _) -> {
           List<String> all = nodes.preferAlive(map.names(), 1);
+          // Twice a node's usual part of the page, so that many nodes do not each send a whole one.
+          int share =
+              Math.clamp(
+                  2L * Placement.COPIES * limit / all.size(), Math.min(limit, LEAST_LISTED), limit);
           Collection<BlobProtocol.Names> replies =
               nodes
                   .ask(
-                      map, all, BlobProtocol.LIST, new BlobProtocol.Listing(after, limit), PATIENCE)
+                      map, all, BlobProtocol.LIST, new BlobProtocol.Listing(after, share), PATIENCE)
                   .values();
+          Optional<String> end =
+              replies.stream()
+                  .map(BlobProtocol.Names::names)
+                  .filter(names -> names.size() == share)
+                  .map(List::getLast)
+                  .min(Comparator.naturalOrder());
           return replies.isEmpty()
               ? new Failed<>(Reason.UNAVAILABLE, false)
               : new Done<>(
                   replies.stream()
                       .flatMap(reply -> reply.names().stream())
+                      .filter(name -> end.isEmpty() || name.compareTo(end.get()) <= 0)
                       .distinct()
                       .sorted()
                       .limit(limit)

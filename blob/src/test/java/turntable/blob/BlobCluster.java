@@ -73,7 +73,12 @@ final class BlobCluster implements AutoCloseable {
 
   private void join(String name, Network network) {
     catalog.join(
-        new Member(name, Member.Role.BLOB, network.address(), "zone" + name.charAt(1) % 3, 1),
+        new Member(
+            name,
+            Member.Role.BLOB,
+            network.address(),
+            "zone" + Integer.parseInt(name.substring(1)) % 3,
+            1),
         () -> Long.MAX_VALUE);
   }
 

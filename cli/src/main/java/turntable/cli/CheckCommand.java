@@ -37,12 +37,17 @@ final class CheckCommand implements Callable<Integer> {
     BlobRepair repair = new BlobRepair(transport, catalog);
     int damaged = repair.scrubAll();
     BlobRepair.Report copies = repair.repair();
+    long copied = copies.copied();
+    while (copies.unfinished()) {
+      copies = repair.repair();
+      copied += copies.copied();
+    }
     System.out.printf(
         Locale.ROOT,
         "Blobs: %,d objects, %,d damaged copies found, %,d copies made.%n",
         copies.objects(),
         damaged,
-        copies.copied());
+        copied);
     if (copies.shortGroups() > 0) {
       System.out.printf(
           Locale.ROOT,

@@ -8,6 +8,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import turntable.blob.BlobRepair;
 import turntable.blob.BlobStore;
+import turntable.blob.LostNodes;
 import turntable.catalog.api.Catalog;
 import turntable.controlapi.Retention;
 import turntable.net.Transport;
@@ -32,6 +33,7 @@ final class StorageChores implements AutoCloseable {
   private final Catalog catalog;
   private final TailFlusher flusher;
   private final BlobRepair repair;
+  private final LostNodes lost = new LostNodes();
   private final TableCleanUp cleanUp;
   private final BackupHold.Watch backups;
 
@@ -54,11 +56,19 @@ final class StorageChores implements AutoCloseable {
   }
 
   void repair() {
+    while (repairOnce().unfinished() && !Thread.currentThread().isInterrupted()) {
+      LOG.debug("Repair goes on");
+    }
+  }
+
+  private BlobRepair.Report repairOnce() {
     BlobRepair.Report report = repair.repair();
     if (!report.nodesDown().equals(nodesDown)) {
       nodesDown = report.nodesDown();
       LOG.info("Blob nodes down: {}", nodesDown);
     }
+    lost.among(nodesDown, report.nodes(), Instant.now()).forEach(repair::remove);
+    return report;
   }
 
   void scrub() {

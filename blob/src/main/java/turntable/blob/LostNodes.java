@@ -1,0 +1,38 @@
+package turntable.blob;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Decides when a node that is down should be given up, so that the others make its copies again.
+ * One thread uses it.
+ */
+public final class LostNodes {
+  /** Longer than a machine takes to restart. */
+  static final Duration PATIENCE = Duration.ofMinutes(15);
+
+  /**
+   * When more than one in this many are down, a zone or the network has failed, and the rest may
+   * have no room for their data.
+   */
+  private static final int NODES_PER_LOSS = 10;
+
+  private final Map<String, Instant> downSince = new HashMap<>();
+
+  /** Those that have now been down too long. */
+  public List<String> among(List<String> down, int nodes, Instant now) {
+    downSince.keySet().retainAll(down);
+
+    down.forEach(node -> downSince.putIfAbsent(node, now));
+    return down.size() * NODES_PER_LOSS > nodes
+        ? List.of()
+        : down.stream()
+            .filter(node -> !requireNonNull(downSince.get(node)).plus(PATIENCE).isAfter(now))
+            .toList();
+  }
+}
