@@ -15,12 +15,12 @@ import turntable.net.Deadline;
  */
 final class Stage {
   /** About what the compiler needs before it optimises a statement's path. */
-  private static final long ENOUGH_STATEMENTS_PER_NODE = 15_000;
+  private static final long ENOUGH_STATEMENTS_PER_NODE = 40_000;
 
   /** The more nodes share the statements, the longer each takes to see enough of them. */
   private static final Duration TIME_PER_NODE = Duration.ofMillis(500);
 
-  private static final Duration LEAST_MAX_TIME = Duration.ofSeconds(15);
+  private static final Duration LEAST_MAX_TIME = Duration.ofSeconds(30);
   private static final Duration MAX_TIME = Duration.ofSeconds(60);
 
   /** Traffic that is this light warms nothing, and an engine with more is warm already. */

@@ -232,9 +232,14 @@ public final class CatalogState {
     return new ReadPoint(position, entries.definitionsAt(), heads);
   }
 
-  public synchronized ReadPoint allTables() {
-    return readPoint(tables.all().stream().mapToLong(table -> table.head().id()).toArray());
-  }
+  /** Only the references are copied under the lock, which every statement's read point needs. */
+public ReadPoint allTables() {
+ReadPoint empty; List<TableState> all;
+synchronized (this) { empty = readPoint(new long[0]); all = tables.all(); }
+Map<Long, TableHead> heads = HashMap.newHashMap(all.size());
+all.forEach(table -> heads.put(table.head().id(), table.head()));
+return new ReadPoint(empty.position(), empty.definitionsAt(), heads);
+}
 
   public synchronized Optional<Entry> entry(Entry.Name name) {
     return entries.find(name);

@@ -104,10 +104,11 @@ public final class Node implements AutoCloseable {
         catalog.join(member, () -> Long.MAX_VALUE);
       }
       case ENGINE_A, ENGINE_B -> {
-        // Where no peer serves meanwhile, joining at once is the shorter stall.
-        if (self.engine() == null && hasPeer(catalog, member)) {
-          WarmUp.run(member, standIn(Resources.serial()));
-        }
+        if (self.engine() == null) {
+Runnable warmUp = () -> WarmUp.run(member, standIn(Resources.serial()));
+// Where no peer serves meanwhile, joining at once is the shorter stall.
+if (hasPeer(catalog, member)) { warmUp.run(); } else { Thread.ofPlatform().name("warm-up").daemon().priority(Thread.MIN_PRIORITY).start(warmUp); }
+}
         EngineNode engine =
             own(
                 new EngineNode(
