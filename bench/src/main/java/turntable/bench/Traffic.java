@@ -30,14 +30,19 @@ final class Traffic implements AutoCloseable {
   private static final long LONGEST_BACK_OFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** A sleep ends about this late, which would count as the server's. */
-private static final long OVERSLEEP_NANOS = 100_000;
+  private static final long OVERSLEEP_NANOS = 100_000;
 
-private record Due(Operation operation, long nanoTime) {}
+  private record Due(Operation operation, long nanoTime) {}
 
   private final Samples samples;
   private final Findings findings;
-  /** The kernel wakes these itself when an answer arrives, and shares the processors fairly among checks. */
-private final ExecutorService threads = Executors.newCachedThreadPool();
+
+  /**
+   * The kernel wakes these itself when an answer arrives, and shares the processors fairly among
+   * checks.
+   */
+  private final ExecutorService threads = Executors.newCachedThreadPool();
+
   private final long originNanos = System.nanoTime();
   private final long originMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
   private final LongAdder served = new LongAdder();
@@ -92,7 +97,10 @@ private final ExecutorService threads = Executors.newCachedThreadPool();
           continue;
         }
         for (long early = due - System.nanoTime(); early > 0; early = due - System.nanoTime()) {
-if (early > OVERSLEEP_NANOS) { LockSupport.parkNanos(early - OVERSLEEP_NANOS); } }
+          if (early > OVERSLEEP_NANOS) {
+            LockSupport.parkNanos(early - OVERSLEEP_NANOS);
+          }
+        }
         arrive(new Due(operation, due));
       }
     });

@@ -9,12 +9,11 @@ import io.netty.util.internal.ThreadExecutorMap;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.lang.reflect.Constructor;
-import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.LinkedTransferQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.AbstractOwnableSynchronizer;
@@ -24,28 +23,31 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Virtual threads for short requests. The network thread that wakes one also runs it, until it next
- * waits, because waking a second processor costs more than most statements do. A thread whose turns
- * are long, or that a busy network thread wakes, runs in the JDK's own pool instead.
+ * Virtual threads for requests. The network thread that wakes one also runs it, until it next
+ * waits, because waking a second processor costs more than most statements do. A thread that gives
+ * way, or that a busy network thread wakes, runs in a pool instead.
  *
  * <p>The JDK has no public way to choose a scheduler yet, so this needs {@code --add-opens
  * java.base/java.lang}.
  */
 public final class EagerThreads {
-
   private static final long LONG_TURN_NANOS = 2_000_000;
   private static final Duration LENT = Duration.ofNanos(150_000);
   private static final ThreadMXBean CLOCKS = ManagementFactory.getThreadMXBean();
-  private static final Executor POOL;
-  private static final Constructor<?> BUILDER;
-  private static final Field SCHEDULER;
+  private static final int PROCESSORS = Runtime.getRuntime().availableProcessors();
 
   /**
-   * Real threads, so that the system shares the processors between long work and the rest. They
-   * take turns strictly in order.
+   * Strictly in order of arrival. The JDK's own pool takes a thread that gave way straight back.
    */
-  private static final ThreadPoolExecutor LONG_WORK = longWorkPool();
+  private static final Executor POOL =
+      pool(
+          "work-",
+          Integer.getInteger("jdk.virtualThreadScheduler.parallelism", PROCESSORS),
+          Thread.NORM_PRIORITY);
 
+  private static final Executor LONG_WORK = pool("long-work-", PROCESSORS, Thread.MIN_PRIORITY);
+  private static final ScopedValue<Scheduler> OWN = ScopedValue.newInstance();
+  private static final Constructor<?> BUILDER;
   private static final FastThreadLocal<Host> HOSTS =
       new FastThreadLocal<>() {
         @Override
@@ -56,15 +58,10 @@ public final class EagerThreads {
 
   static {
     try {
-      Field pool = Class.forName("java.lang.VirtualThread").getDeclaredField("DEFAULT_SCHEDULER");
-      pool.setAccessible(true);
-      POOL = (Executor) requireNonNull(pool.get(null));
       BUILDER =
           Class.forName("java.lang.ThreadBuilders$VirtualThreadBuilder")
               .getDeclaredConstructor(Executor.class);
       BUILDER.setAccessible(true);
-      SCHEDULER = pool.getDeclaringClass().getDeclaredField("scheduler");
-      SCHEDULER.setAccessible(true);
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException("Turntable needs JDK 25", e);
     }
@@ -80,7 +77,10 @@ public final class EagerThreads {
   public static Thread unstarted(String name, Runnable work, @Nullable LongConsumer cpuNanos) {
     Scheduler scheduler = new Scheduler(cpuNanos);
     try {
-      Thread thread = ((Thread.Builder) BUILDER.newInstance(scheduler)).name(name).unstarted(work);
+      Thread thread =
+          ((Thread.Builder) BUILDER.newInstance(scheduler))
+              .name(name)
+              .unstarted(() -> ScopedValue.where(OWN, scheduler).run(work));
       scheduler.thread = thread;
       return thread;
     } catch (ReflectiveOperationException e) {
@@ -99,36 +99,23 @@ public final class EagerThreads {
     }
   }
 
-  /**
-   * Leaves the JDK's pool for good. A carrier there takes a thread that gave way straight back, so
-   * as many long jobs as carriers would starve everything else.
-   */
+  /** From its next turn on, this thread runs where no short request waits behind it. */
   public static void leaveForLongWork() {
-    try {
-      if (Thread.currentThread().isVirtual()
-          && SCHEDULER.get(Thread.currentThread()) instanceof Scheduler scheduler
-          && Thread.currentThread().equals(scheduler.thread)) {
-        scheduler.leaving = true;
-        // Yielding on a carrier would pass the scheduler by, and so may a wait that ends at once.
-        while (!scheduler.left && !Thread.currentThread().isInterrupted()) {
-          LockSupport.parkNanos(LENT.toNanos());
-        }
-      }
-    } catch (IllegalAccessException e) {
-      throw new IllegalStateException(e);
+    if (OWN.isBound()) {
+      OWN.get().pool = LONG_WORK;
     }
   }
 
-  private static ThreadPoolExecutor longWorkPool() {
-    int threads = Math.max(2, Runtime.getRuntime().availableProcessors());
+  private static Executor pool(String name, int wanted, int priority) {
+    int threads = Math.max(2, wanted);
     ThreadPoolExecutor pool =
         new ThreadPoolExecutor(
             threads,
             threads,
             1,
             TimeUnit.MINUTES,
-            new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().daemon().name("long-work-", 0).factory());
+            new LinkedTransferQueue<>(),
+            Thread.ofPlatform().daemon().name(name, 0).priority(priority).factory());
     pool.allowCoreThreadTimeOut(true);
     return pool;
   }
@@ -182,9 +169,13 @@ public final class EagerThreads {
      */
     private volatile @Nullable Runnable ownTurn;
 
+    private volatile Executor pool = POOL;
+
+    /**
+     * Also true during a turn, so a thread that asks for its next one then, by giving way, leaves
+     * its host.
+     */
     private volatile boolean lastTurnWasLong;
-    private volatile boolean leaving;
-    private volatile boolean left;
     private final @Nullable LongConsumer cpuNanos;
 
     Scheduler(@Nullable LongConsumer cpuNanos) {
@@ -199,14 +190,12 @@ public final class EagerThreads {
       }
       if (turn != ownTurn) {
         POOL.execute(turn);
-      } else if (leaving) {
-        left = true;
-        LONG_WORK.execute(() -> run(turn));
       } else if (lastTurnWasLong
+          || pool != POOL
           || !(Thread.currentThread() instanceof FastThreadLocalThread)
           || awaitsLock()
           || !HOSTS.get().take(() -> run(turn))) {
-        POOL.execute(() -> run(turn));
+        pool.execute(() -> run(turn));
       }
     }
 
@@ -218,6 +207,7 @@ public final class EagerThreads {
 
     private void run(Runnable turn) {
       long start = System.nanoTime();
+      lastTurnWasLong = true;
       if (cpuNanos == null) {
         turn.run();
       } else {

@@ -233,13 +233,17 @@ public final class CatalogState {
   }
 
   /** Only the references are copied under the lock, which every statement's read point needs. */
-public ReadPoint allTables() {
-ReadPoint empty; List<TableState> all;
-synchronized (this) { empty = readPoint(new long[0]); all = tables.all(); }
-Map<Long, TableHead> heads = HashMap.newHashMap(all.size());
-all.forEach(table -> heads.put(table.head().id(), table.head()));
-return new ReadPoint(empty.position(), empty.definitionsAt(), heads);
-}
+  public ReadPoint allTables() {
+    ReadPoint empty;
+    List<TableState> all;
+    synchronized (this) {
+      empty = readPoint(new long[0]);
+      all = tables.all();
+    }
+    Map<Long, TableHead> heads = HashMap.newHashMap(all.size());
+    all.forEach(table -> heads.put(table.head().id(), table.head()));
+    return new ReadPoint(empty.position(), empty.definitionsAt(), heads);
+  }
 
   public synchronized Optional<Entry> entry(Entry.Name name) {
     return entries.find(name);

@@ -105,10 +105,18 @@ public final class Node implements AutoCloseable {
       }
       case ENGINE_A, ENGINE_B -> {
         if (self.engine() == null) {
-Runnable warmUp = () -> WarmUp.run(member, standIn(Resources.serial()));
-// Where no peer serves meanwhile, joining at once is the shorter stall.
-if (hasPeer(catalog, member)) { warmUp.run(); } else { Thread.ofPlatform().name("warm-up").daemon().priority(Thread.MIN_PRIORITY).start(warmUp); }
-}
+          Runnable warmUp = () -> WarmUp.run(member, standIn(Resources.serial()));
+          // Where no peer serves meanwhile, joining at once is the shorter stall.
+          if (hasPeer(catalog, member)) {
+            warmUp.run();
+          } else {
+            Thread.ofPlatform()
+                .name("warm-up")
+                .daemon()
+                .priority(Thread.MIN_PRIORITY)
+                .start(warmUp);
+          }
+        }
         EngineNode engine =
             own(
                 new EngineNode(

@@ -27,6 +27,10 @@ public final class NodeLauncher {
           "-XX:+UseCompactObjectHeaders",
           "-XX:+ExitOnOutOfMemoryError",
           "-XX:-UsePerfData",
+          // Long jobs, upkeep and the compilers yield the processors to short statements.
+          "-XX:ThreadPriorityPolicy=1",
+          "-XX:JavaPriority1_To_OSPriority=10",
+          "-XX:CompilerThreadPriority=5",
           // The rewrite of a statement at the limit of nesting is up to three times as deep. A
           // stack takes memory only as it is used.
           "-Xss8m",
