@@ -32,8 +32,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EagerThreads {
   private static final long LONG_TURN_NANOS = 2_000_000;
-  private static final Duration LENT = Duration.ofNanos(150_000);
   private static final ThreadMXBean CLOCKS = ManagementFactory.getThreadMXBean();
+  private static final Duration LENT = Duration.ofNanos(250_000);
   private static final int PROCESSORS = Runtime.getRuntime().availableProcessors();
 
   /**
@@ -106,7 +106,8 @@ public final class EagerThreads {
     }
   }
 
-  private static Executor pool(String name, int wanted, int priority) {
+  @SuppressWarnings("ThreadPriorityCheck") // Priorities affect only how long requests wait.
+private static Executor pool(String name, int wanted, int priority) {
     int threads = Math.max(2, wanted);
     ThreadPoolExecutor pool =
         new ThreadPoolExecutor(

@@ -110,11 +110,7 @@ public final class Node implements AutoCloseable {
           if (hasPeer(catalog, member)) {
             warmUp.run();
           } else {
-            Thread.ofPlatform()
-                .name("warm-up")
-                .daemon()
-                .priority(Thread.MIN_PRIORITY)
-                .start(warmUp);
+            Thread.ofPlatform().name("warm-up").daemon().start(warmUp);
           }
         }
         EngineNode engine =
