@@ -88,7 +88,9 @@ final class Migrator {
     long rehearsed =
         to == Engine.B
             ? stage.rehearse(
-                elsewhere.size(), catalog.fleet().withRole(Member.Role.ENGINE_B).size())
+                elsewhere,
+                catalog.fleet().withRole(Member.Role.ENGINE_B).size(),
+                tables -> warm(tables, to))
             : 0;
     String evidence =
         to == Engine.B
@@ -109,10 +111,7 @@ final class Migrator {
       // A way back is wanted in a hurry, and engine A has the tables cached or loads them as they
       // are used.
       if (to == Engine.B) {
-        warmer.warm(
-            wave.stream().flatMap(table -> entries.table(table).stream()).toList(),
-            to,
-            entries.refresh());
+        warm(wave, to);
       }
       if (haltedForHarm(migration, before, startedAt)
           || !flip(migration, wave, moved, chosen.size(), evidence)) {
@@ -130,6 +129,13 @@ final class Migrator {
                   .at(total, chosen.size(), System.currentTimeMillis())
                   .in(State.DONE, System.currentTimeMillis(), note));
     }
+  }
+
+  private void warm(List<Long> tables, Engine engine) {
+    warmer.warm(
+        tables.stream().flatMap(table -> entries.table(table).stream()).toList(),
+        engine,
+        entries.refresh());
   }
 
   private Stream<Wave> wavesOf(long migration) {

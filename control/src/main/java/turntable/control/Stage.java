@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import turntable.controlapi.ControlProtocol;
 import turntable.net.Deadline;
 
@@ -29,6 +30,7 @@ final class Stage {
   /** A small move is over before a rehearsal would be. */
   private static final int FEW_TABLES = 1_000;
 
+  private static final int TABLES_PER_NODE_AT_ONCE = 100;
   private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final TrafficWindow traffic;
@@ -45,23 +47,34 @@ final class Stage {
     return rehearsing;
   }
 
-  /** Returns how many statements were tried. */
-  long rehearse(int tables, int nodes) {
+  /**
+   * Has B load the tables meanwhile, since its pauses hurt no one yet. Returns how many statements
+   * were tried.
+   */
+  long rehearse(List<Long> tables, int nodes, Consumer<List<Long>> load) {
     ControlProtocol.Traffic now = traffic.recent();
 
-    if (tables < FEW_TABLES
+    if (tables.size() < FEW_TABLES
         || now.a().statements() < FEW_STATEMENTS
         || now.b().statements() >= FEW_STATEMENTS) {
       return 0;
     }
     rehearsed.set(0);
     rehearsing = true;
+    Deadline loaded = Deadline.after(MAX_TIME);
     Duration allowed = Collections.max(List.of(LEAST_MAX_TIME, TIME_PER_NODE.multipliedBy(nodes)));
-    for (Deadline end = Deadline.after(allowed).atMost(MAX_TIME);
-        rehearsed.get() < ENOUGH_STATEMENTS_PER_NODE * nodes && !end.passed(); ) {
-      LockSupport.parkNanos(POLL_NANOS);
+    Deadline end = Deadline.after(allowed).atMost(MAX_TIME);
+    try {
+      int step = TABLES_PER_NODE_AT_ONCE * nodes;
+      for (int from = 0; from < tables.size() && !loaded.passed(); from += step) {
+        load.accept(tables.subList(from, Math.min(tables.size(), from + step)));
+      }
+      while (rehearsed.get() < ENOUGH_STATEMENTS_PER_NODE * nodes && !end.passed()) {
+        LockSupport.parkNanos(POLL_NANOS);
+      }
+    } finally {
+      rehearsing = false;
     }
-    rehearsing = false;
     return rehearsed.get();
   }
 }

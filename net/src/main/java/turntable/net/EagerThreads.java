@@ -107,7 +107,7 @@ public final class EagerThreads {
   }
 
   @SuppressWarnings("ThreadPriorityCheck") // Priorities affect only how long requests wait.
-private static Executor pool(String name, int wanted, int priority) {
+  private static Executor pool(String name, int wanted, int priority) {
     int threads = Math.max(2, wanted);
     ThreadPoolExecutor pool =
         new ThreadPoolExecutor(
@@ -177,6 +177,7 @@ private static Executor pool(String name, int wanted, int priority) {
      * its host.
      */
     private volatile boolean lastTurnWasLong;
+
     private final @Nullable LongConsumer cpuNanos;
 
     Scheduler(@Nullable LongConsumer cpuNanos) {

@@ -1,8 +1,8 @@
 package turntable.net;
 
-import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SelectStrategy;
 import io.netty.channel.SelectStrategyFactory;
 import io.netty.channel.epoll.*;
 import io.netty.channel.nio.NioIoHandler;
@@ -16,22 +16,28 @@ import java.nio.channels.spi.SelectorProvider;
 public final class EventLoops {
   private EventLoops() {}
 
-  /**
-   * The system property {@code turntable.loops} sets how many, and {@code turntable.polling} lets
-   * them poll.
-   */
+  /** The system property {@code turntable.loops} sets how many threads it has. */
   static EventLoopGroup group(String name) {
     int threads = Integer.getInteger("turntable.loops", 1);
-    SelectStrategyFactory waiting =
-        Boolean.getBoolean("turntable.polling")
-            ? Polling::new
-            : DefaultSelectStrategyFactory.INSTANCE;
+    SelectStrategyFactory waiting = EventLoops::pollOrSleep;
     return new MultiThreadIoEventLoopGroup(
         threads,
         new DefaultThreadFactory(name, true),
         Epoll.isAvailable()
             ? EpollIoHandler.newFactory(0, waiting)
             : NioIoHandler.newFactory(SelectorProvider.provider(), waiting));
+  }
+
+  private static SelectStrategy pollOrSleep() {
+    Polling polling = new Polling();
+    return (pollNow, hasTasks) -> {
+      int ready = hasTasks || polling.isWorthIt() ? pollNow.get() : SelectStrategy.SELECT;
+      // A sleep ends with an event too.
+      if (ready != 0) {
+        polling.noteEvent();
+      }
+      return ready;
+    };
   }
 
   public static Class<? extends ServerSocketChannel> serverChannel() {

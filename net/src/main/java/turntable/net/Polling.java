@@ -1,37 +1,53 @@
 package turntable.net;
 
-import io.netty.channel.SelectStrategy;
-import io.netty.util.IntSupplier;
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 
 /**
- * Keeps a network thread awake while events come often, because waking an idle processor takes
- * longer than most requests do. Each event earns some time, which runs out whether the thread polls
- * or sleeps.
+ * Tells one thread whether to look for its next event or to sleep. Waking an idle processor takes
+ * longer than most requests do, so it looks while events come often and the machine has processors
+ * to spare. The system property {@code turntable.polling} allows it.
  */
-final class Polling implements SelectStrategy {
-  /** So a thread polls from about 300 events a second. */
-  private static final long EARNED_NANOS = 3_000_000;
+public final class Polling {
+  private static final boolean ALLOWED = Boolean.getBoolean("turntable.polling");
+
+  /**
+   * What an event earns. It runs out as time passes, so polling starts at about 200 events a
+   * second.
+   */
+  private static final long EARNED_NANOS = 5_000_000;
 
   /** More than a round of heartbeats earns, so that an idle node sleeps. */
   private static final long THRESHOLD_NANOS = 10 * EARNED_NANOS;
 
+  private static final double MAX_MACHINE_LOAD = 0.7;
+  private static final long LOAD_CHECK_NANOS = 500_000_000;
+
   private long creditNanos;
   private long countedAt = System.nanoTime();
-  private boolean slept;
+  private long loadCheckedAt = countedAt;
+  private boolean processorsToSpare;
 
-  @Override
-  public int calculateStrategy(IntSupplier pollNow, boolean hasTasks) throws Exception {
-    long now = System.nanoTime();
-    creditNanos =
-        Math.clamp(
-            creditNanos - (now - countedAt) + (slept ? EARNED_NANOS : 0), 0, 2 * THRESHOLD_NANOS);
-    countedAt = now;
-    slept = !hasTasks && creditNanos < THRESHOLD_NANOS;
-    if (slept) {
-      return SELECT;
+  public void noteEvent() {
+    creditNanos = Math.min(creditNanos + EARNED_NANOS, 2 * THRESHOLD_NANOS);
+  }
+
+  public boolean isWorthIt() {
+    if (!ALLOWED) {
+      return false;
     }
-    int ready = pollNow.get();
-    creditNanos += ready > 0 ? EARNED_NANOS : 0;
-    return ready;
+    long now = System.nanoTime();
+    creditNanos = Math.max(0, creditNanos - (now - countedAt));
+    countedAt = now;
+    if (creditNanos < THRESHOLD_NANOS) {
+      return false;
+    }
+    if (now - loadCheckedAt > LOAD_CHECK_NANOS) {
+      loadCheckedAt = now;
+      processorsToSpare =
+          ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getCpuLoad()
+              < MAX_MACHINE_LOAD;
+    }
+    return processorsToSpare;
   }
 }

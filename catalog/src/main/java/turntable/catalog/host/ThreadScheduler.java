@@ -5,8 +5,11 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import turntable.net.Deadline;
+import turntable.net.Polling;
 
 /** Real threads and the system's clocks. Tasks that arrive after closing are dropped. */
 public final class ThreadScheduler implements Scheduler, AutoCloseable {
@@ -15,8 +18,13 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
   /** One for a snapshot being written, and the others for large queries. */
   private static final int BACKGROUND_THREADS = 3;
 
+  /** Polling does not see timers, so they may be this late. */
+  private static final Duration MAX_POLL = Duration.ofMillis(5);
+
   private final ScheduledThreadPoolExecutor ordered;
   private final ThreadPoolExecutor beside;
+  private final AtomicInteger waiting = new AtomicInteger();
+  private final Polling polling = new Polling();
 
   public ThreadScheduler(String name) {
     ordered =
@@ -38,7 +46,21 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
 
   @Override
   public void execute(Runnable task) {
-    ordered.execute(logged(task));
+    Runnable logged = logged(task);
+    waiting.incrementAndGet();
+    ordered.execute(() -> {
+      logged.run();
+      pollForNext();
+    });
+  }
+
+  private void pollForNext() {
+    waiting.decrementAndGet();
+    polling.noteEvent();
+    for (Deadline end = Deadline.after(MAX_POLL);
+        waiting.get() == 0 && polling.isWorthIt() && !end.passed(); ) {
+      Thread.onSpinWait();
+    }
   }
 
   @Override

@@ -4,13 +4,18 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Scanner;
+import java.util.Set;
 import java.util.stream.Stream;
+import turntable.catalog.api.Member;
 
 /** The command line of a node's process. */
 public final class NodeLauncher {
-  /** Left to itself this collector fills the whole heap before it runs, and keeps it. */
+  /**
+   * In a virtual machine, huge pages save about a quarter of the processor time. ZGC's heap cannot
+   * have them by default.
+   */
   private static final List<String> SHORT_PAUSES =
-      List.of("-XX:+UseZGC", "-XX:ZCollectionIntervalMinor=1", "-XX:ZUncommitDelay=30");
+      List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=5", "-XX:+UseTransparentHugePages");
 
   /**
    * Where many nodes share a core, their optimising compilers and concurrent collectors would take
@@ -21,6 +26,16 @@ public final class NodeLauncher {
 
   private static final int CROWDED_NODES_PER_CORE = 3;
   private static final long CARRIERS_PER_CORE = 3;
+  private static final int CORES_PER_LOOP = 4;
+
+  /** The roles that a short statement passes through. */
+  private static final Set<Member.Role> ON_THE_PATH =
+      Set.of(
+          Member.Role.PROXY,
+          Member.Role.ENGINE_A,
+          Member.Role.ENGINE_B,
+          Member.Role.CATALOG,
+          Member.Role.RELAY);
 
   private static final List<String> JVM_OPTIONS =
       List.of(
@@ -77,6 +92,10 @@ public final class NodeLauncher {
     command.add(
         "-Djdk.virtualThreadScheduler.parallelism="
             + Math.clamp(CARRIERS_PER_CORE * cores / nodesHere, Math.min(2, cores), cores));
+    command.add("-Dturntable.loops=" + Math.max(1, cores / nodesHere / CORES_PER_LOOP));
+    command.add(
+        "-Dturntable.polling="
+            + (cores >= 2 * nodesHere && ON_THE_PATH.contains(node.memberRole())));
     command.addAll(
         new Scanner(System.getenv().getOrDefault("TURNTABLE_JAVA_OPTIONS", "")).tokens().toList());
     command.addAll(
