@@ -20,7 +20,9 @@ import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
@@ -45,6 +47,10 @@ record Authority(String certificate, String privateKey) {
     return new Authority(
         sign(
             draft(NAME, keys)
+                .addExtension(
+                    Extension.subjectKeyIdentifier,
+                    false,
+                    new JcaX509ExtensionUtils().createSubjectKeyIdentifier(keys.getPublic()))
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign)),
             keys.getPrivate()),
@@ -61,11 +67,18 @@ record Authority(String certificate, String privateKey) {
                         IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName,
                         host))
                 .toArray(GeneralName[]::new));
-    try (PEMParser parser = new PEMParser(new StringReader(privateKey))) {
+    try (PEMParser parser = new PEMParser(new StringReader(certificate + privateKey))) {
+      X509CertificateHolder own = (X509CertificateHolder) parser.readObject();
       return new Issued(
           sign(
               draft(new X500Name("CN=Turntable machine"), keys)
-                  .addExtension(Extension.subjectAlternativeName, false, names),
+                  .addExtension(Extension.subjectAlternativeName, false, names)
+                  // Python refuses a certificate without this.
+                  .addExtension(
+                      Extension.authorityKeyIdentifier,
+                      false,
+                      new JcaX509ExtensionUtils()
+                          .createAuthorityKeyIdentifier(own.getSubjectPublicKeyInfo())),
               new JcaPEMKeyConverter().getPrivateKey((PrivateKeyInfo) parser.readObject())),
           pem(new JcaPKCS8Generator(keys.getPrivate(), null).generate()));
     }

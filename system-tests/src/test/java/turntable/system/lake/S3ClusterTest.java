@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -16,9 +18,12 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
 import turntable.blob.BlobException;
+import turntable.cli.cluster.ClusterDescription;
 import turntable.cli.cluster.ClusterDirectory;
 import turntable.cli.cluster.FreePorts;
+import turntable.cli.cluster.LocalSize;
 import turntable.cli.cluster.S3Access;
 import turntable.s3.Bucket;
 import turntable.s3.S3Store;
@@ -121,6 +126,44 @@ final class S3ClusterTest {
         .contains("403 SignatureDoesNotMatch")
         .doesNotContain("mistyped");
     assertThat(new ClusterDirectory(root.resolve("refused")).exists()).isFalse();
+  }
+
+  @Test
+  void aDeploymentWithTlsServesIcebergReadersFromS3() throws IOException {
+    ClusterDescription local =
+        CommandLine.populateCommand(new LocalSize(), SMALL.toArray(String[]::new))
+            .describe(FreePorts.block())
+            .withS3(s3.bucket());
+    ObjectNode description = ClusterDirectory.JSON.valueToTree(local);
+    // Loopback, in a spelling that does not turn TLS off.
+    description
+        .get("nodes")
+        .forEach(node ->
+            ((ObjectNode) node)
+                .put("host", "127.1")
+                .put("advertised", "localhost:" + node.get("port")));
+    Path out = root.resolve("deployed");
+    Shell.run(
+            KEY,
+            ProcessCluster.command(
+                "deploy",
+                Files.writeString(root.resolve("cluster.json"), description.toString()).toString(),
+                "--out",
+                out.toString()))
+        .checked();
+    ClusterDirectory machine = new ClusterDirectory(out.resolve("machines/localhost"));
+    machine.foundCatalog(machine.description(), machine.description().nodes());
+    try (EmbeddedCluster cluster = new EmbeddedCluster(machine.root())) {
+      Psql.run(cluster, "-c", "CREATE TABLE t AS SELECT 7 AS id");
+      Map<String, String> trusting = new HashMap<>(cluster.environment());
+      assertThat(trusting.get("PYICEBERG_CATALOG__TURNTABLE__URI"))
+          .startsWith("https://localhost:");
+      List.of("REQUESTS_CA_BUNDLE", "SSL_CERT_FILE")
+          .forEach(variable -> trusting.put(variable, out.resolve("ca.crt").toString()));
+      try (Tools.Reader reader = Tools.pyIceberg(trusting)) {
+        assertThat(reader.ask("rows('public.t')")).isEqualTo("7");
+      }
+    }
   }
 
   @Test
