@@ -38,6 +38,20 @@ public sealed interface Reply {
     }
   }
 
+  /** For a log. An error's message may hold a row's values, and is left out. */
+  default String summary() {
+    return switch (this) {
+      case Rows rows -> rows.count() + (rows.more() ? " rows so far" : " rows");
+      case Written written ->
+          written.count() + (written.staged() == null ? " rows committed" : " rows staged");
+      case InDoubt _ -> "commit in doubt";
+      case Drafted _ -> "drafted";
+      case Sealed _ -> "sealed";
+      case Again again -> "send again: " + again.why();
+      case Failed failed -> "error " + failed.state().code();
+    };
+  }
+
   enum Why {
     /** The node lacks the statement's text or a cached part. */
     NOT_CACHED,

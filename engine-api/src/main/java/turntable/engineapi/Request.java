@@ -14,11 +14,28 @@ import turntable.sql.schema.Definition;
  * @param id unique to this attempt
  * @param owner the transaction, or lone statement, that it is for. What an engine holds for an
  *     owner is freed once {@code caller} no longer vouches for it.
- * @param lockTimeoutMillis the longest that it may wait for one lock, or zero for no limit
  */
-public record Request(long id, long owner, Address caller, Work work, int lockTimeoutMillis) {
+public record Request(long id, long owner, Address caller, Work work, Terms terms) {
   public Request(long id, long owner, Address caller, Work work) {
-    this(id, owner, caller, work, 0);
+    this(id, owner, caller, work, Terms.NONE);
+  }
+
+  /** For a log. */
+  public String summary() {
+    return "request "
+        + id
+        + " to "
+        + switch (work) {
+          case Read read -> "read at position " + read.call().position();
+          case Write write ->
+              "write at position "
+                  + write.call().position()
+                  + " in epoch "
+                  + write.target().head().route().epoch();
+          case Recall _ -> "recall an answer";
+          case LockTable _ -> "lock a table";
+          case Seal seal -> "seal in epoch " + seal.target().head().route().epoch();
+        };
   }
 
   public sealed interface Work {}

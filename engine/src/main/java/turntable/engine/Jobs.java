@@ -36,7 +36,16 @@ final class Jobs {
       Request request, @Nullable LongConsumer timer, Function<Job, CompletableFuture<Reply>> work) {
     Job job = new Job(request);
     running.put(job.id(), job);
-    return run(job, timer, work);
+    if (!request.terms().traced()) {
+      return run(job, timer, work);
+    }
+    long start = System.nanoTime();
+    request.terms().log("took " + request.summary() + " from " + request.caller());
+    return run(job, timer, work)
+        .thenApply(reply -> {
+          request.terms().log("request " + request.id() + ": " + reply.summary(), start);
+          return reply;
+        });
   }
 
   CompletableFuture<Reply> fetch(long id) {

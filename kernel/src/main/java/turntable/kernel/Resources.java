@@ -4,8 +4,8 @@ import java.nio.file.Path;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import turntable.kernel.runtime.MemoryPool;
 
 /** The memory, scratch disk and spare threads that all the queries on one node share. */
 public final class Resources implements AutoCloseable {
@@ -23,7 +23,7 @@ public final class Resources implements AutoCloseable {
   private final long memoryBytes;
   private final Path spillDirectory;
   private final int threads;
-  private final AtomicLong reservedBytes = new AtomicLong();
+  private final MemoryPool memory;
   private final ThreadPoolExecutor helpers;
 
   /**
@@ -34,6 +34,7 @@ public final class Resources implements AutoCloseable {
   @SuppressWarnings("ThreadPriorityCheck") // Only the latency of short statements depends on it.
   public Resources(long memoryBytes, Path spillDirectory, int threads) {
     this.memoryBytes = memoryBytes;
+    this.memory = new MemoryPool(memoryBytes);
     this.spillDirectory = spillDirectory;
     this.threads = threads;
     // No queue: a query that finds no free helper does the work itself, and never waits for another
@@ -96,21 +97,11 @@ public final class Resources implements AutoCloseable {
 
   /** The memory that running queries hold. */
   public long reservedBytes() {
-    return reservedBytes.get();
+    return memory.reserved();
   }
 
-  /**
-   * Takes memory if there is enough. State that can spill leaves a quarter for essential state,
-   * which cannot.
-   */
-  public boolean reserve(long bytes, boolean essential) {
-    long limit = essential ? memoryBytes : memoryBytes - memoryBytes / 4;
-    return reservedBytes.getAndUpdate(held -> held + bytes <= limit ? held + bytes : held) + bytes
-        <= limit;
-  }
-
-  public void release(long bytes) {
-    reservedBytes.addAndGet(-bytes);
+  public MemoryPool memory() {
+    return memory;
   }
 
   /** Runs the work on a helper thread if one is free, and otherwise not at all. */

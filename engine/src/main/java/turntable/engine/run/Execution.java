@@ -197,6 +197,11 @@ public final class Execution {
     }
 
     @Override
+    public long memoryLimit() {
+      return job.terms().memoryBytes();
+    }
+
+    @Override
     public void checkCancelled() {
       job.checkCancelled();
     }

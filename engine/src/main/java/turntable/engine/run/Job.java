@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
+import turntable.engineapi.Terms;
 import turntable.net.Address;
 import turntable.net.EagerThreads;
 import turntable.sql.SqlException;
@@ -38,7 +39,7 @@ public final class Job {
   private final long id;
   private final long owner;
   private final Address caller;
-  private final long lockTimeoutNanos;
+  private final Terms terms;
   private final long arrived = System.nanoTime();
   private final AtomicReference<Commit> commit = new AtomicReference<>(Commit.UNDECIDED);
   private final AtomicReference<@Nullable DataRows> rest = new AtomicReference<>();
@@ -52,7 +53,7 @@ public final class Job {
     this.id = request.id();
     this.owner = request.owner();
     this.caller = request.caller();
-    this.lockTimeoutNanos = TimeUnit.MILLISECONDS.toNanos(request.lockTimeoutMillis());
+    this.terms = request.terms();
   }
 
   public long id() {
@@ -61,6 +62,10 @@ public final class Job {
 
   public long owner() {
     return owner;
+  }
+
+  public Terms terms() {
+    return terms;
   }
 
   public Address caller() {
@@ -72,6 +77,7 @@ public final class Job {
    * too long.
    */
   public void checkLockTimeout(long waitingSince) {
+    long lockTimeoutNanos = TimeUnit.MILLISECONDS.toNanos(terms.lockTimeoutMillis());
     if (lockTimeoutNanos != 0 && System.nanoTime() - waitingSince > lockTimeoutNanos) {
       throw new SqlException(
           SqlState.LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");

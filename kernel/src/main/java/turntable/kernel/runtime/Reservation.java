@@ -20,7 +20,9 @@ public final class Reservation implements Run.Held {
   /** For state that cannot spill: holds this much in all, or fails the query. */
   public void hold(long bytes, String purpose) {
     if (!resize(bytes, true)) {
-      throw exhausted(purpose);
+      throw run.allowance() == null
+          ? exhausted(purpose)
+          : exhausted(purpose).with('H', "This session is also limited by turntable.memory_limit.");
     }
   }
 
@@ -37,8 +39,16 @@ public final class Reservation implements Run.Held {
 
   @Override
   public void free() {
-    run.resources().release(reserved);
+    run.resources().memory().release(reserved);
+    releaseAllowance(reserved);
     reserved = 0;
+  }
+
+  private void releaseAllowance(long bytes) {
+    MemoryPool allowance = run.allowance();
+    if (allowance != null) {
+      allowance.release(bytes);
+    }
   }
 
   private boolean resize(long bytes, boolean essential) {
@@ -46,7 +56,12 @@ public final class Reservation implements Run.Held {
     if (wanted <= reserved) {
       return true;
     }
-    if (!run.resources().reserve(wanted - reserved, essential)) {
+    MemoryPool allowance = run.allowance();
+    if (allowance != null && !allowance.reserve(wanted - reserved, essential)) {
+      return false;
+    }
+    if (!run.resources().memory().reserve(wanted - reserved, essential)) {
+      releaseAllowance(wanted - reserved);
       return false;
     }
     if (reserved == 0) {

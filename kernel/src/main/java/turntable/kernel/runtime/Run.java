@@ -33,6 +33,10 @@ public final class Run implements AutoCloseable {
   private final Inputs inputs;
   private final @Nullable Run parent;
   private final int depth;
+
+  /** Null unless the session limits a statement's memory. */
+  private final @Nullable MemoryPool allowance;
+
   private final @Nullable Object[] bound;
   private final @Nullable Object[] slots;
   private final List<Held> held = new ArrayList<>();
@@ -46,7 +50,16 @@ public final class Run implements AutoCloseable {
     this.parent = parent;
     this.depth = parent == null ? 0 : parent.depth + 1;
     this.bound = bound;
+    this.allowance = parent != null ? parent.allowance : allowanceOf(inputs.environment);
     this.slots = new Object[slots];
+  }
+
+  private static @Nullable MemoryPool allowanceOf(Environment environment) {
+    return environment.memoryLimit() == 0 ? null : new MemoryPool(environment.memoryLimit());
+  }
+
+  @Nullable MemoryPool allowance() {
+    return allowance;
   }
 
   /** A run one level deeper, which sees these outer values. */

@@ -77,8 +77,11 @@ final class Roles {
     Role role = item.role();
     Map<String, String> settings = new HashMap<>(role.settings());
     String name = alter.setting();
+    boolean administrator = editor.rights().administrator();
     if (name == null) {
-      settings.clear();
+      settings.keySet().removeIf(key -> administrator || !Settings.isForAdministrators(key));
+    } else if (Settings.isForAdministrators(name) && !administrator) {
+      throw Settings.denied(name);
     } else if (alter.values().isEmpty()) {
       settings.remove(name);
     } else if (NOT_FOR_ROLES.contains(name)) {

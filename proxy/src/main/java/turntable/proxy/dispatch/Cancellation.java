@@ -1,25 +1,26 @@
 package turntable.proxy.dispatch;
 
 import org.jspecify.annotations.Nullable;
+import turntable.engineapi.Terms;
 import turntable.sql.SqlException;
 
 /** Lets another thread stop one statement. A commit that is already on its way still completes. */
 public final class Cancellation {
   private volatile @Nullable SqlException reason;
 
-  private final int lockTimeoutMillis;
+  private final Terms terms;
 
   public Cancellation() {
-    this(0);
+    this(Terms.NONE);
   }
 
-  /** Unless this is zero, the statement also stops if it waits so long for one lock. */
-  public Cancellation(int lockTimeoutMillis) {
-    this.lockTimeoutMillis = lockTimeoutMillis;
+  /** The terms say when else the statement stops, and go with each of its requests. */
+  public Cancellation(Terms terms) {
+    this.terms = terms;
   }
 
-  int lockTimeoutMillis() {
-    return lockTimeoutMillis;
+  public Terms terms() {
+    return terms;
   }
 
   /** Makes the statement fail with {@code why}, soon. */

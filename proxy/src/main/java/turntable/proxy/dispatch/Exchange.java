@@ -74,12 +74,22 @@ final class Exchange {
         });
   }
 
-  static Exchange start(Links links, Member node, long id, long owner, Request.Work work) {
-    return start(links, node, new Request(id, owner, links.self(), work));
-  }
-
   static Exchange start(Links links, Member node, Request request) {
-    return new Exchange(links, node, request.id(), EngineProtocol.RUN, request);
+    Exchange exchange = new Exchange(links, node, request.id(), EngineProtocol.RUN, request);
+    if (request.terms().traced()) {
+      var _ =
+          exchange.reply.whenComplete((reply, failure) ->
+              request
+                  .terms()
+                  .log(
+                      request.summary()
+                          + " on "
+                          + node.name()
+                          + ": "
+                          + (failure == null ? reply.summary() : failure.getMessage()),
+                      exchange.started));
+    }
+    return exchange;
   }
 
   /** Asks for the next rows of this request's answer. */

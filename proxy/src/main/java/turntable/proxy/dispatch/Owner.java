@@ -8,6 +8,7 @@ import turntable.catalog.api.Member;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Futures;
 import turntable.engineapi.Request;
+import turntable.engineapi.Terms;
 import turntable.net.Deadline;
 
 /** One transaction, or one lone write, as the engines know it: an id that locks are held under. */
@@ -18,6 +19,7 @@ final class Owner {
   private final Set<Member> contacted = new HashSet<>(4);
   private long id;
   private int step;
+  private Terms terms = Terms.NONE;
 
   Owner(Links links) {
     this.links = links;
@@ -39,14 +41,16 @@ final class Owner {
     return ++step;
   }
 
-  Exchange send(Member node, long requestId, Request.Work work) {
-    return send(node, requestId, work, 0);
+  /**
+   * Sets the terms of its requests from now on. Those of its commit are those of its last write.
+   */
+  void accept(Terms next) {
+    terms = next;
   }
 
-  Exchange send(Member node, long requestId, Request.Work work, int lockTimeoutMillis) {
+  Exchange send(Member node, long requestId, Request.Work work) {
     contacted.add(node);
-    return Exchange.start(
-        links, node, new Request(requestId, id, links.self(), work, lockTimeoutMillis));
+    return Exchange.start(links, node, new Request(requestId, id, links.self(), work, terms));
   }
 
   /** For when a node has said that it holds nothing for a lone write. */
@@ -69,6 +73,9 @@ final class Owner {
 
   /** If a message is lost, the node finds out when it next asks what is still open. */
   void finish(long commit, long position, Map<Long, Long> versions) {
+    if (terms.traced() && position != 0) {
+      terms.log("its transaction committed at position " + position);
+    }
     contacted.forEach(node ->
         links
             .transport()

@@ -154,8 +154,9 @@ final class Reading {
     }
     Request.Read read =
         new Request.Read(scope.call(statement, shipment, invocation, node, resend), purpose);
-    attempts.add(
-        new Attempt(Exchange.start(links, node, links.newId(), owner, read), engine, shipment));
+    Request request =
+        new Request(links.newId(), owner, links.self(), read, invocation.cancellation().terms());
+    attempts.add(new Attempt(Exchange.start(links, node, request), engine, shipment));
     return true;
   }
 

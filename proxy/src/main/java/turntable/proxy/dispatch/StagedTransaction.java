@@ -166,15 +166,12 @@ final class StagedTransaction implements Transaction {
       return false;
     }
     owner.open(point.position());
+    owner.accept(cancellation.terms());
     int step = owner.nextStep();
     try {
       Reply reply =
           owner
-              .send(
-                  node,
-                  links.newId(),
-                  new Request.LockTable(target, definitionOf(table), step),
-                  cancellation.lockTimeoutMillis())
+              .send(node, links.newId(), new Request.LockTable(target, definitionOf(table), step))
               .await(cancellation, patience);
       if (reply instanceof Reply.Again) {
         return false;

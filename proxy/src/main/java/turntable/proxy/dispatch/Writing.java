@@ -54,6 +54,7 @@ final class Writing {
   /** With {@code lone}, the writer may commit the change itself. */
   Done run(Owner owner, boolean lone) {
     owner.open(scope.snapshot().position());
+    owner.accept(invocation.cancellation().terms());
     try {
       if (scope.refusable() && draft == null && supplies == null) {
         patience.takePlace(links.admission());
@@ -105,7 +106,7 @@ final class Writing {
     if (supplies != null) {
       links.open().startSupplying(id, supplies);
     }
-    Exchange exchange = owner.send(node, id, write, invocation.cancellation().lockTimeoutMillis());
+    Exchange exchange = owner.send(node, id, write);
     Reply reply = await(owner, exchange, id, commitId);
     if (lone
         && !exchange.reply().isCompletedExceptionally()

@@ -51,6 +51,7 @@ final class Conversation {
         connection.throwIfAborted();
         SqlException error = Errors.forClient(failure);
         session.services().tally().failed(error);
+        session.traceFailure(error);
         session.transaction().fail();
         session.replies().error(error);
         skipping = !answeredWithReady;

@@ -12,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import turntable.engineapi.Terms;
 import turntable.proxy.dispatch.Cancellation;
 import turntable.proxy.mirror.Entries;
 import turntable.proxy.mirror.Item;
@@ -53,6 +54,12 @@ final class Session {
   private Scope scope = Scope.of(List.of(), null);
   private @Nullable Future<?> timeout;
   private long gaveWayAt;
+  private long tracedStatements;
+
+  /** Of the statement that ran last, which an error may follow. */
+  private Terms lastTerms = Terms.NONE;
+
+  private long runningSince;
 
   // Other threads read these, to cancel the session or to describe it.
   private volatile @Nullable Cancellation running;
@@ -189,6 +196,17 @@ final class Session {
   void startRunning(Cancellation cancellation) {
     running = cancellation;
     gaveWayAt = System.nanoTime();
+    lastTerms = cancellation.terms();
+    if (lastTerms.traced()) {
+      runningSince = gaveWayAt;
+      lastTerms.log(
+          roles.authenticated().name().replaceAll("\\p{Cntrl}", " ")
+              + " sent "
+              + shown(query).replaceAll("\\p{Cntrl}", " "));
+      notice(
+          new SqlException(
+              SqlState.SUCCESSFUL_COMPLETION, "logged as statement " + lastTerms.trace()));
+    }
     long millis = settings.values().statementMillis();
     if (millis > 0) {
       timeout =
@@ -210,7 +228,16 @@ final class Session {
     cursorRunning = cursor;
   }
 
+  void traceFailure(SqlException error) {
+    if (lastTerms.traced()) {
+      lastTerms.log("the client gets error " + error.state().code());
+    }
+  }
+
   void stopRunning() {
+    if (lastTerms.traced() && running != null) {
+      lastTerms.log("ended", runningSince);
+    }
     cursorRunning = null;
     running = null;
     if (timeout != null) {
@@ -232,7 +259,11 @@ final class Session {
   }
 
   Cancellation newCancellation() {
-    return new Cancellation(settings.values().lockMillis());
+    Values values = settings.values();
+    return new Cancellation(
+        values.traced()
+            ? values.terms().tracedAs(processId + "." + ++tracedStatements)
+            : values.terms());
   }
 
   Cancellation cancellation() {
@@ -241,6 +272,7 @@ final class Session {
 
   /** Tells the client that it may send its next statement. */
   void ready() {
+    lastTerms = Terms.NONE;
     char status = transaction.status();
     state = status == 'I' ? State.IDLE : status == 'T' ? State.IN_TRANSACTION : State.ABORTED;
     settings.report(replies()::parameterStatus);

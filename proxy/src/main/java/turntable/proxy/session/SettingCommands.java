@@ -91,6 +91,11 @@ final class SettingCommands {
   /** A null value restores the one that the session started with. */
   void set(String name, @Nullable String written, boolean local) {
     String key = name.toLowerCase(Locale.ROOT);
+    if (written != null
+        && Settings.isForAdministrators(key)
+        && !session.roles().rights(transaction.confirmedEntries()).administrator()) {
+      throw Settings.denied(name);
+    }
     String value = Settings.check(name, written == null ? settings.initial(key) : written);
     switch (key) {
       case Settings.ISOLATION -> transaction.setIsolation(value);

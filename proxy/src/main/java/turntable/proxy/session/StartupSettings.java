@@ -23,7 +23,12 @@ final class StartupSettings {
   static Settings of(Item role, Map<String, String> startup, ProxySettings proxy) {
     Map<String, String> values = new HashMap<>(role.role().settings());
     BiConsumer<String, String> set =
-        (name, value) -> values.put(name.toLowerCase(Locale.ROOT), Settings.check(name, value));
+        (name, value) -> {
+          if (Settings.isForAdministrators(name) && !role.role().administrator()) {
+            throw Settings.denied(name);
+          }
+          values.put(name.toLowerCase(Locale.ROOT), Settings.check(name, value));
+        };
     readOptions(startup.getOrDefault("options", ""), set);
     startup.forEach((name, value) -> {
       switch (name) {

@@ -63,6 +63,11 @@ final class StatementContext implements Environment {
   }
 
   @Override
+  public long memoryLimit() {
+    return session.settings().values().terms().memoryBytes();
+  }
+
+  @Override
   public void checkCancelled() {
     session.checkCancelled();
   }

@@ -112,6 +112,10 @@ final class Checks {
     return Integer.toString(Integer.parseInt(value));
   }
 
+  static long bytes(String name, String value) {
+    return quantity(name, value, KILOBYTES) << 10;
+  }
+
   static long milliseconds(String name, String value) {
     return quantity(name, value, MILLISECONDS);
   }

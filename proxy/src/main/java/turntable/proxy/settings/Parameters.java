@@ -145,6 +145,21 @@ final class Parameters {
             oneOf("a", "b", "auto"),
             "The engine that must run this session's reads."),
         plain(
+            Settings.TIME_LIMIT,
+            "0",
+            DURATION,
+            "A statement timeout that only administrators can change."),
+        plain(
+            Settings.MEMORY_LIMIT,
+            "0",
+            MEMORY,
+            "The memory that a query's sorts, joins and aggregates may hold."),
+        plain(
+            Settings.TRACE,
+            "off",
+            BOOLEAN,
+            "Whether each node logs its part in this session's statements."),
+        plain(
             Settings.RESULT_CACHE,
             "on",
             BOOLEAN,

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -34,6 +35,12 @@ public final class Settings {
   static final String IDLE_IN_TRANSACTION_TIMEOUT = "idle_in_transaction_session_timeout";
   static final String ENGINE = "turntable.engine";
   static final String RESULT_CACHE = "turntable.result_cache";
+  static final String TIME_LIMIT = "turntable.time_limit";
+  static final String MEMORY_LIMIT = "turntable.memory_limit";
+  static final String TRACE = "turntable.trace";
+
+  /** A role must not lift its own limits, or fill the logs. */
+  private static final Set<String> FOR_ADMINISTRATORS = Set.of(TIME_LIMIT, MEMORY_LIMIT, TRACE);
 
   /** Applications keep a few values of their own in settings with dotted names. */
   private static final int MAX_CHANGED = 1000;
@@ -63,6 +70,15 @@ public final class Settings {
       throw unrecognized(name);
     }
     return value;
+  }
+
+  public static boolean isForAdministrators(String name) {
+    return FOR_ADMINISTRATORS.contains(Parameter.keyOf(name));
+  }
+
+  public static SqlException denied(String name) {
+    return new SqlException(
+        SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to set parameter \"" + name + "\"");
   }
 
   /** The one value that a SET statement's list stands for. */

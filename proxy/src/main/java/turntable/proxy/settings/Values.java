@@ -7,8 +7,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
+import turntable.engineapi.Terms;
 import turntable.sql.type.Zones;
 
 /** The settings at one moment, with those that every statement needs already read. Immutable. */
@@ -20,7 +22,8 @@ public final class Values {
   private final boolean resultCache;
   private final long statementMillis;
   private final long idleMillis;
-  private final int lockMillis;
+  private final Terms terms;
+  private final boolean traced;
   private final String sessionUser;
   private final String currentUser;
   private final String defaultIsolation;
@@ -34,12 +37,21 @@ public final class Values {
     String engine = get(Settings.ENGINE);
     forcedEngine = engine.equals("auto") ? null : Engine.valueOf(engine.toUpperCase(Locale.ROOT));
     resultCache = isOn(Settings.RESULT_CACHE);
-    statementMillis = millis(Settings.STATEMENT_TIMEOUT);
+    statementMillis =
+        LongStream.of(millis(Settings.STATEMENT_TIMEOUT), millis(Settings.TIME_LIMIT))
+            .filter(limit -> limit > 0)
+            .min()
+            .orElse(0);
     sessionUser = get(Settings.SESSION_AUTHORIZATION);
     currentUser = get(Settings.ROLE).equals(Settings.NO_ROLE) ? sessionUser : get(Settings.ROLE);
     defaultIsolation = get(Settings.DEFAULT_ISOLATION);
     defaultReadOnly = isOn(Settings.DEFAULT_READ_ONLY);
-    lockMillis = (int) millis(Settings.LOCK_TIMEOUT);
+    terms =
+        new Terms(
+            (int) millis(Settings.LOCK_TIMEOUT),
+            Checks.bytes(Settings.MEMORY_LIMIT, get(Settings.MEMORY_LIMIT)),
+            null);
+    traced = isOn(Settings.TRACE);
     idleMillis = millis(Settings.IDLE_TIMEOUT);
     idleInTransactionMillis = millis(Settings.IDLE_IN_TRANSACTION_TIMEOUT);
   }
@@ -87,9 +99,12 @@ public final class Values {
     return inTransaction ? idleInTransactionMillis : idleMillis;
   }
 
-  /** Zero for no limit. */
-  public int lockMillis() {
-    return lockMillis;
+  public Terms terms() {
+    return terms;
+  }
+
+  public boolean traced() {
+    return traced;
   }
 
   /** The value of a setting that is known to exist, by its name in lower case. */

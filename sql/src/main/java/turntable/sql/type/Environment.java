@@ -21,6 +21,13 @@ public interface Environment {
    */
   default void checkCancelled() {}
 
+  /**
+   * The bytes that one query's operators may hold together, or zero for all that the node allows.
+   */
+  default long memoryLimit() {
+    return 0;
+  }
+
   /** Waits for pg_sleep, in slices so that a cancel is noticed. */
   default void sleep(Duration duration) {
     long slice = Duration.ofMillis(10).toNanos();
@@ -63,6 +70,11 @@ public interface Environment {
     @Override
     default long statementTime() {
       return base().statementTime();
+    }
+
+    @Override
+    default long memoryLimit() {
+      return base().memoryLimit();
     }
 
     @Override

@@ -1,0 +1,40 @@
+package turntable.engineapi;
+
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What a session's settings ask of each request for one of its statements.
+ *
+ * @param lockTimeoutMillis the longest wait for one lock, or zero for no limit
+ * @param memoryBytes the most that one query's sorts, joins and aggregates may hold, or zero for no
+ *     limit
+ * @param trace the name under which every node logs its part, or null for silence
+ */
+public record Terms(int lockTimeoutMillis, long memoryBytes, @Nullable String trace) {
+  public static final Terms NONE = new Terms(0, 0, null);
+
+  private static final Logger LOG = LoggerFactory.getLogger("Trace");
+
+  public Terms tracedAs(String name) {
+    return new Terms(lockTimeoutMillis, memoryBytes, name);
+  }
+
+  public boolean traced() {
+    return trace != null;
+  }
+
+  /** Call it only if {@link #traced}, so that other statements do not pay for the text. */
+  public void log(String event) {
+    LOG.info("statement {}: {}", trace, event);
+  }
+
+  /** As {@link #log}, with the time since this reading of the nanosecond clock. */
+  public void log(String event, long startNanos) {
+    log(
+        String.format(
+            Locale.ROOT, "%s after %.2f ms", event, (System.nanoTime() - startNanos) / 1e6));
+  }
+}
