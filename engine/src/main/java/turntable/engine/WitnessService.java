@@ -17,6 +17,9 @@ import turntable.sql.plan.Rewritten;
 
 /** Engine B's part in drift checks. */
 final class WitnessService {
+  /** For an engine that is slow to start a query, as a statement may be waiting for the check. */
+  private static final int ROUNDS_AT_ONCE = 4;
+
   private WitnessService() {}
 
   static void serve(Transport transport, QueryEngine engine, Costs costs) {
@@ -34,7 +37,14 @@ final class WitnessService {
       return new Trial.Answers(
           compiled.program().queries().stream()
               .flatMap(query ->
-                  trial.run(query, query.types(), compiled.sources(), ZoneOffset.UTC).stream())
+                  trial
+                      .run(
+                          query,
+                          query.types(),
+                          compiled.sources(),
+                          ZoneOffset.UTC,
+                          engine.computesElsewhere() ? ROUNDS_AT_ONCE : 1)
+                      .stream())
               .toList(),
           null);
     } catch (SqlException e) {

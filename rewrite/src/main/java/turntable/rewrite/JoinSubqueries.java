@@ -1,6 +1,7 @@
 package turntable.rewrite;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
@@ -25,6 +26,7 @@ final class JoinSubqueries {
     }
     boolean correlated =
         join.lateral()
+            || Exprs.any(join.condition(), term -> becomesCorrelated(term, join))
             || subqueries.stream().anyMatch(query -> !Plans.freeColumns(query).isEmpty());
     // Each form below may compute an input more than once.
     if (!correlated || Plans.anyExpression(join, ExprPrinter::isVolatile)) {
@@ -36,6 +38,17 @@ final class JoinSubqueries {
       case RIGHT -> keepingAll(join.right(), join.left(), join.condition());
       case FULL -> full(join, context);
     };
+  }
+
+  /**
+   * Spark joins the subquery of an IN to one side only, and a row's IN is printed with a correlated
+   * subquery.
+   */
+  private static boolean becomesCorrelated(Expr term, Plan.Join join) {
+    return term instanceof Expr.CompareSubquery compare
+        && (compare.values().size() > 1
+            || Stream.of(join.left(), join.right())
+                .noneMatch(side -> side.output().containsAll(Exprs.freeColumns(compare))));
   }
 
   private static Plan keepingAll(Plan kept, Plan matched, Expr condition) {

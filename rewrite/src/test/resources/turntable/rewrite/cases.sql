@@ -190,3 +190,5 @@ SELECT m.id, p.id FROM merchants m LEFT JOIN payments p ON p.merchant_id = m.id 
 SELECT m.id, p.id FROM merchants m RIGHT JOIN payments p ON p.merchant_id = m.id AND EXISTS (SELECT FROM limits l WHERE l.id = m.id AND l.id <= p.id)
 SELECT m.id, p.id FROM merchants m FULL JOIN payments p ON p.merchant_id = m.id AND p.qty IN (SELECT x.qty FROM payments x WHERE x.id > m.id)
 SELECT m.id FROM merchants m ORDER BY (SELECT sum(p.qty) FROM payments p WHERE p.merchant_id = m.id), m.id
+SELECT m.id, p.id FROM merchants m LEFT JOIN payments p ON (p.merchant_id, m.id) IN (SELECT l.id, l.id FROM limits l)
+WITH RECURSIVE r(i) AS (SELECT a.id FROM payments a WHERE $1 > ANY (SELECT x.amount FROM payments x WHERE a.captured) UNION SELECT i + 1 FROM r WHERE i < 3) SELECT * FROM r -- with 0.5

@@ -4,6 +4,9 @@ import java.time.Duration;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.engineapi.Values;
 import turntable.kernel.MemorySource;
@@ -62,17 +65,40 @@ public record Trial(List<Round> rounds, String zone, long time) {
     List<Answer> answers = new ArrayList<>();
     for (Plan plan : program.queries()) {
       PreparedQuery query = Planner.prepare(plan, sources, _ -> 1, Resources.serial());
-      answers.addAll(run(query, Plans.types(plan.output()), sources, engineZone));
+      answers.addAll(run(query, Plans.types(plan.output()), sources, engineZone, 1));
     }
     return new Answers(answers, null);
   }
 
   /** One query's answer in each round. */
   public List<Answer> run(
-      PreparedQuery query, List<SqlType> columns, List<Source> sources, ZoneId engineZone) {
-    return rounds.stream()
-        .map(round -> run(query, columns, sources, round, new Sandbox(engineZone)))
+      PreparedQuery query,
+      List<SqlType> columns,
+      List<Source> sources,
+      ZoneId engineZone,
+      int atOnce) {
+    Function<Round, Answer> answer =
+        round -> run(query, columns, sources, round, new Sandbox(engineZone));
+    return (atOnce == 1
+            ? rounds.stream().map(answer)
+            : rounds.stream().gather(Gatherers.mapConcurrent(atOnce, answer)))
         .toList();
+  }
+
+  /**
+   * Without the rounds in which every query was stopped. They show nothing, and cost a slow engine
+   * the most.
+   */
+  public Trial withoutStopped(List<Answer> answers) {
+    return new Trial(
+        IntStream.range(0, rounds.size())
+            .filter(round ->
+                IntStream.iterate(round, i -> i < answers.size(), i -> i + rounds.size())
+                    .anyMatch(i -> answers.get(i).whole()))
+            .mapToObj(rounds::get)
+            .toList(),
+        zone,
+        time);
   }
 
   private Answer run(

@@ -185,8 +185,13 @@ final class WitnessCheck {
     EagerThreads.giveWay();
     Watch.Example example = watch.example;
     BoundStatement bound = example.statement().shipped();
-    Trial trial = Witnesses.of(bound, example.parameters(), example.zone(), watch.key);
-    List<Answer> expected = trial.run(bound.program(), bound.sources(), example.zone()).answers();
+    Trial whole = Witnesses.of(bound, example.parameters(), example.zone(), watch.key);
+    List<Answer> all = whole.run(bound.program(), bound.sources(), example.zone()).answers();
+    Trial trial = whole.withoutStopped(all);
+    List<Answer> expected =
+        trial.rounds().size() == whole.rounds().size()
+            ? all
+            : trial.run(bound.program(), bound.sources(), example.zone()).answers();
     return nodesByBuild().stream()
         .allMatch(nodes ->
             agree(

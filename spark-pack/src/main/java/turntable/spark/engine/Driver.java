@@ -11,6 +11,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Function;
+import org.apache.commons.io.FileUtils;
 import org.apache.spark.SparkContext;
 import org.apache.spark.sql.classic.SparkSession;
 import turntable.engine.run.AgainException;
@@ -35,12 +36,16 @@ final class Driver implements AutoCloseable {
 
   private static final long CANCEL_CHECK_NANOS = Duration.ofMillis(50).toNanos();
 
+  private final Path scratch;
   private final Resources resources;
   private final ExecutorService threads;
   private final SparkSession session;
   private final InlineTasks inline;
 
-  Driver(Path scratch) {
+  Driver(Path directory) {
+    scratch = directory.resolve("spark");
+    // What a killed node left behind.
+    FileUtils.deleteQuietly(scratch.toFile());
     resources = new Resources(Runtime.getRuntime().maxMemory() / 10, scratch, 0);
     ThreadFactory factory =
         Thread.ofPlatform().daemon().stackSize(STACK_BYTES).name("spark-driver-", 1).factory();
@@ -100,5 +105,6 @@ final class Driver implements AutoCloseable {
     threads.shutdown();
     session.stop();
     resources.close();
+    FileUtils.deleteQuietly(scratch.toFile());
   }
 }

@@ -11,7 +11,7 @@ import turntable.spark.SparkValues;
 
 /** How Spark is set up. */
 final class Sessions {
-  static final String CODEGEN_MODE = "spark.sql.codegen.factoryMode";
+
   private static final String LOOPBACK = "127.0.0.1";
 
   /** Optimizer rules of Spark 4.1 that gave wrong rows or errors for valid text. */
@@ -43,7 +43,10 @@ final class Sessions {
             .config(embedding(scratch))
             .config(shortQueries())
             .create();
-    session.experimental().extraOptimizations_$eq(SparkValues.seq(List.of(new SinglePartitions())));
+    session
+        .experimental()
+        .extraOptimizations_$eq(
+            SparkValues.seq(List.of(new SinglePartitions(), new CopyKeptStrings())));
     SparkPack.install(session, () -> SparkRun.current().forTasks());
     return session;
   }
@@ -112,7 +115,7 @@ final class Sessions {
         // Generated code holds the parameters' values, so each run would compile its own.
         "spark.sql.codegen.wholeStage",
         false,
-        CODEGEN_MODE,
+        "spark.sql.codegen.factoryMode",
         "NO_CODEGEN",
         "spark.buffer.pageSize",
         "256k",

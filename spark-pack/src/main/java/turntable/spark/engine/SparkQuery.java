@@ -16,18 +16,14 @@ import org.apache.spark.sql.catalyst.analysis.NameParameterizedQuery;
 import org.apache.spark.sql.catalyst.analysis.UnresolvedRelation;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.Literal;
-import org.apache.spark.sql.catalyst.expressions.WindowFunction;
-import org.apache.spark.sql.catalyst.expressions.aggregate.DeclarativeAggregate;
 import org.apache.spark.sql.catalyst.plans.logical.Join;
 import org.apache.spark.sql.catalyst.plans.logical.LateralJoin;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.trees.TreeNode;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.execution.CommandExecutionMode;
-import org.apache.spark.sql.execution.QueryExecution;
 import org.apache.spark.sql.execution.SQLExecution;
 import org.apache.spark.sql.execution.SparkPlan;
-import org.apache.spark.sql.types.StringType;
 import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
 import org.jspecify.annotations.Nullable;
@@ -132,12 +128,11 @@ final class SparkQuery implements PlannedQuery {
   private Object execute(SparkSession session, SparkRun run, List<@Nullable Object> parameters) {
     run.requireWanted();
     session.sparkContext().setJobGroup(run.id(), "", false);
-    QueryExecution query =
-        session.sessionState().executePlan(bound(parameters), CommandExecutionMode.SKIP());
-    SparkPlan plan = query.executedPlan();
-    if (keepsPackedValues(query.optimizedPlan())) {
-      session.sparkContext().setLocalProperty(Sessions.CODEGEN_MODE, "FALLBACK");
-    }
+    SparkPlan plan =
+        session
+            .sessionState()
+            .executePlan(bound(parameters), CommandExecutionMode.SKIP())
+            .executedPlan();
     RDD<InternalRow> rows = plan.execute();
     run.requireWanted();
     Collector collector = new Collector(run.id(), plan.schema());
@@ -146,21 +141,6 @@ final class SparkQuery implements PlannedQuery {
             .inline()
             .run(rows, collector, task -> run.onAbandon(() -> task.markInterrupted("abandoned")))
         : session.sparkContext().runJob(rows, collector, ClassTag$.MODULE$.apply(Boolean.class));
-  }
-
-  /**
-   * Spark's interpreter does not copy a collated string that an aggregate or a window keeps, so the
-   * next row overwrites it. Its generated code does.
-   */
-  private static boolean keepsPackedValues(LogicalPlan plan) {
-    return plan.exists(node ->
-        node.subqueries().exists(SparkQuery::keepsPackedValues)
-            || node.expressions()
-                .exists(whole ->
-                    whole.exists(part ->
-                        (part instanceof DeclarativeAggregate || part instanceof WindowFunction)
-                            && part.dataType() instanceof StringType text
-                            && text.collationId() != 0)));
   }
 
   /**
