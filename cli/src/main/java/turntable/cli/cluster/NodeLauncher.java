@@ -11,11 +11,9 @@ import turntable.catalog.api.Member;
 /** The command line of a node's process. */
 public final class NodeLauncher {
   /**
-   * In a virtual machine, huge pages save about a quarter of the processor time. ZGC's heap cannot
-   * have them by default.
+   * With a large young generation, pauses are rare enough to stay under a hundredth of the time.
    */
-  private static final List<String> SHORT_PAUSES =
-      List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=5", "-XX:+UseTransparentHugePages");
+  private static final int MAX_YOUNG_MB = 1_024;
 
   /**
    * Where many nodes share a core, their optimising compilers and concurrent collectors would take
@@ -25,7 +23,7 @@ public final class NodeLauncher {
       List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:ReservedCodeCacheSize=128m");
 
   private static final int CROWDED_NODES_PER_CORE = 3;
-  private static final long CARRIERS_PER_CORE = 3;
+  private static final long THREADS_PER_CORE = 3;
   private static final int CORES_PER_LOOP = 4;
 
   /** The roles that a short statement passes through. */
@@ -73,11 +71,25 @@ public final class NodeLauncher {
   static List<String> jvmOptions(NodeDescription node, boolean crowded) {
     return Stream.of(
             List.of("-Xmx" + node.memoryMb() + "m"),
-            node.engine() != null ? List.of("-XX:+UseG1GC") : crowded ? FRUGAL : SHORT_PAUSES,
+            node.engine() != null ? List.of("-XX:+UseG1GC") : crowded ? FRUGAL : rarePauses(node),
             JVM_OPTIONS,
             node.engine() == null ? List.<String>of() : INSTALLED_ENGINE)
         .flatMap(List::stream)
         .toList();
+  }
+
+  /**
+   * In a virtual machine huge pages save about a quarter of the time, and ZGC cannot have them by
+   * default.
+   */
+  private static List<String> rarePauses(NodeDescription node) {
+    return List.of(
+        "-XX:+UseG1GC",
+        "-XX:+UseTransparentHugePages",
+        "-Xmn" + Math.min(MAX_YOUNG_MB, node.memoryMb() / 4) + "m",
+        "-XX:MaxGCPauseMillis=20",
+        // What outlives two collections is in a cache.
+        "-XX:MaxTenuringThreshold=1");
   }
 
   public static List<String> command(
@@ -87,11 +99,11 @@ public final class NodeLauncher {
             List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
     int cores = Runtime.getRuntime().availableProcessors();
     command.addAll(jvmOptions(node, nodesHere >= CROWDED_NODES_PER_CORE * cores));
-    // Nodes that share a machine do not each need a carrier thread for every core, and idle
-    // carriers wake each other.
-    command.add(
-        "-Djdk.virtualThreadScheduler.parallelism="
-            + Math.clamp(CARRIERS_PER_CORE * cores / nodesHere, Math.min(2, cores), cores));
+    // With a thread for every core, idle ones wake each other, and one node's collector stops its
+    // neighbours.
+    int threads = Math.clamp(THREADS_PER_CORE * cores / nodesHere, Math.min(2, cores), cores);
+    command.add("-Djdk.virtualThreadScheduler.parallelism=" + threads);
+    command.add("-XX:ParallelGCThreads=" + threads);
     command.add("-Dturntable.loops=" + Math.max(1, cores / nodesHere / CORES_PER_LOOP));
     command.add(
         "-Dturntable.polling="
