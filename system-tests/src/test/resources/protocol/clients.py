@@ -74,6 +74,28 @@ def run_psycopg():
     blocking(psycopg.connect, amount_of, load)
 
 
+def run_sqlalchemy():
+    import pandas
+    import sqlalchemy
+
+    engine = sqlalchemy.create_engine("postgresql+psycopg2://")
+    admin = engine.connect().execution_options(isolation_level="AUTOCOMMIT")
+    admin.exec_driver_sql(CREATE)
+    table = sqlalchemy.Table(TABLE, sqlalchemy.MetaData(), autoload_with=engine)
+    client = engine.connect()
+    client.exec_driver_sql(f"PREPARE amount AS SELECT amount FROM {TABLE} WHERE id = $1")
+    for turn, to in enumerate("ba", start=1):
+        with client.begin():
+            client.execute(table.update().where(table.c.id == 2).values(amount=table.c.amount + 1))
+            scan = table.select().order_by(table.c.id).execution_options(stream_results=True)
+            frames = pandas.read_sql(scan, client, chunksize=1000)
+            first = next(frames)
+            admin.exec_driver_sql(flip(to))
+            check(client.exec_driver_sql("EXECUTE amount (2)").scalar(), decimal.Decimal("0.50") + turn)
+            check(list(pandas.concat([first, *frames]).id), list(range(1, ROWS + 1)))
+    check(pandas.read_sql_table(TABLE, engine, index_col="id").amount[2], 2.5)
+
+
 async def move_under_asyncpg():
     import asyncpg
 
@@ -95,5 +117,6 @@ async def move_under_asyncpg():
             check(await pool.fetchval(f"SELECT count(*) FROM {TABLE}"), ROWS + 2)
 
 
-{"psycopg2": run_psycopg2, "psycopg": run_psycopg, "asyncpg": lambda: asyncio.run(move_under_asyncpg())}[DRIVER]()
+{"psycopg2": run_psycopg2, "psycopg": run_psycopg, "sqlalchemy": run_sqlalchemy,
+ "asyncpg": lambda: asyncio.run(move_under_asyncpg())}[DRIVER]()
 print("ok")

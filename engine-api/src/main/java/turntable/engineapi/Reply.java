@@ -1,5 +1,6 @@
 package turntable.engineapi;
 
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Part;
@@ -47,10 +48,19 @@ public sealed interface Reply {
       case InDoubt _ -> "commit in doubt";
       case Drafted _ -> "drafted";
       case Sealed _ -> "sealed";
+      case Drew drew -> drew.reply().summary();
       case Again again -> "send again: " + again.why();
       case Failed failed -> "error " + failed.state().code();
     };
   }
+
+  /**
+   * Any other reply, from a request that called nextval. It has the last step of each sequence, the
+   * latest last.
+   */
+  record Drew(List<Step> steps, Reply reply) implements Reply {}
+
+  record Step(long sequenceId, long step) {}
 
   enum Why {
     /** The node lacks the statement's text or a cached part. */

@@ -71,7 +71,7 @@ final class Jobs {
                         if (!job.hasMoreRows()) {
                           running.remove(job.id());
                         }
-                        answered.complete(reply);
+                        answered.complete(job.withDraws(reply));
                       });
             },
             timer)

@@ -223,8 +223,11 @@ public final class Execution {
 
     @Override
     public long takeFromSequence(long sequenceId, int count) {
-      return Transport.await(
-          services.catalog().reserve(sequenceId, count, Services.catalogDeadline()));
+      long first =
+          Transport.await(
+              services.catalog().reserve(sequenceId, count, Services.catalogDeadline()));
+      job.noteDraw(sequenceId, first + count - 1);
+      return first;
     }
   }
 }

@@ -1,6 +1,11 @@
 package turntable.engine.run;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -44,6 +49,12 @@ public final class Job {
   private final AtomicReference<Commit> commit = new AtomicReference<>(Commit.UNDECIDED);
   private final AtomicReference<@Nullable DataRows> rest = new AtomicReference<>();
   private final AtomicLong worked = new AtomicLong();
+
+  /**
+   * The last step of each sequence since the last reply. Guarded by this; null if there is none.
+   */
+  private volatile @Nullable Map<Long, Reply.Step> drawn;
+
   private volatile boolean cancelled;
   private volatile boolean abandoned;
   private volatile boolean idle;
@@ -166,6 +177,25 @@ public final class Job {
       throw AgainException.overtaken();
     }
     return answer(rows);
+  }
+
+  synchronized void noteDraw(long sequenceId, long step) {
+    Map<Long, Reply.Step> steps = drawn == null ? new LinkedHashMap<>() : drawn;
+    steps.remove(sequenceId);
+    steps.put(sequenceId, new Reply.Step(sequenceId, step));
+    drawn = steps;
+  }
+
+  /** The reply, with what the session must know for currval. */
+  public Reply withDraws(Reply reply) {
+    if (drawn == null) {
+      return reply;
+    }
+    synchronized (this) {
+      List<Reply.Step> steps = List.copyOf(requireNonNull(drawn).values());
+      drawn = null;
+      return new Reply.Drew(steps, reply);
+    }
   }
 
   public boolean hasMoreRows() {

@@ -243,9 +243,10 @@ public final class Compiler {
       Slot slot = scope.at(depth).newSlot();
       return at(
           Math.max(depth, levelOf(compared)),
-          (rows, run) ->
-              run.once(slot, owner -> Subquery.summarise(expr, query, owner))
-                  .over(new Rows(Evaluator.evaluateAll(compared, rows, run), rows.size())));
+          (rows, run) -> {
+            Rows values = new Rows(Evaluator.evaluateAll(compared, rows, run), rows.size());
+            return run.once(slot, owner -> Subquery.summarise(expr, query, owner)).over(values);
+          });
     }
     Scope inner = scope.nest(outer);
     Operator query = subqueries.apply(plan, inner);

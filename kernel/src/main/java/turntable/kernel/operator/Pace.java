@@ -50,7 +50,10 @@ public enum Pace {
     // A call without arguments, such as random(), names nothing that another call could change.
     List<Expr.Call> effects =
         calls.stream()
-            .filter(call -> Compiler.isVolatile(call) && !call.arguments().isEmpty())
+            .filter(call ->
+                Compiler.isVolatile(call)
+                    && (!call.arguments().isEmpty()
+                        || call.function().volatility() == ScalarFunction.Volatility.SESSION))
             .toList();
     boolean separateSequences =
         effects.stream().allMatch(call -> call.function().equals(Functions.nextValue()))

@@ -103,6 +103,10 @@ final class Decorrelator {
 
   private static Expr replace(
       Expr expr, BitSet outer, List<UnaryOperator<Plan>> joins, Catalogue catalogue) {
+    if (expr instanceof Expr.Case) {
+      // Few rows may reach it. Engine B also spells ANY and ALL so, which must keep their place.
+      return expr;
+    }
     if (!(expr
         instanceof Expr.ScalarSubquery(Plan.Project(Plan.Aggregate aggregate, var results), _))) {
       return Exprs.mapChildren(expr, child -> replace(child, outer, joins, catalogue));

@@ -1,5 +1,7 @@
 package turntable.proxy.ddl;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Stream;
 import turntable.catalog.api.Entry;
 import turntable.proxy.mirror.Entries;
@@ -9,6 +11,13 @@ import turntable.sql.SqlState;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.syntax.SchemaChange.*;
+import turntable.sql.syntax.SchemaChange.AdoptIndex;
+import turntable.sql.syntax.SchemaChange.ChangeIdentity;
+import turntable.sql.syntax.SchemaChange.ChangeSequence;
+import turntable.sql.syntax.SchemaChange.ChangeStorage;
+import turntable.sql.syntax.SchemaChange.DropExpression;
+import turntable.sql.syntax.SchemaChange.NoEffect;
+import turntable.sql.syntax.SchemaChange.ValidateConstraint;
 
 /** ALTER TABLE, VIEW, INDEX, SEQUENCE and SCHEMA. */
 final class Alterations {
@@ -72,13 +81,37 @@ final class Alterations {
       case RenameTo rename -> rename(item, rename.newName());
       case SetSchema set -> move(item, editor.schema(set.schema()));
       case SetOwner set -> setOwner(item, editor.role(set.role()));
-      case Restart restart ->
-          new StoredSequences(editor)
-              .restart(Editor.ofKind(item, Entry.Kind.SEQUENCE), restart.value());
+      case ChangeSequence change ->
+          new StoredSequences(editor).change(Editor.ofKind(item, Entry.Kind.SEQUENCE), change);
+      case ChangeIdentity change -> new Columns(editor, item).changeIdentity(change);
+      case DropExpression drop -> new Columns(editor, item).dropExpression(drop);
+      case AdoptIndex adopt ->
+          new Constraints(editor).adopt(Editor.ofKind(item, Entry.Kind.TABLE), adopt);
+      case ValidateConstraint validate -> hasConstraint(item, validate.name(), false);
+      case ChangeStorage change -> changeStorage(Editor.ofKind(item, Entry.Kind.TABLE), change);
+      case NoEffect none -> {
+        Item table = Editor.ofKind(item, Entry.Kind.TABLE);
+        if (none.column() != null) {
+          Editor.column(table, none.column());
+        }
+      }
       case OwnedBy owned ->
           new StoredSequences(editor)
               .setOwningTable(Editor.ofKind(item, Entry.Kind.SEQUENCE), owned.column());
     }
+  }
+
+  private void changeStorage(Item table, ChangeStorage change) {
+    StoredObject.Rel rel = table.rel();
+    List<String> options = new ArrayList<>(rel.options());
+    change
+        .options()
+        .forEach(option -> options.removeIf(old -> old.startsWith(option.name() + "=")));
+    if (change.set()) {
+      options.addAll(NewTables.storageOptions(change.options()));
+    }
+    editor.replace(
+        table, new StoredObject.Rel(rel.definition(), rel.access(), rel.comments(), options));
   }
 
   private boolean hasConstraint(Item table, String name, boolean ifExists) {

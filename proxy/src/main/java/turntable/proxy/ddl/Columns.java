@@ -1,5 +1,7 @@
 package turntable.proxy.ddl;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.Map;
 import turntable.catalog.api.Entry;
@@ -15,6 +17,7 @@ import turntable.sql.schema.Definition;
 import turntable.sql.schema.Definition.Identity;
 import turntable.sql.schema.Definition.TableColumn;
 import turntable.sql.schema.StoredObject;
+import turntable.sql.syntax.SchemaChange;
 import turntable.sql.syntax.SchemaChange.*;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Types;
@@ -45,15 +48,18 @@ final class Columns {
     }
     TableColumn column = draft.addColumn(add.column());
     String expression = column.defaultExpression();
+    draft.checkGeneratedColumns();
     BoundStatement bound =
-        expression == null
+        expression == null || column.generated()
             ? null
             : Binder.bindDefault(
                 Parser.parseExpression(expression),
                 name,
                 column.type(),
                 editor.workspace().names());
-    if (expression != null
+    if (column.generated()) {
+      constraints.rewrite(table, draft, Map.of(column.id(), "NULL"));
+    } else if (expression != null
         && bound != null
         && bound.volatility() == ScalarFunction.Volatility.VOLATILE) {
       constraints.rewrite(table, draft, Map.of(column.id(), expression));
@@ -88,6 +94,15 @@ final class Columns {
                   + "\" does not exist"));
       return;
     }
+    for (TableColumn generated : constraints.generatedFrom(table(), column)) {
+      Drops.requireCascade(
+          "column " + generated.name(),
+          1,
+          "column " + column.name() + " of table " + table().name(),
+          drop.cascade(),
+          editor);
+      drop(new DropColumn(generated.name(), false, true));
+    }
     Drops.dropViews(
         new Views(editor).reading(table(), column),
         "column " + column.name() + " of table " + table().name(),
@@ -116,7 +131,15 @@ final class Columns {
       draft.addCheck(
           new Definition.Check(
               check.name(),
-              constraints.withColumnRenamed(check, table(), column, rename.newName())));
+              constraints.withColumnRenamed(
+                  check.expression(), table(), column, rename.newName())));
+    }
+    for (TableColumn generated : constraints.generatedFrom(table(), column)) {
+      draft.put(
+          generated.withDefault(
+              constraints.withColumnRenamed(
+                  requireNonNull(generated.defaultExpression()), table(), column, rename.newName()),
+              Identity.GENERATED));
     }
     draft.put(column.withName(rename.newName()));
     draft.save();
@@ -142,6 +165,15 @@ final class Columns {
 
   void setDefault(SetDefault set) {
     TableColumn column = ordinary(set.column());
+    if (column.generated()) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR,
+          "column \""
+              + column.name()
+              + "\" of relation \""
+              + table().name()
+              + "\" is a generated column");
+    }
     save(
         column.withDefault(
             set.value() == null ? null : Defaults.text(set.value(), column, editor),
@@ -168,8 +200,13 @@ final class Columns {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED, "cannot alter type of a column used by a view or rule");
     }
+    if (!constraints.generatedFrom(table(), column).isEmpty()) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "cannot alter type of a column used by a generated column");
+    }
     SqlType type = TableDraft.storable(column.name(), Binder.resolveType(set.type()));
-    if (column.defaultExpression() != null) {
+    if (column.defaultExpression() != null && !column.generated()) {
       Binder.bindDefault(
           Parser.parseExpression(column.defaultExpression()),
           column.name(),
@@ -178,6 +215,7 @@ final class Columns {
     }
     TableDraft draft = TableDraft.of(editor, table());
     draft.put(column.withType(type, null));
+    draft.checkGeneratedColumns();
     constraints.rewrite(
         table(),
         draft,
@@ -198,16 +236,39 @@ final class Columns {
 
   void dropIdentity(DropIdentity drop) {
     TableColumn column = column(drop.column());
-    if (column.identity() == Identity.NONE) {
-      editor.skip(
-          drop.ifExists(),
-          new SqlException(
-              SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-              "column \"" + column.name() + "\" is not an identity column"));
+    if (!column.isIdentity()) {
+      editor.skip(drop.ifExists(), isNot("an identity", column));
       return;
     }
     StoredSequences.of(table(), column, editor).forEach(editor::drop);
     save(column.withDefault(null, Identity.NONE));
+  }
+
+  void changeIdentity(SchemaChange.ChangeIdentity change) {
+    TableColumn column = column(change.column());
+    if (!column.isIdentity()) {
+      throw isNot("an identity", column);
+    }
+    new StoredSequences(editor)
+        .change(StoredSequences.of(table(), column, editor).getFirst(), change.sequence());
+    if (change.always() != null) {
+      save(
+          column.withDefault(
+              column.defaultExpression(), change.always() ? Identity.ALWAYS : Identity.BY_DEFAULT));
+    }
+  }
+
+  void dropExpression(SchemaChange.DropExpression drop) {
+    TableColumn column = column(drop.column());
+    if (column.generated() || editor.skip(drop.ifExists(), isNot("a stored generated", column))) {
+      save(column.withDefault(null, Identity.NONE));
+    }
+  }
+
+  private static SqlException isNot(String kind, TableColumn column) {
+    return new SqlException(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+        "column \"" + column.name() + "\" is not " + kind + " column");
   }
 
   private Item table() {
@@ -219,7 +280,7 @@ final class Columns {
   }
 
   private TableColumn ordinary(String name) {
-    if (column(name).identity() != Identity.NONE) {
+    if (column(name).isIdentity()) {
       throw new SqlException(
           SqlState.SYNTAX_ERROR,
           "column \"" + name + "\" of relation \"" + table().name() + "\" is an identity column");

@@ -19,6 +19,7 @@ import turntable.sql.schema.Definition.TableColumn;
 import turntable.sql.schema.Relation;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.schema.StoredObject.IndexKind;
+import turntable.sql.syntax.SchemaChange;
 import turntable.sql.syntax.SchemaChange.*;
 
 /**
@@ -49,14 +50,16 @@ final class Constraints {
         TableDraft draft = TableDraft.of(editor, table);
         Definition.Check check = draft.addCheck(written);
         if (anyRow(table, "NOT (" + check.expression() + "\n)")) {
-          throw new SqlException(
-                  SqlState.CHECK_VIOLATION,
-                  "check constraint \""
-                      + check.name()
-                      + "\" of relation \""
-                      + table.name()
-                      + "\" is violated by some row")
-              .with('n', check.name());
+          throw written.notValid()
+              ? SqlException.unsupported("a NOT VALID check that some rows break")
+              : new SqlException(
+                      SqlState.CHECK_VIOLATION,
+                      "check constraint \""
+                          + check.name()
+                          + "\" of relation \""
+                          + table.name()
+                          + "\" is violated by some row")
+                  .with('n', check.name());
         }
         draft.save();
       }
@@ -83,6 +86,31 @@ final class Constraints {
           .with('n', key.name());
     }
     draft.save();
+  }
+
+  void adopt(Item table, SchemaChange.AdoptIndex adopt) {
+    Item item =
+        Indexes.of(table, editor).stream()
+            .filter(index -> index.name().equals(adopt.index()))
+            .findFirst()
+            .orElseThrow(() ->
+                new SqlException(
+                    SqlState.UNDEFINED_OBJECT, "index \"" + adopt.index() + "\" does not exist"));
+    StoredObject.Index index = (StoredObject.Index) item.object();
+    if (index.kind() != IndexKind.UNIQUE) {
+      throw index.kind() == IndexKind.PLAIN
+          ? new SqlException(
+              SqlState.WRONG_OBJECT_TYPE, "\"" + item.name() + "\" is not a unique index")
+          : new SqlException(
+              SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+              "index \"" + item.name() + "\" is already associated with a constraint");
+    }
+    drop(table, item.name());
+    addKey(
+        editor.get(table.id()),
+        Objects.requireNonNullElse(adopt.name(), item.name()),
+        adopt.primary() ? IndexKind.PRIMARY_KEY : IndexKind.UNIQUE_CONSTRAINT,
+        Indexes.columnNames(table.table(), index.columnIds()));
   }
 
   void requireNoNulls(Item table, String column) {
@@ -153,22 +181,34 @@ final class Constraints {
    * A word is the column, and not a function or a type of that name, if a twin of the column can
    * stand in its place.
    */
-  String withColumnRenamed(Definition.Check check, Item table, TableColumn column, String newName) {
+  String withColumnRenamed(String expression, Item table, TableColumn column, String newName) {
     TableDraft withTwin = TableDraft.of(editor, table);
     TableColumn twin = withTwin.addColumn(newName, column.type());
     return ColumnRenamer.rename(
-        check.expression(),
+        expression,
         column.name(),
         newName,
         candidate -> {
           try {
             return Binder.checkConstraint(
-                    Parser.parseExpression(candidate), withTwin.relation(), workspace.names())
+                    Parser.parseExpression("(" + candidate + "\n) IS NULL"),
+                    withTwin.relation(),
+                    workspace.names())
                 .contains(twin);
           } catch (SqlException _) {
             return false;
           }
         });
+  }
+
+  /** The generated columns that read a column. */
+  List<TableColumn> generatedFrom(Item table, TableColumn column) {
+    Relation relation = editor.entries().asRelation(table);
+    return table.table().columns().stream()
+        .filter(other ->
+            other.generated()
+                && Binder.checkGenerated(other, relation, workspace.names()).contains(column))
+        .toList();
   }
 
   private Optional<Item> indexOfKey(Item table, String name) {

@@ -123,7 +123,15 @@ public final class Drops {
 
   private static void requireCascade(
       List<Item> needing, String what, boolean cascade, Editor editor) {
-    String first = needing.getFirst().noun() + " " + needing.getFirst().name();
+    requireCascade(
+        needing.getFirst().noun() + " " + needing.getFirst().name(),
+        needing.size(),
+        what,
+        cascade,
+        editor);
+  }
+
+  static void requireCascade(String first, int count, String what, boolean cascade, Editor editor) {
     if (!cascade) {
       throw new SqlException(
               SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
@@ -136,8 +144,7 @@ public final class Drops {
         .notice(
             new SqlException(
                 SqlState.SUCCESSFUL_COMPLETION,
-                "drop cascades to "
-                    + (needing.size() == 1 ? first : needing.size() + " other objects")));
+                "drop cascades to " + (count == 1 ? first : count + " other objects")));
   }
 
   private static void dropKey(Item item, StoredObject.Index index, Editor editor) {

@@ -44,13 +44,16 @@ public final class Editor {
   }
 
   public static TableColumn column(Item table, String name) {
-    return table.table().columns().stream()
-        .filter(column -> column.name().equals(name))
-        .findFirst()
-        .orElseThrow(() ->
-            new SqlException(
-                SqlState.UNDEFINED_COLUMN,
-                "column \"" + name + "\" of relation \"" + table.name() + "\" does not exist"));
+    return (table.rel().definition() instanceof Definition.View view
+            ? view.columns()
+            : table.table().columns())
+        .stream()
+            .filter(column -> column.name().equals(name))
+            .findFirst()
+            .orElseThrow(() ->
+                new SqlException(
+                    SqlState.UNDEFINED_COLUMN,
+                    "column \"" + name + "\" of relation \"" + table.name() + "\" does not exist"));
   }
 
   /** A table, view, sequence or index. */

@@ -16,6 +16,7 @@ import turntable.sql.schema.Definition.TableColumn;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.schema.StoredObject.IndexKind;
 import turntable.sql.syntax.SchemaChange.*;
+import turntable.sql.syntax.Statement;
 
 /** CREATE TABLE and CREATE TABLE AS. */
 final class NewTables {
@@ -52,6 +53,7 @@ final class NewTables {
         draft.addColumn(create.columns().get(index));
       }
     }
+    draft.checkGeneratedColumns();
     addConstraints(create.constraints(), draft);
     create.likes().forEach(like -> copyConstraints(like, draft));
     finish(draft, header);
@@ -88,7 +90,7 @@ final class NewTables {
   }
 
   private Item finish(TableDraft draft, TableHeader header) {
-    Item table = draft.create(storageOptions(header));
+    Item table = draft.create(storageOptions(header.storage()));
     if (header.onCommit() != OnCommit.PRESERVE_ROWS && !editor.isTemporary(table)) {
       throw new SqlException(
           SqlState.INVALID_TABLE_DEFINITION, "ON COMMIT can only be used on temporary tables");
@@ -139,7 +141,10 @@ final class NewTables {
       if (from.identity() == Identity.NONE && like.including().contains("defaults")) {
         column = column.withDefault(from.defaultExpression(), Identity.NONE);
       }
-      if (from.identity() != Identity.NONE && like.including().contains("identity")) {
+      if (from.generated() && like.including().contains("generated")) {
+        column = column.withDefault(from.defaultExpression(), Identity.GENERATED);
+      }
+      if (from.isIdentity() && like.including().contains("identity")) {
         Definition.Sequence old =
             (Definition.Sequence)
                 StoredSequences.of(source, from, editor).getFirst().rel().definition();
@@ -167,8 +172,8 @@ final class NewTables {
     }
   }
 
-  private static List<String> storageOptions(TableHeader header) {
-    return header.storage().stream()
+  static List<String> storageOptions(List<Statement.Option> stated) {
+    return stated.stream()
         .map(option -> {
           if (!STORAGE_OPTIONS.contains(option.name())
               && !option.name().startsWith("autovacuum_")

@@ -122,7 +122,7 @@ public final class SchemaChanges {
     if (item.object() instanceof StoredObject.Schema schema) {
       editor.replace(item, new StoredObject.Schema(schema.access(), text));
     } else if (item.object() instanceof StoredObject.Rel rel
-        && (comment.column() == null || item.kind() == Entry.Kind.TABLE)) {
+        && (comment.column() == null || item.kind() != Entry.Kind.SEQUENCE)) {
       Map<Integer, String> comments = new HashMap<>(rel.comments());
       comments.compute(
           comment.column() == null ? 0 : Editor.column(item, comment.column()).id(),
@@ -130,7 +130,7 @@ public final class SchemaChanges {
       editor.replace(
           item, new StoredObject.Rel(rel.definition(), rel.access(), comments, rel.options()));
     } else {
-      throw SqlException.unsupported("a comment on an index or on a view's column");
+      throw SqlException.unsupported("a comment on an index");
     }
   }
 }

@@ -1,6 +1,5 @@
 package turntable.proxy.ddl;
 
-import java.math.BigInteger;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -13,19 +12,20 @@ import turntable.sql.schema.Definition.Identity;
 import turntable.sql.schema.Definition.Sequence;
 import turntable.sql.schema.Definition.TableColumn;
 import turntable.sql.syntax.SchemaChange.*;
+import turntable.sql.syntax.SchemaChange.ChangeSequence;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Types;
 
 /**
- * Defines sequences. A sequence's value is its start plus as many steps as the catalog's counter of
- * its id has counted.
+ * Defines sequences. A sequence's value is its origin plus as many steps as the catalog's counter
+ * of its id has counted.
  */
-final class StoredSequences {
+public final class StoredSequences {
   static final SequenceOptions NO_OPTIONS = new SequenceOptions(null, null, null, null, null, null);
 
   private final Editor editor;
 
-  StoredSequences(Editor editor) {
+  public StoredSequences(Editor editor) {
     this.editor = editor;
   }
 
@@ -58,7 +58,7 @@ final class StoredSequences {
               + max
               + ")");
     }
-    return new Sequence(start, increment, min, max, ownerTableId);
+    return new Sequence(start, start, increment, min, max, ownerTableId);
   }
 
   static List<Item> ownedBy(Item table, Editor editor) {
@@ -99,46 +99,97 @@ final class StoredSequences {
           create.options().type() == null
               ? SqlType.INT8
               : Binder.resolveType(create.options().type());
-      editor.createRelation(
-          schema.id(),
-          create.name().name(),
-          define(create.options(), type, 0),
-          editor.rights().roleId(),
-          List.of());
+      Item made =
+          editor.createRelation(
+              schema.id(),
+              create.name().name(),
+              define(create.options(), type, 0),
+              editor.rights().roleId(),
+              List.of());
+      if (create.owner() != null) {
+        setOwningTable(made, create.owner());
+      }
     }
   }
 
-  /** A counter cannot be rolled back, so the sequence gets a new id, and with it a new counter. */
-  void restart(Item item, @Nullable Long value) {
+  /** A null value means the start. */
+  public Item restart(Item item, @Nullable Long value) {
     Sequence old = (Sequence) item.rel().definition();
-    long next = value == null ? old.start() : value;
-    if (next < old.min() || next > old.max()) {
+    return replace(item, old, value == null ? old.start() : value);
+  }
+
+  /**
+   * Changes the options that are stated. It goes on from its last value unless it is also
+   * restarted.
+   */
+  void change(Item item, ChangeSequence change) {
+    Sequence old = (Sequence) item.rel().definition();
+    SequenceOptions stated = change.options();
+    SqlType type = stated.type() == null ? old.type() : Binder.resolveType(stated.type());
+    Sequence widest =
+        define(new SequenceOptions(null, null, null, old.increment(), null, null), old.type(), 0);
+    boolean retyped = !type.equals(old.type());
+    Sequence fresh =
+        define(
+            new SequenceOptions(
+                null,
+                null,
+                Objects.requireNonNullElse(stated.start(), old.start()),
+                Objects.requireNonNullElse(stated.increment(), old.increment()),
+                limit(
+                    stated.min(),
+                    old.min(),
+                    change.unlimited().contains("minvalue")
+                        || (retyped && old.min() == widest.min() && old.min() != 1)),
+                limit(
+                    stated.max(),
+                    old.max(),
+                    change.unlimited().contains("maxvalue")
+                        || (retyped && old.max() == widest.max() && old.max() != -1))),
+            type,
+            old.ownerTableId());
+    if (change.restart() != null) {
+      replace(item, fresh, Objects.requireNonNullElse(change.restart().value(), fresh.start()));
+    } else if (fresh.increment() == old.increment()) {
+      editor.replace(item, item.rel().with(from(old.origin(), fresh)));
+    } else {
+      // Other sessions go on drawing until the commit, so its last value is not known yet.
+      throw SqlException.unsupported("changing a sequence's increment without RESTART");
+    }
+  }
+
+  private static @Nullable Long limit(@Nullable Long stated, long old, boolean lifted) {
+    return stated != null || lifted ? stated : Long.valueOf(old);
+  }
+
+  private static Sequence from(long origin, Sequence options) {
+    if (origin < options.min() || origin > options.max()) {
       throw invalid(
           "RESTART value ("
-              + next
+              + origin
               + ") must be between MINVALUE ("
-              + old.min()
+              + options.min()
               + ") and MAXVALUE ("
-              + old.max()
+              + options.max()
               + ")");
     }
-    BigInteger[] steps =
-        BigInteger.valueOf(next)
-            .subtract(BigInteger.valueOf(old.start()))
-            .divideAndRemainder(BigInteger.valueOf(old.increment()));
-    if (steps[1].signum() != 0 || steps[0].signum() < 0 || steps[0].bitLength() >= Long.SIZE) {
-      throw SqlException.unsupported(
-          "restarting a sequence at a value that it would not reach from its start");
-    }
+    return new Sequence(
+        options.start(),
+        origin,
+        options.increment(),
+        options.min(),
+        options.max(),
+        options.ownerTableId());
+  }
+
+  /** A counter cannot be rolled back, so the sequence gets a new id, and with it a new counter. */
+  private Item replace(Item item, Sequence options, long origin) {
+    Sequence restarted = from(origin, options);
     if (!Views.over(item, editor).isEmpty()) {
       throw SqlException.unsupported("restarting a sequence that a view uses");
     }
     editor.drop(item);
-    editor
-        .workspace()
-        .skipValues(
-            editor.create(item.entry().name(), Entry.Kind.SEQUENCE, item.object()),
-            steps[0].longValue());
+    return editor.create(item.entry().name(), Entry.Kind.SEQUENCE, item.rel().with(restarted));
   }
 
   void setOwningTable(Item item, @Nullable ColumnOf column) {
@@ -157,7 +208,10 @@ final class StoredSequences {
     Sequence old = (Sequence) item.rel().definition();
     editor.replace(
         item,
-        item.rel().with(new Sequence(old.start(), old.increment(), old.min(), old.max(), tableId)));
+        item.rel()
+            .with(
+                new Sequence(
+                    old.start(), old.origin(), old.increment(), old.min(), old.max(), tableId)));
   }
 
   private static SqlException invalid(String message) {

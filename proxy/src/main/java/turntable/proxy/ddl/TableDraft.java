@@ -128,7 +128,9 @@ final class TableDraft {
               + name
               + "\"");
     }
-    if (written.identity() != null) {
+    if (written.generated() != null) {
+      column = column.withDefault(written.generated().text(), Identity.GENERATED);
+    } else if (written.identity() != null) {
       column = withIdentity(column, written.identity());
     } else if (written.serial()) {
       column = withSequence(column, StoredSequences.NO_OPTIONS, Identity.NONE);
@@ -149,6 +151,13 @@ final class TableDraft {
         new TableColumn(
             nextColumnId++, column, storable(column, type), false, null, Identity.NONE, null));
     return columns.getLast();
+  }
+
+  /** They may read later columns, so this waits until all are there. */
+  void checkGeneratedColumns() {
+    columns.stream()
+        .filter(TableColumn::generated)
+        .forEach(column -> Binder.checkGenerated(column, relation(), editor.workspace().names()));
   }
 
   void requireFreeColumnName(String column) {

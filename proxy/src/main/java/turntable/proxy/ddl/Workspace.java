@@ -46,9 +46,6 @@ public interface Workspace {
   /** Takes effect at once, or at the commit for a table that is new in this transaction. */
   void flip(Item table, Engine to, boolean force);
 
-  /** Moves a sequence on without using its values. */
-  void skipValues(Item sequence, long steps);
-
   /** Binds under the statement's parameter types. */
   BoundStatement bind(Query query);
 

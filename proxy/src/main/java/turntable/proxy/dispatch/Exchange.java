@@ -51,6 +51,7 @@ final class Exchange {
 
   private long nextProbe = started + FIRST_PROBE_NANOS;
   private boolean cancelSent;
+  private Draws draws = Draws.IGNORED;
   private volatile boolean probing;
   private volatile boolean idle;
   private volatile boolean mayCommit = true;
@@ -94,7 +95,13 @@ final class Exchange {
 
   /** Asks for the next rows of this request's answer. */
   Exchange fetch() {
-    return new Exchange(links, node, id, EngineProtocol.FETCH, new EngineProtocol.Id(id));
+    return new Exchange(links, node, id, EngineProtocol.FETCH, new EngineProtocol.Id(id))
+        .telling(draws);
+  }
+
+  Exchange telling(Draws listener) {
+    draws = listener;
+    return this;
   }
 
   Member node() {
@@ -189,7 +196,12 @@ final class Exchange {
   Reply take(Patience patience) {
     patience.noteAttempt(elapsedNanos());
     try {
-      return Transport.await(reply);
+      Reply answer = Transport.await(reply);
+      if (!(answer instanceof Reply.Drew drew)) {
+        return answer;
+      }
+      drew.steps().forEach(step -> draws.drew(step.sequenceId(), step.step()));
+      return drew.reply();
     } catch (RpcException failure) {
       if (failure.reason() != RpcException.Reason.HANDLER_FAILED) {
         links.nodes().suspect(node);

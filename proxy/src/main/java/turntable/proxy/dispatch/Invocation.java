@@ -24,4 +24,27 @@ public record Invocation(
     long statementTime,
     @Nullable Engine forced,
     Cancellation cancellation,
-    @Nullable Iterator<@Nullable Object[]> supplied) {}
+    @Nullable Iterator<@Nullable Object[]> supplied,
+    Draws draws) {
+  /** A run that belongs to no session. */
+  public Invocation(
+      List<@Nullable Object> parameters,
+      List<Boolean> binary,
+      ZoneId zone,
+      long transactionTime,
+      long statementTime,
+      @Nullable Engine forced,
+      Cancellation cancellation,
+      @Nullable Iterator<@Nullable Object[]> supplied) {
+    this(
+        parameters,
+        binary,
+        zone,
+        transactionTime,
+        statementTime,
+        forced,
+        cancellation,
+        supplied,
+        Draws.IGNORED);
+  }
+}

@@ -106,7 +106,7 @@ final class Reading {
     Attempt ended = attempts.remove(attempts.getFirst().exchange().reply().isDone() ? 0 : 1);
     Reply reply;
     try {
-      reply = ended.exchange().take(patience);
+      reply = ended.exchange().telling(invocation.draws()).take(patience);
     } catch (RpcException _) {
       reply = new Reply.Again(Reply.Why.UNAVAILABLE);
     }

@@ -132,7 +132,7 @@ final class Writing {
       case Reply.Again _ -> {
         retry("the table's writer could not commit in time");
       }
-      case Reply.Failed _, Reply.InDoubt _, Reply.Rows _, Reply.Sealed _ ->
+      case Reply.Failed _, Reply.Drew _, Reply.InDoubt _, Reply.Rows _, Reply.Sealed _ ->
           throw Exchange.errorOf(reply, invocation.cancellation());
     }
     return null;
@@ -141,7 +141,7 @@ final class Writing {
   /** Waits for a reply that leaves no doubt about a commit. */
   private Reply await(Owner owner, Exchange exchange, long id, @Nullable CommitId commitId) {
     try {
-      Reply reply = exchange.await(invocation.cancellation(), patience);
+      Reply reply = exchange.telling(invocation.draws()).await(invocation.cancellation(), patience);
       if (!(reply instanceof Reply.InDoubt(Reply.Written answer))) {
         return reply;
       }
@@ -153,6 +153,7 @@ final class Writing {
           && failure.reason() != RpcException.Reason.NOT_SENT
           && exchange.mayCommit()
           && links.resolve(commitId, patience) instanceof Outcome.Committed committed) {
+        invocation.draws().lost();
         return recall(owner, committed);
       }
       return new Reply.Again(Reply.Why.UNAVAILABLE);

@@ -283,7 +283,8 @@ public final class DriftGuard implements AutoCloseable {
         invocation.statementTime(),
         Engine.A,
         invocation.cancellation(),
-        invocation.supplied());
+        invocation.supplied(),
+        invocation.draws());
   }
 
   private boolean mustVerify(

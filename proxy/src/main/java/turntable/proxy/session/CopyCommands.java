@@ -3,6 +3,7 @@ package turntable.proxy.session;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import java.util.stream.Collectors;
 import turntable.catalog.api.Entry;
 import turntable.engineapi.StatementText;
 import turntable.proxy.copy.CopyIn;
@@ -15,8 +16,10 @@ import turntable.proxy.mirror.Item;
 import turntable.proxy.wire.Replies.Field;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.parse.Identifiers;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
+import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.Statement;
 
 /** COPY FROM STDIN and COPY TO STDOUT. Each returns the number of rows. */
@@ -41,14 +44,14 @@ final class CopyCommands {
           SqlState.WRONG_OBJECT_TYPE, "cannot copy to " + item.noun() + " \"" + item.name() + "\"");
     }
     Relation table = editor.entries().asRelation(item);
+    List<Definition.TableColumn> columns = columns(item, copy.columns());
     Planned insert =
         planning.plan(
             new Planned.Recipe(
-                new StatementText.CopyInto(table, copy.columns()), List.of(), List.of()));
-    List<Definition.TableColumn> columns =
-        copy.columns().isEmpty()
-            ? item.table().columns()
-            : copy.columns().stream().map(name -> Editor.column(item, name)).toList();
+                new StatementText.CopyInto(
+                    table, columns.stream().map(Definition.TableColumn::name).toList()),
+                List.of(),
+                List.of()));
     CopyOptions options =
         CopyOptions.of(
             copy.options(), true, columns.stream().map(Definition.TableColumn::name).toList());
@@ -73,21 +76,15 @@ final class CopyCommands {
   }
 
   long unload(Statement.CopyTo copy, Call call) {
-    Planned query = planning.plan(copy.query().text(), copy.query().tree(), List.of());
+    Planned query =
+        copy.query() != null
+            ? planning.plan(copy.query().text(), copy.query().tree(), List.of())
+            : planning.plan(
+                Planned.Recipe.of(select(requireNonNull(copy.table()), copy.columns()), List.of()));
     if (!query.parameters().isEmpty()) {
       throw new SqlException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $1");
     }
     planning.confirmAndFix(query);
-    if (copy.table() != null) {
-      Item item =
-          new Editor(new SessionWorkspace(session, planning, queries, List.of(), List.of()))
-              .findRelation(copy.table());
-      if (item == null || item.kind() != Entry.Kind.TABLE) {
-        throw new SqlException(
-                SqlState.WRONG_OBJECT_TYPE, "cannot copy from view \"" + copy.table().name() + "\"")
-            .with('H', "Try the COPY (SELECT ...) TO variant.");
-      }
-    }
     List<String> names = requireNonNull(query.fields()).stream().map(Field::name).toList();
     CopyOptions options = CopyOptions.of(copy.options(), false, names);
     try (Answer answer =
@@ -101,5 +98,37 @@ final class CopyCommands {
       out.finish();
       return count;
     }
+  }
+
+  private String select(QualifiedName name, List<String> columns) {
+    session.transaction().confirmedEntries();
+    Editor editor =
+        new Editor(new SessionWorkspace(session, planning, queries, List.of(), List.of()));
+    Item item = editor.relation(name);
+    if (item.kind() != Entry.Kind.TABLE) {
+      throw new SqlException(
+              SqlState.WRONG_OBJECT_TYPE,
+              "cannot copy from " + item.noun() + " \"" + item.name() + "\"")
+          .with('H', "Try the COPY (SELECT ...) TO variant.");
+    }
+    return columns(item, columns).stream()
+        .map(column -> Identifiers.quote(column.name()))
+        .collect(Collectors.joining(", ", "SELECT ", " FROM " + editor.entries().sqlName(item)));
+  }
+
+  private static List<Definition.TableColumn> columns(Item table, List<String> names) {
+    List<Definition.TableColumn> columns =
+        names.isEmpty()
+            ? table.table().copiedColumns()
+            : names.stream().map(name -> Editor.column(table, name)).toList();
+    for (Definition.TableColumn column : columns) {
+      if (column.generated()) {
+        throw new SqlException(
+                SqlState.INVALID_COLUMN_REFERENCE,
+                "column \"" + column.name() + "\" is a generated column")
+            .with('D', "Generated columns cannot be used in COPY.");
+      }
+    }
+    return columns;
   }
 }

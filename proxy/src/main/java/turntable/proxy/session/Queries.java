@@ -114,7 +114,8 @@ final class Queries {
         session.statementTime(),
         values.forcedEngine(),
         session.cancellation(),
-        supplied);
+        supplied,
+        session.drawn());
   }
 
   private Answer run(Planned statement, Confirmed confirmed, Call call) {

@@ -44,6 +44,7 @@ final class Session {
   private final SessionRoles roles;
   private final Portals portals = new Portals();
   private final PreparedStatements statements = new PreparedStatements();
+  private final DrawnValues drawn = new DrawnValues();
   private final TransactionState transaction;
   private final TemporarySchema temporary;
 
@@ -133,6 +134,10 @@ final class Session {
 
   PreparedStatements statements() {
     return statements;
+  }
+
+  DrawnValues drawn() {
+    return drawn;
   }
 
   TransactionState transaction() {

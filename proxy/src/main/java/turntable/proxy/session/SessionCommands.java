@@ -28,6 +28,7 @@ final class SessionCommands {
       case Statement.Reset reset -> new SettingCommands(session).reset(reset);
       case Statement.Show show -> new SettingCommands(session).show(show, call);
       case Statement.Discard discard -> discard(discard.what(), call);
+      case Statement.SetConstraints _ -> Answer.done("SET CONSTRAINTS");
       case Statement.Unlisten _ -> Answer.done("UNLISTEN");
       case Statement.Prepare prepare -> {
         Planned planned =
@@ -88,13 +89,14 @@ final class SessionCommands {
     return values;
   }
 
-  /**
-   * Plans are shared and never stale, and no sequence value is cached, so neither needs discarding.
-   */
+  /** Plans are shared and never stale, so they need no discarding. */
   private Answer discard(Statement.Discarded what, Call call) {
     if (what == Statement.Discarded.ALL || what == Statement.Discarded.TEMP) {
       session.transaction().requireAlone("DISCARD " + what, call.last());
       session.temporary().discard();
+    }
+    if (what == Statement.Discarded.ALL || what == Statement.Discarded.SEQUENCES) {
+      session.drawn().lost();
     }
     if (what == Statement.Discarded.ALL) {
       session.portals().closeAll();

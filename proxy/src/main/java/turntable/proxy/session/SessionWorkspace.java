@@ -8,7 +8,6 @@ import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.EntryChange;
 import turntable.engineapi.StatementText;
-import turntable.net.Transport;
 import turntable.proxy.ddl.Editor;
 import turntable.proxy.ddl.Workspace;
 import turntable.proxy.dispatch.Dispatcher;
@@ -151,12 +150,6 @@ final class SessionWorkspace implements Workspace {
     } else {
       dispatcher.warmAndFlip(session.services().mirror().current().asRelation(table), to);
     }
-  }
-
-  @Override
-  public void skipValues(Item sequence, long steps) {
-    Transport.await(
-        session.services().catalog().reserve(sequence.id(), steps, Services.deadline()));
   }
 
   @Override

@@ -10,14 +10,15 @@ import org.jspecify.annotations.Nullable;
 import turntable.kernel.Planner;
 import turntable.kernel.vector.BatchStream;
 import turntable.kernel.vector.Batches;
-import turntable.net.Transport;
 import turntable.proxy.mirror.Entries;
 import turntable.proxy.spi.SessionInfo;
+import turntable.proxy.spi.SessionSequences;
 import turntable.sql.bind.Binder;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Program;
 import turntable.sql.plan.SessionValues;
+import turntable.sql.schema.Relation;
 import turntable.sql.syntax.Expression;
 import turntable.sql.type.Environment;
 import turntable.sql.type.SqlType;
@@ -29,6 +30,7 @@ final class StatementContext implements Environment {
   private final ZoneId zone;
   private final long transactionTime;
   private final long statementTime;
+  private List<Relation> drawnLater = List.of();
 
   StatementContext(Session session) {
     this(session, null);
@@ -74,13 +76,14 @@ final class StatementContext implements Environment {
 
   @Override
   public long takeFromSequence(long sequenceId, int count) {
-    session.transaction().requireWritable("nextval()");
-    return Transport.await(
-        session.services().catalog().reserve(sequenceId, count, Services.deadline()));
+    return new StatementSequences(session, drawnLater).take(sequenceId, count);
   }
 
   @Override
   public <T> T service(Class<T> type) {
+    if (type == SessionSequences.class) {
+      return type.cast(new StatementSequences(session, drawnLater));
+    }
     T service =
         type == SessionInfo.class
             ? type.cast(view)
@@ -101,6 +104,7 @@ final class StatementContext implements Environment {
 
   /** The given arguments, then the session's values that a plan takes as its last parameters. */
   List<@Nullable Object> withSessionValues(List<@Nullable Object> arguments, SessionValues values) {
+    drawnLater = values.statement().dependencies();
     List<@Nullable Object> all = new ArrayList<>(arguments);
     all.addAll(Arrays.asList(firstRow(values.row(), arguments)));
     return all;

@@ -1,9 +1,12 @@
 package turntable.proxy.system;
 
+import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.parse.Parser;
+import turntable.sql.schema.Definition;
 import turntable.sql.schema.Definition.Identity;
 import turntable.sql.schema.Definition.TableColumn;
 import turntable.sql.syntax.Expression;
@@ -16,13 +19,40 @@ record ColumnInfo(RelationInfo relation, TableColumn column) {
     return relation.columns().stream().map(column -> new ColumnInfo(relation, column));
   }
 
+  /** With a placeholder for each dropped column, as pg_dump needs numbers without gaps. */
+  static Stream<ColumnInfo> withDropped(RelationInfo relation) {
+    if (!relation.isStoredTable()
+        || !(relation.definition() instanceof Definition.Table table)
+        || table.nextColumnId() == table.columns().size() + 1) {
+      return of(relation);
+    }
+    return IntStream.range(1, table.nextColumnId())
+        .mapToObj(id ->
+            new ColumnInfo(
+                relation,
+                Objects.requireNonNullElse(
+                    relation.column(id),
+                    new TableColumn(
+                        id,
+                        "........pg.dropped." + id + "........",
+                        SqlType.UNKNOWN,
+                        false,
+                        null,
+                        Identity.NONE,
+                        null))));
+  }
+
+  boolean dropped() {
+    return type().equals(SqlType.UNKNOWN);
+  }
+
   SqlType type() {
     return column.type();
   }
 
   /** An identity column's sequence is not shown as a default. */
   boolean hasDefault() {
-    return column.defaultExpression() != null && column.identity() == Identity.NONE;
+    return column.defaultExpression() != null && !column.isIdentity();
   }
 
   /** A sequence goes by its shortest name, which clients look for. */

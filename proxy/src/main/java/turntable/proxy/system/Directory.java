@@ -19,10 +19,10 @@ import turntable.sql.schema.StoredObject;
 /** Stored and system objects together, as one statement sees them. */
 @SuppressWarnings("BadInstanceof") // A pattern names a value that may be null.
 record Directory(SessionInfo session, Entries entries, Layouts layouts) {
-  /** PostgreSQL's id for the role that owns the system objects. */
-  static final long SYSTEM_ROLE = 10;
+  /** A role that PostgreSQL has built in. Here it owns whatever no user made. */
+  static final long SYSTEM_ROLE = 6171;
 
-  static final String SYSTEM_ROLE_NAME = "turntable_system";
+  static final String SYSTEM_ROLE_NAME = "pg_database_owner";
   static final long DATABASE_ID = 5;
 
   Stream<SchemaInfo> schemas() {

@@ -44,9 +44,20 @@ final class Grants {
 
   /** Items such as {@code alice=r/bob}; null while nothing has been granted. */
   static @Nullable List<String> acl(Access access, char kind, Directory directory) {
-    if (access.grants().isEmpty()) {
-      return null;
-    }
+    return access.grants().isEmpty() ? null : items(access, kind, directory);
+  }
+
+  /** What a null access list stands for. {@code kind} is as {@code acldefault} takes it. */
+  static List<String> ownersAlone(long owner, String kind, Directory directory) {
+    return switch (kind) {
+      case "r", "n" -> items(Access.ownedBy(owner), kind.charAt(0), directory);
+      case "s" -> items(Access.ownedBy(owner), 'S', directory);
+      // No other kind of object has an access list here.
+      default -> List.of();
+    };
+  }
+
+  private static List<String> items(Access access, char kind, Directory directory) {
     Map<Long, List<Privilege>> byGrantee =
         all(access, kind)
             .collect(

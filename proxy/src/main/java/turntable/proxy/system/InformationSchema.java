@@ -15,7 +15,6 @@ import turntable.proxy.mirror.Item;
 import turntable.proxy.spi.SessionInfo;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Definition;
-import turntable.sql.schema.Definition.Identity;
 import turntable.sql.type.IntervalModifier;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
@@ -60,7 +59,7 @@ final class InformationSchema {
     add.accept(
         "views",
         ofTables(new Contents<>(PER_RELATION, seek -> relations(seek, "v")), r -> r)
-            .with("view_definition", RelationCatalogs::viewText)
+            .with("view_definition", ViewText::of)
             .constant("check_option", "NONE")
             .constant(
                 "is_updatable is_insertable_into is_trigger_updatable is_trigger_deletable is_trigger_insertable_into",
@@ -71,8 +70,8 @@ final class InformationSchema {
         new Contents<>(PER_RELATION, seek -> relations(seek, "S"))
             .database("sequence_catalog")
             .named("sequence_schema", "sequence_name", r -> r)
-            .with("data_type", r -> Types.displayName(RelationCatalogs.sequenceType(r)))
-            .with("numeric_precision", r -> precision(RelationCatalogs.sequenceType(r)))
+            .with("data_type", r -> Types.displayName(RelationCatalogs.sequence(r).type()))
+            .with("numeric_precision", r -> precision(RelationCatalogs.sequence(r).type()))
             .constant("numeric_precision_radix", 2)
             .constant("numeric_scale", 0)
             .constant("cycle_option", false)
@@ -167,7 +166,9 @@ final class InformationSchema {
         .with("column_name", c -> c.column().name())
         .with("ordinal_position", c -> c.column().id())
         .with("dtd_identifier", c -> Integer.toString(c.column().id()))
-        .with("column_default", ColumnInfo::defaultText)
+        .with(
+            "column_default",
+            (c, directory) -> c.column().generated() ? null : c.defaultText(directory))
         .with("is_nullable", c -> !c.column().notNull())
         .with(
             "data_type", c -> c.type().array() ? "ARRAY" : Types.displayName(c.type().unmodified()))
@@ -191,19 +192,19 @@ final class InformationSchema {
         .database("udt_catalog")
         .constant("udt_schema", "pg_catalog")
         .with("udt_name", c -> Types.catalogName(c.type()))
-        .with("is_identity", c -> c.column().identity() != Identity.NONE)
+        .with("is_identity", c -> c.column().isIdentity())
         .with(
             "identity_generation",
-            c ->
-                c.column().identity() == Identity.NONE
-                    ? null
-                    : c.column().identity().name().replace('_', ' '))
+            c -> !c.column().isIdentity() ? null : c.column().identity().name().replace('_', ' '))
         .with("identity_start", ofIdentity(Definition.Sequence::start))
         .with("identity_increment", ofIdentity(Definition.Sequence::increment))
         .with("identity_maximum", ofIdentity(Definition.Sequence::max))
         .with("identity_minimum", ofIdentity(Definition.Sequence::min))
         .constant("is_self_referencing identity_cycle", false)
-        .constant("is_generated", "NEVER")
+        .with("is_generated", c -> c.column().generated() ? "ALWAYS" : "NEVER")
+        .with(
+            "generation_expression",
+            (c, directory) -> c.column().generated() ? c.defaultText(directory) : null)
         .with("is_updatable", c -> c.relation().isStoredTable());
   }
 
@@ -213,8 +214,7 @@ final class InformationSchema {
 
   private static Contents.Getter<ColumnInfo> ofIdentity(ToLongFunction<Definition.Sequence> fact) {
     return (c, directory) ->
-        c.column().identity() != Identity.NONE
-                && c.sequence(directory) instanceof RelationInfo sequence
+        c.column().isIdentity() && c.sequence(directory) instanceof RelationInfo sequence
             ? Long.toString(fact.applyAsLong(RelationCatalogs.sequence(sequence)))
             : null;
   }

@@ -6,17 +6,14 @@ import static turntable.proxy.system.Contents.PER_RELATION;
 
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Catalog;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.schema.StoredObject.IndexKind;
 import turntable.sql.type.SqlArrays;
-import turntable.sql.type.SqlType;
 import turntable.sql.type.Types;
 
 /** The tables and views of pg_catalog that describe schemas, relations and their parts. */
@@ -25,8 +22,6 @@ final class RelationCatalogs {
   static final long BTREE = 403;
 
   private record Comment(long objectId, long catalogId, int columnId, String text) {}
-
-  private record Ownership(RelationInfo sequence, ColumnInfo column) {}
 
   private RelationCatalogs() {}
 
@@ -56,19 +51,12 @@ final class RelationCatalogs {
             .with("classoid", Comment::catalogId)
             .with("objsubid", Comment::columnId)
             .with("description", Comment::text));
-    add.accept(
-        "pg_depend",
-        new Contents<>(PER_RELATION, RelationCatalogs::ownerships)
-            .constant("classid refclassid", ObjectIds.CLASS_CATALOG)
-            .key("objid", Seek.Key.ID, o -> o.sequence().id())
-            .with("refobjid", o -> o.column().relation().id())
-            .with("refobjsubid", o -> o.column().column().id())
-            .with("deptype", o -> o.column().hasDefault() ? 'a' : 'i'));
+    Dependencies.register(add);
     add.accept(
         "pg_sequence",
         ofKind('S')
             .key("seqrelid", Seek.Key.ID, RelationInfo::id)
-            .with("seqtypid", r -> Types.oid(sequenceType(r)))
+            .with("seqtypid", r -> Types.oid(sequence(r).type()))
             .constant("seqcache", 1)
             .with("seqstart", r -> sequence(r).start())
             .with("seqincrement", r -> sequence(r).increment())
@@ -90,7 +78,7 @@ final class RelationCatalogs {
         ofKind('v')
             .named("schemaname", "viewname", r -> r)
             .with("viewowner", (r, directory) -> directory.ownerName(r))
-            .with("definition", RelationCatalogs::viewText));
+            .with("definition", ViewText::of));
     add.accept(
         "pg_indexes",
         new Contents<>(PER_RELATION, RelationCatalogs::indexesOf)
@@ -104,8 +92,11 @@ final class RelationCatalogs {
         ofKind('S')
             .named("schemaname", "sequencename", r -> r)
             .with("sequenceowner", (r, directory) -> directory.ownerName(r))
-            .with("data_type", r -> Types.oid(sequenceType(r)))
-            .with("last_value", (r, directory) -> SessionFunctions.lastValue(catalog, r, directory))
+            .with("data_type", r -> Types.oid(sequence(r).type()))
+            .with(
+                "last_value",
+                (r, directory) ->
+                    directory.isDisclosed(r) ? SequenceFunctions.lastDrawn(catalog, r) : null)
             .constant("cycle", false)
             .constant("cache_size", 1)
             .with("start_value", r -> sequence(r).start())
@@ -121,6 +112,7 @@ final class RelationCatalogs {
         .key("relnamespace", Seek.Key.SCHEMA_ID, r -> r.schema().id())
         .with("relowner", (r, directory) -> Directory.ownerId(directory.access(r)))
         .with("relam", r -> r.kind() == 'r' ? HEAP : r.kind() == 'i' ? BTREE : 0)
+        .with("reltype", TypeCatalogs::rowType)
         .constant("reltuples", -1.0)
         .constant("relispopulated", true)
         .with("relhasindex", RelationCatalogs::hasIndex)
@@ -138,11 +130,12 @@ final class RelationCatalogs {
   }
 
   private static Contents<ColumnInfo> attributes() {
-    return new Contents<>(PER_COLUMN, RelationCatalogs::columns)
+    return new Contents<>(PER_COLUMN, seek -> seek.relations().flatMap(ColumnInfo::withDropped))
         .key("attrelid", Seek.Key.ID, c -> c.relation().id())
+        .with("attisdropped", ColumnInfo::dropped)
         .with("attname", c -> c.column().name())
         .with("attnum", c -> c.column().id())
-        .with("atttypid", c -> Types.oid(c.type()))
+        .with("atttypid", c -> c.dropped() ? 0 : Types.oid(c.type()))
         .with("atttypmod", c -> Math.max(-1, c.type().typmod()))
         .with("attlen", c -> Types.length(c.type()))
         .with("attndims", c -> c.type().array() ? 1 : 0)
@@ -157,10 +150,11 @@ final class RelationCatalogs {
             "attidentity",
             c ->
                 switch (c.column().identity()) {
-                  case NONE -> "";
+                  case NONE, GENERATED -> "";
                   case BY_DEFAULT -> "d";
                   case ALWAYS -> "a";
                 })
+        .with("attgenerated", c -> c.column().generated() ? "s" : "")
         .constant("attstattarget attcacheoff", -1)
         .constant("attislocal", true);
   }
@@ -235,18 +229,6 @@ final class RelationCatalogs {
                             comment.getValue()))));
   }
 
-  /** The only dependencies shown are those of sequences on the columns that they fill. */
-  private static Stream<Ownership> ownerships(Seek seek) {
-    Directory directory = seek.directory();
-    return seek.relations()
-        .filter(r -> r.kind() == 'S')
-        .flatMap(sequence ->
-            Optional.ofNullable(directory.relation(sequence(sequence).ownerTableId())).stream()
-                .flatMap(ColumnInfo::of)
-                .filter(column -> sequence.equals(column.sequence(directory)))
-                .map(column -> new Ownership(sequence, column)));
-  }
-
   private static boolean hasIndex(RelationInfo relation, Directory directory) {
     return directory.dependents(relation, 'i').findAny().isPresent();
   }
@@ -262,20 +244,8 @@ final class RelationCatalogs {
         + index(relation).text();
   }
 
-  static @Nullable String viewText(RelationInfo relation) {
-    return relation.definition() instanceof Definition.View view ? " " + view.query() + ";" : null;
-  }
-
   static Definition.Sequence sequence(RelationInfo relation) {
     return (Definition.Sequence) relation.definition();
-  }
-
-  /** A sequence keeps only its limits, which tell its type unless they were chosen by hand. */
-  static SqlType sequenceType(RelationInfo relation) {
-    long max = sequence(relation).max();
-    return max == Short.MAX_VALUE
-        ? SqlType.INT2
-        : max == Integer.MAX_VALUE ? SqlType.INT4 : SqlType.INT8;
   }
 
   private static StoredObject.Index index(RelationInfo relation) {

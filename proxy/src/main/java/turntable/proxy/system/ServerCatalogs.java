@@ -6,14 +6,22 @@ import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
-import turntable.proxy.mirror.Item;
 import turntable.proxy.spi.Activity;
 import turntable.proxy.spi.SessionInfo;
+import turntable.sql.schema.StoredObject;
 import turntable.sql.type.Types;
 
 /** The catalogs of roles, the database, settings and sessions. */
 final class ServerCatalogs {
   private static final int UTF8_ENCODING = 6;
+
+  private static final RoleInfo SYSTEM_ROLE =
+      new RoleInfo(
+          Directory.SYSTEM_ROLE,
+          Directory.SYSTEM_ROLE_NAME,
+          new StoredObject.Role(false, false, null, -1, List.of(), Map.of()));
+
+  private record RoleInfo(long id, String name, StoredObject.Role role) {}
 
   private record Membership(long group, long member) {}
 
@@ -22,9 +30,9 @@ final class ServerCatalogs {
   static void register(BiConsumer<String, Contents<?>> add) {
     add.accept(
         "pg_roles",
-        new Contents<>(Contents.FEW, ServerCatalogs::roles)
-            .with("oid", Item::id)
-            .with("rolname", Item::name)
+        new Contents<>(Contents.FEW, seek -> Stream.concat(Stream.of(SYSTEM_ROLE), roles(seek)))
+            .with("oid", RoleInfo::id)
+            .with("rolname", RoleInfo::name)
             .with("rolsuper rolcreaterole rolbypassrls", r -> r.role().administrator())
             .with("rolcanlogin", r -> r.role().login())
             .with("rolconnlimit", r -> r.role().connectionLimit())
@@ -35,8 +43,8 @@ final class ServerCatalogs {
     add.accept(
         "pg_user",
         new Contents<>(Contents.FEW, seek -> roles(seek).filter(r -> r.role().login()))
-            .with("usesysid", Item::id)
-            .with("usename", Item::name)
+            .with("usesysid", RoleInfo::id)
+            .with("usename", RoleInfo::name)
             .with("usesuper usebypassrls", r -> r.role().administrator())
             .with("useconfig", ServerCatalogs::configuration)
             .constant("usecreatedb userepl", false)
@@ -111,11 +119,14 @@ final class ServerCatalogs {
             .with("is_scrollable", SessionInfo.CursorInfo::scrollable));
   }
 
-  private static Stream<Item> roles(Seek seek) {
-    return seek.directory().entries().ofKind(Entry.Kind.ROLE);
+  private static Stream<RoleInfo> roles(Seek seek) {
+    return seek.directory()
+        .entries()
+        .ofKind(Entry.Kind.ROLE)
+        .map(item -> new RoleInfo(item.id(), item.name(), item.role()));
   }
 
-  private static @Nullable List<String> configuration(Item role) {
+  private static @Nullable List<String> configuration(RoleInfo role) {
     Map<String, String> settings = role.role().settings();
     return settings.isEmpty()
         ? null

@@ -7,16 +7,13 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Catalog;
-import turntable.net.Transport;
-import turntable.proxy.auth.Rights;
 import turntable.proxy.spi.SessionInfo;
+import turntable.proxy.spi.SessionSequences;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.function.Arguments;
 import turntable.sql.function.SessionFunction;
 import turntable.sql.parse.Identifiers;
-import turntable.sql.schema.Access;
-import turntable.sql.schema.Definition;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 
@@ -54,6 +51,7 @@ record SessionFunctions(Directory directory, Catalog catalog, long startTime)
       case IS_OTHER_TEMP_SCHEMA ->
           directory.schema(a.int8(0)) instanceof SchemaInfo schema && directory.isOtherTemp(schema);
       case ROLE_NAME -> directory.roleName(a.int8(0));
+      case DEFAULT_ACCESS -> Grants.ownersAlone(a.int8(1), a.text(0), directory);
       case TABLE_IS_VISIBLE ->
           directory.relation(a.int8(0)) instanceof RelationInfo relation
               ? Boolean.valueOf(directory.isOnSearchPath(relation))
@@ -67,7 +65,7 @@ record SessionFunctions(Directory directory, Catalog catalog, long startTime)
       case INDEX_DEFINITION -> indexDefinition(a);
       case VIEW_DEFINITION ->
           names.relation(a.get(0)) instanceof RelationInfo view
-              ? RelationCatalogs.viewText(view)
+              ? ViewText.of(view, directory)
               : null;
       case SERIAL_SEQUENCE ->
           serialSequence(RegisteredNames.column(names.relation(a.text(0)), a.text(1)));
@@ -81,12 +79,11 @@ record SessionFunctions(Directory directory, Catalog catalog, long startTime)
       case SCHEMA_PRIVILEGE -> new PrivilegeInquiry(directory, a, 1).onSchema();
       case DATABASE_PRIVILEGE -> new PrivilegeInquiry(directory, a, 1).onDatabase();
       case HAS_ROLE -> new PrivilegeInquiry(directory, a, 1).onRole();
-      case SET_VALUE ->
-          setValue(
-              sequence(a.int8(0), Access.Privilege.UPDATE), a.int8(1), a.count() < 3 || a.bool(2));
-      case CURRENT_VALUE, LAST_VALUE ->
-          throw SqlException.unsupported("currval or lastval")
-              .with('H', "Use INSERT ... RETURNING.");
+      case SET_VALUE -> sequences(a).set(a.int8(0), a.int8(1), a.count() < 3 || a.bool(2));
+      case NEXT_VALUE -> sequences(a).next(a.int8(0));
+      case LAST_DRAWN -> sequences(a).lastDrawn(a.int8(0));
+      case CURRENT_VALUE -> sequences(a).current(a.int8(0));
+      case LAST_VALUE -> sequences(a).latest();
     };
   }
 
@@ -154,72 +151,8 @@ record SessionFunctions(Directory directory, Catalog catalog, long startTime)
         : null;
   }
 
-  private RelationInfo sequence(long oid, Access.Privilege needed) {
-    RelationInfo relation = directory.relation(oid);
-    if (relation == null || relation.kind() != 'S') {
-      throw new SqlException(
-          SqlState.WRONG_OBJECT_TYPE,
-          "\""
-              + (relation == null ? Long.toString(oid) : relation.name())
-              + "\" is not a sequence");
-    }
-    new Rights(directory.entries(), directory.session().currentUser().id())
-        .require(requireNonNull(relation.item()), needed);
-    return relation;
-  }
-
-  /**
-   * A sequence is a count of steps that only grows, so only values that it can step onto may be
-   * set.
-   */
-  private long setValue(RelationInfo relation, long value, boolean used) {
-    Definition.Sequence sequence = RelationCatalogs.sequence(relation);
-    if ("on".equals(directory.session().setting("transaction_read_only"))) {
-      throw new SqlException(
-          SqlState.READ_ONLY_SQL_TRANSACTION, "cannot execute setval() in a read-only transaction");
-    }
-    if (value < sequence.min() || value > sequence.max()) {
-      throw new SqlException(
-          SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
-          "setval: value "
-              + value
-              + " is out of bounds for sequence \""
-              + relation.name()
-              + "\" ("
-              + sequence.min()
-              + ".."
-              + sequence.max()
-              + ")");
-    }
-    long distance = value - sequence.start();
-    long steps = distance / sequence.increment() + (used ? 1 : 0);
-    if (distance % sequence.increment() != 0 || steps < 0) {
-      throw SqlException.unsupported(
-          "setval to a value that the sequence cannot reach from its start");
-    }
-    long taken = reserve(catalog, relation, 0);
-    if (steps < taken) {
-      throw SqlException.unsupported("moving a sequence back with setval")
-          .with('H', "Use ALTER SEQUENCE ... RESTART.");
-    }
-    reserve(catalog, relation, steps - taken);
-    return value;
-  }
-
-  /** For pg_sequences: null before the first value, or if the user may not read it. */
-  static @Nullable Long lastValue(Catalog catalog, RelationInfo relation, Directory directory) {
-    Definition.Sequence sequence = RelationCatalogs.sequence(relation);
-    long taken = directory.isDisclosed(relation) ? reserve(catalog, relation, 0) : 0;
-    return taken == 0
-        ? null
-        : Long.valueOf(
-            Math.clamp(
-                sequence.start() + (taken - 1) * sequence.increment(),
-                sequence.min(),
-                sequence.max()));
-  }
-
-  private static long reserve(Catalog catalog, RelationInfo sequence, long steps) {
-    return Transport.await(catalog.reserve(sequence.id(), steps, ClusterViews.deadline()));
+  private SequenceFunctions sequences(Arguments a) {
+    return new SequenceFunctions(
+        directory, catalog, a.environment().service(SessionSequences.class));
   }
 }

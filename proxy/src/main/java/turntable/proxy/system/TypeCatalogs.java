@@ -4,6 +4,9 @@ import java.time.ZonedDateTime;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import turntable.sql.type.DateTimes;
 import turntable.sql.type.Interval;
 import turntable.sql.type.SqlType;
@@ -11,7 +14,7 @@ import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
 import turntable.sql.type.Zones;
 
-/** The catalogs that never change: types, collations, access methods and the like. */
+/** The catalogs of types, collations, access methods and the like. */
 final class TypeCatalogs {
   /** The functions by which drivers tell an array type from others. */
   static final Map<String, Long> ARRAY_FUNCTIONS =
@@ -84,23 +87,64 @@ final class TypeCatalogs {
         .with(nameColumn, Map.Entry::getKey);
   }
 
-  private static Contents<SqlType> types() {
-    Contents<SqlType> types =
-        new Contents<>(Contents.FEW, _ -> Types.all().stream())
-            .with("oid", Types::oid)
-            .with("typname", Types::catalogName)
-            .with("typlen", Types::length)
-            .with("typcategory", Types::category)
-            .with("typispreferred", Types::isPreferred)
-            .with("typtype", type -> "PX".indexOf(Types.category(type.element())) >= 0 ? 'p' : 'b')
-            .with("typelem", type -> type.array() ? Types.oid(type.element()) : 0)
-            .with("typarray", type -> type.array() ? 0 : Types.oid(type.asArray()))
-            .with("typbyval", TypeCatalogs::isByValue)
-            .with("typalign", TypeCatalogs::alignment)
-            .with("typstorage", TypeCatalogs::storage)
-            .with("typcollation", TypeCatalogs::collation)
-            .constant("typnamespace", SchemaInfo.CATALOG_ID)
-            .constant("typowner", Directory.SYSTEM_ROLE)
+  /** A built-in type, or else the type of a table's or a view's rows, which is a record. */
+  private record TypeInfo(SqlType type, @Nullable RelationInfo relation) {
+    <T> T either(Function<SqlType, T> ofBuiltIn, Function<RelationInfo, T> ofRows) {
+      return relation == null ? ofBuiltIn.apply(type) : ofRows.apply(relation);
+    }
+  }
+
+  /** Zero for a relation that has none. */
+  static long rowType(RelationInfo relation) {
+    return relation.item() != null && "rv".indexOf(relation.kind()) >= 0
+        ? ObjectIds.part(relation.id(), 0)
+        : 0;
+  }
+
+  private static Stream<TypeInfo> typesIn(Seek seek) {
+    return Stream.concat(
+        Types.all().stream().map(type -> new TypeInfo(type, null)),
+        seek.relations()
+            .filter(relation -> rowType(relation) != 0)
+            .map(relation -> new TypeInfo(SqlType.of(TypeKind.RECORD), relation)));
+  }
+
+  private static Contents<TypeInfo> types() {
+    Contents<TypeInfo> types =
+        new Contents<>(Contents.PER_RELATION, TypeCatalogs::typesIn)
+            .key(
+                "oid",
+                Seek.Key.ID,
+                t -> t.either(type -> (long) Types.oid(type), TypeCatalogs::rowType))
+            .key("typname", Seek.Key.NAME, t -> t.either(Types::catalogName, RelationInfo::name))
+            .key(
+                "typnamespace",
+                Seek.Key.SCHEMA_ID,
+                t -> t.either(_ -> SchemaInfo.CATALOG_ID, relation -> relation.schema().id()))
+            .key("typrelid", Seek.Key.ID, t -> t.either(_ -> 0L, RelationInfo::id))
+            .with(
+                "typowner",
+                (t, directory) ->
+                    t.either(
+                        _ -> Directory.SYSTEM_ROLE,
+                        relation -> Directory.ownerId(directory.access(relation))))
+            .with("typcategory", t -> t.either(Types::category, _ -> 'C'))
+            .with(
+                "typtype",
+                t ->
+                    t.either(
+                        type -> "PX".indexOf(Types.category(type.element())) >= 0 ? 'p' : 'b',
+                        _ -> 'c'))
+            .with(
+                "typarray",
+                t -> t.either(type -> type.array() ? 0 : Types.oid(type.asArray()), _ -> 0))
+            .with("typlen", t -> Types.length(t.type()))
+            .with("typispreferred", t -> Types.isPreferred(t.type()))
+            .with("typelem", t -> t.type().array() ? Types.oid(t.type().element()) : 0)
+            .with("typbyval", t -> isByValue(t.type()))
+            .with("typalign", t -> alignment(t.type()))
+            .with("typstorage", t -> storage(t.type()))
+            .with("typcollation", t -> collation(t.type()))
             .constant("typisdefined", true)
             .constant("typdelim", ',')
             .constant("typtypmod", -1);
@@ -118,8 +162,8 @@ final class TypeCatalogs {
         .forEach((column, function) ->
             types.with(
                 column,
-                type ->
-                    type.array() && !type.isVector()
+                t ->
+                    t.type().array() && !t.type().isVector()
                         ? ARRAY_FUNCTIONS.get(function)
                         : Long.valueOf(0)));
     return types;

@@ -112,6 +112,12 @@ public final class Binder {
     return read.stream().map(column -> columns.get(row.indexOf(column))).toList();
   }
 
+  /** Checks a generated column, and returns the columns that it reads. */
+  public static List<Definition.TableColumn> checkGenerated(
+      Definition.TableColumn column, Relation table, Namespace namespace) {
+    return GeneratedColumns.check(column, table, new Binding(namespace, List.of()));
+  }
+
   public static SqlType resolveType(TypeName name) {
     return Coercions.type(name);
   }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.function.Casts;
@@ -73,8 +74,12 @@ final class CallBinder {
 
   private static Expr plain(String name, boolean exists, FunctionCall call, Scope scope) {
     Binding binding = scope.binding();
-    if (name.equals("nextval") && call.arguments().size() == 1) {
-      return nextValue(call.arguments().getFirst(), binding);
+    String sequence =
+        name.equals("nextval") && call.arguments().size() == 1
+            ? literalName(call.arguments().getFirst())
+            : null;
+    if (sequence != null) {
+      return nextValue(sequence, binding);
     }
     List<Expr> arguments = scope.bind(positional(name, call));
     if (!exists && arguments.size() == 1 && Types.exists(name)) {
@@ -151,16 +156,17 @@ final class CallBinder {
     return arguments;
   }
 
+  private static @Nullable String literalName(Expression argument) {
+    return switch (argument) {
+      case Cast cast when Set.of("regclass", "text").contains(cast.type().name().name()) ->
+          literalName(cast.operand());
+      case Literal(var kind, var text, var _) when kind == LiteralKind.STRING -> text;
+      default -> null;
+    };
+  }
+
   /** The sequence is found now, so that an engine needs no catalog to draw from it. */
-  private static Expr nextValue(Expression argument, Binding binding) {
-    Expression name = argument;
-    while (name instanceof Cast cast
-        && Set.of("regclass", "text").contains(cast.type().name().name())) {
-      name = cast.operand();
-    }
-    if (!(name instanceof Literal(var kind, var text, var _)) || kind != LiteralKind.STRING) {
-      throw SqlException.unsupported("nextval of a sequence whose name is not a literal");
-    }
+  private static Expr nextValue(String text, Binding binding) {
     Relation relation = binding.slots().find(Parser.parseRelationName(text));
     if (!(relation.definition() instanceof Definition.Sequence sequence)) {
       throw new SqlException(
@@ -169,7 +175,7 @@ final class CallBinder {
     binding.slots().need(relation, Access.Privilege.USAGE);
     List<Expr> arguments = new ArrayList<>();
     LongStream.of(
-            relation.id(), sequence.start(), sequence.increment(), sequence.min(), sequence.max())
+            relation.id(), sequence.origin(), sequence.increment(), sequence.min(), sequence.max())
         .forEach(value -> arguments.add(new Expr.Constant(value, SqlType.INT8)));
     arguments.add(new Expr.Constant(relation.name(), SqlType.TEXT));
     return binding.call(Functions.nextValue(), arguments);

@@ -22,6 +22,7 @@ enum Clause {
   RETURNING("RETURNING"),
   MERGE_WHEN("MERGE WHEN conditions"),
   CHECK("check constraints"),
+  GENERATED("column generation expressions"),
   DEFAULT("DEFAULT expressions");
 
   private final String description;
@@ -39,7 +40,7 @@ enum Clause {
    * nor parameters.
    */
   boolean isStored() {
-    return this == CHECK || this == DEFAULT;
+    return this == CHECK || this == GENERATED || this == DEFAULT;
   }
 
   SqlException forbids(String things, SqlState state, int position) {

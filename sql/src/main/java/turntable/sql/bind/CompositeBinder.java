@@ -19,8 +19,10 @@ import turntable.sql.syntax.Expression.Dimension;
 import turntable.sql.syntax.Expression.FieldOf;
 import turntable.sql.syntax.Expression.RowOf;
 import turntable.sql.syntax.Expression.Subscript;
+import turntable.sql.syntax.Modification;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
+import turntable.sql.type.Types;
 
 /** Builds arrays and records, and takes them apart. */
 final class CompositeBinder {
@@ -79,9 +81,67 @@ final class CompositeBinder {
     return CallBinder.scalar(scope.binding(), slices ? "[:]" : "[]", arguments);
   }
 
+  /** The container after an assignment to one of its elements. */
+  static Expr withElement(Expr container, Modification.SetClause clause, Scope scope) {
+    Binding binding = scope.binding();
+    SqlType type = container.type();
+    if (clause.value() instanceof Expression.Default) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED, "cannot set an array element to DEFAULT");
+    }
+    if (!type.array() && type.kind() != TypeKind.JSONB) {
+      throw new SqlException(
+          SqlState.DATATYPE_MISMATCH,
+          "cannot subscript type "
+              + Coercions.name(type)
+              + " because it does not support subscripting");
+    }
+    Expr value =
+        Coercions.assign(
+            binding,
+            scope.bind(clause.value()),
+            clause.columns().getFirst().name(),
+            type.element());
+    if (type.array()) {
+      if (clause.subscripts().size() > 1) {
+        throw SqlException.unsupported("assigning to an element of an array of several dimensions");
+      }
+      return CallBinder.scalar(
+          binding,
+          "pg_set_element",
+          List.of(container, index(clause.subscripts().getFirst(), 0, scope), value));
+    }
+    List<Expr> steps =
+        clause.subscripts().stream()
+            .map(step ->
+                ExpressionBinder.operator(
+                    binding,
+                    "||",
+                    List.of(
+                        new Expr.Constant(
+                            Types.category(scope.typed(step).type()) == 'N' ? "i" : "s",
+                            SqlType.TEXT),
+                        jsonStep(step, scope))))
+            .toList();
+    return CallBinder.scalar(
+        binding,
+        "pg_set_member",
+        List.of(container, CallBinder.scalar(binding, "array", steps), value));
+  }
+
   private static Expr jsonPath(Expr container, boolean slices, List<Dimension> steps, Scope scope) {
     if (container.type().kind() == TypeKind.NAME) {
-      throw SqlException.unsupported("a subscript on type name");
+      // pg_dump looks at the first letter.
+      if (slices
+          || steps.size() > 1
+          || !index(steps.getFirst().upper(), 0, scope).equals(Coercions.int4(0))) {
+        throw SqlException.unsupported("a subscript other than 0 on type name");
+      }
+      return Coercions.convert(
+          scope.binding(),
+          Coercions.exact(scope.binding(), container, SqlType.TEXT),
+          SqlType.of(TypeKind.CHAR),
+          Casts.Context.EXPLICIT);
     }
     if (container.type().kind() != TypeKind.JSONB || slices) {
       throw new SqlException(

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import turntable.sql.SqlException;
 import turntable.sql.parse.Parser;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
@@ -20,6 +19,8 @@ import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
 import turntable.sql.syntax.FromItem;
 import turntable.sql.syntax.Query;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeKind;
 
 /**
  * The items of FROM. Tables are read through {@code tables}, which a write or a locking read
@@ -114,9 +115,13 @@ final class FromBinder {
         List<Column> columns = binding.columns(system.columns());
         int slot =
             binding.slots().forReading(relation, () -> Slots.keyless(Source.Role.SYSTEM, columns));
+        // pg_dump tells objects apart by their catalog's id and their own.
+        List<Plan.Assignment> withId = Plans.passOn(columns);
+        withId.add(binding.assignment("tableoid", new Expr.Constant(relation.id(), SqlType.OID)));
         yield rows(
-            Slots.scan(slot, columns),
-            Range.ofRelation(relation, table.alias(), Field.of(columns)),
+            new Plan.Project(Slots.scan(slot, columns), withId),
+            Range.ofRelation(relation, table.alias(), Field.of(columns))
+                .hiding(new Field("tableoid", new Expr.Reference(withId.getLast().column()))),
             false,
             scope);
       }
@@ -138,10 +143,40 @@ final class FromBinder {
             false,
             scope);
       }
-      case Definition.Sequence _ ->
-          throw SqlException.unsupported("reading a sequence as a table")
-              .at(table.name().position());
+      case Definition.Sequence sequence -> {
+        Plan state = state(relation.id(), sequence, binding);
+        yield rows(
+            state,
+            Range.ofRelation(relation, table.alias(), Field.of(state.output())),
+            false,
+            scope);
+      }
     };
+  }
+
+  /** The one row that a sequence has. */
+  private static Plan state(long id, Definition.Sequence sequence, Binding binding) {
+    Plan drawn =
+        binding.project(
+            ONE_ROW,
+            List.of(
+                new Field(
+                    "drawn",
+                    CallBinder.scalar(
+                        binding,
+                        "pg_sequence_last_value",
+                        List.of(new Expr.Constant(id, SqlType.of(TypeKind.REGCLASS)))))));
+    Expr last = new Expr.Reference(drawn.output().getFirst());
+    return binding.project(
+        drawn,
+        List.of(
+            new Field(
+                "last_value",
+                new Expr.Coalesce(
+                    List.of(last, new Expr.Constant(sequence.origin(), SqlType.INT8)),
+                    SqlType.INT8)),
+            new Field("log_cnt", new Expr.Constant(0L, SqlType.INT8)),
+            new Field("is_called", new Expr.Not(new Expr.IsNull(last)))));
   }
 
   static Range storedRange(

@@ -58,7 +58,7 @@ final class InsertBinder {
             binding.slots().add(table, Slots.keyless(Source.Role.SUPPLIED, columns)), columns);
     return target.finish(
         Program.Command.INSERT,
-        changes(target, rows, indexes, Overriding.SYSTEM_VALUE),
+        changes(target, rows, indexes, Overriding.ANYTHING),
         null,
         new ChangedRows(target));
   }
@@ -67,7 +67,7 @@ final class InsertBinder {
     WriteTarget target = new WriteTarget(table, null, scope.binding());
     return target.finish(
         Program.Command.INSERT,
-        changes(target, new NewRows(List.of(), Overriding.SYSTEM_VALUE, query), scope),
+        changes(target, new NewRows(List.of(), Overriding.ANYTHING, query), scope),
         null,
         new ChangedRows(target));
   }
@@ -98,7 +98,7 @@ final class InsertBinder {
                   .map(row -> row(target, indexes, row, rows.overriding(), scope))
                   .toList(),
               binding.columns(indexes.stream().map(target.columns()::get).toList()));
-      return changes(target, plan, indexes, Overriding.SYSTEM_VALUE);
+      return changes(target, plan, indexes, Overriding.ANYTHING);
     }
     Plan query = QueryBinder.untyped(values == null ? source : asSelect(values.getFirst()), scope);
     List<Integer> indexes = indexes(target, rows, query.output().size());
@@ -138,7 +138,7 @@ final class InsertBinder {
         target,
         indexes,
         row(target, indexes, written, rows.overriding(), scope),
-        Overriding.SYSTEM_VALUE);
+        Overriding.ANYTHING);
   }
 
   private static List<Expr> row(
@@ -165,6 +165,12 @@ final class InsertBinder {
    */
   private static Expr given(WriteTarget target, int index, Expr value, Overriding overriding) {
     Definition.TableColumn column = target.columns().get(index);
+    if (column.generated() && overriding != Overriding.ANYTHING) {
+      throw new SqlException(
+              SqlState.GENERATED_ALWAYS,
+              "cannot insert a non-DEFAULT value into column \"" + column.name() + '"')
+          .with('D', "Column \"" + column.name() + "\" is a generated column.");
+    }
     if (column.identity() == Definition.Identity.ALWAYS && overriding == Overriding.NOTHING) {
       throw new SqlException(
               SqlState.GENERATED_ALWAYS,
@@ -174,7 +180,7 @@ final class InsertBinder {
               "Column \"" + column.name() + "\" is an identity column defined as GENERATED ALWAYS.")
           .with('H', "Use OVERRIDING SYSTEM VALUE to override.");
     }
-    return column.identity() != Definition.Identity.NONE && overriding == Overriding.USER_VALUE
+    return column.isIdentity() && overriding == Overriding.USER_VALUE
         ? target.defaultOf(index)
         : value;
   }

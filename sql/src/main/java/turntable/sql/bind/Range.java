@@ -15,6 +15,7 @@ import turntable.sql.syntax.FromItem;
  *
  * @param name null for a join, whose columns have only bare names
  * @param schema set for a table without an alias, which can be named in full
+ * @param hidden columns that can be named, but that a star leaves out
  * @param bare whether the columns can be named without the range's name; not so inside a join
  * @param wholeRow what the range's own name stands for
  * @param onRead told when a column is used
@@ -23,6 +24,7 @@ record Range(
     @Nullable String name,
     @Nullable String schema,
     List<Field> fields,
+    List<Field> hidden,
     boolean bare,
     WholeRow wholeRow,
     Runnable onRead) {
@@ -41,7 +43,7 @@ record Range(
   }
 
   static Range ofFields(@Nullable String name, List<Field> fields) {
-    return new Range(name, null, fields, true, WholeRow.PLAIN, () -> {});
+    return new Range(name, null, fields, List.of(), true, WholeRow.PLAIN, () -> {});
   }
 
   static Range aliased(FromItem.Alias alias, List<Field> fields) {
@@ -53,19 +55,24 @@ record Range(
   static Range ofRelation(Relation relation, FromItem.@Nullable Alias alias, List<Field> fields) {
     return alias != null
         ? aliased(alias, fields)
-        : new Range(relation.name(), relation.schema(), fields, true, WholeRow.PLAIN, () -> {});
+        : new Range(
+            relation.name(), relation.schema(), fields, List.of(), true, WholeRow.PLAIN, () -> {});
   }
 
   Range with(WholeRow row) {
-    return new Range(name, schema, fields, bare, row, onRead);
+    return new Range(name, schema, fields, hidden, bare, row, onRead);
+  }
+
+  Range hiding(Field field) {
+    return new Range(name, schema, fields, List.of(field), bare, wholeRow, onRead);
   }
 
   Range whenRead(Runnable action) {
-    return new Range(name, schema, fields, bare, wholeRow, action);
+    return new Range(name, schema, fields, hidden, bare, wholeRow, action);
   }
 
   Range qualifiedOnly() {
-    return new Range(name, schema, fields, false, wholeRow, onRead);
+    return new Range(name, schema, fields, hidden, false, wholeRow, onRead);
   }
 
   Range optional() {
@@ -79,6 +86,11 @@ record Range(
 
   @Nullable Expr find(String column, int position) {
     Expr found = null;
+    for (Field field : hidden) {
+      if (field.name().equals(column)) {
+        return field.value();
+      }
+    }
     for (Field field : fields) {
       if (field.name().equals(column)) {
         if (found != null) {

@@ -101,7 +101,7 @@ final class SetFunctions {
         binding);
   }
 
-  private static Plan.FunctionScan scan(String name, List<Expr> arguments, Binding binding) {
+  static Plan.FunctionScan scan(String name, List<Expr> arguments, Binding binding) {
     TableFunction function = Functions.table(name, Coercions.types(arguments));
     List<Column> output =
         IntStream.range(0, function.columnNames().size())
@@ -115,7 +115,12 @@ final class SetFunctions {
   static Rows inFrom(FromItem.FunctionRows item, Scope scope) {
     Binding binding = scope.binding();
     List<Plan> sources = new ArrayList<>();
-    item.calls().forEach(call -> sources.addAll(sources(call, scope.in(Clause.FROM_FUNCTION))));
+    boolean records = !item.definitions().isEmpty() || JsonRecords.isOne(item.calls().getFirst());
+    if (records) {
+      sources.add(JsonRecords.rows(item, scope.in(Clause.FROM_FUNCTION)));
+    } else {
+      item.calls().forEach(call -> sources.addAll(sources(call, scope.in(Clause.FROM_FUNCTION))));
+    }
     Plan plan = sideBySide(sources, item.ordinality(), binding);
     String function = SelectList.label(item.calls().getFirst());
     FromItem.Alias alias =
@@ -130,7 +135,8 @@ final class SetFunctions {
     return new Rows(
         plan,
         List.of(
-            Range.aliased(alias, fields).with(new Range.WholeRow(null, false, fields.size() == 1))),
+            Range.aliased(alias, fields)
+                .with(new Range.WholeRow(null, false, fields.size() == 1 && !records))),
         true);
   }
 

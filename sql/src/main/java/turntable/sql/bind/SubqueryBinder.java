@@ -26,7 +26,11 @@ final class SubqueryBinder {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "cannot use subquery in "
-              + (scope.clause() == Clause.CHECK ? "check constraint" : "DEFAULT expression"));
+              + (scope.clause() == Clause.CHECK
+                  ? "check constraint"
+                  : scope.clause() == Clause.GENERATED
+                      ? "column generation expression"
+                      : "DEFAULT expression"));
     }
     return QueryBinder.bind(query, scope);
   }

@@ -1,8 +1,8 @@
 package turntable.sql.bind;
 
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -92,23 +92,28 @@ final class UpdateBinder {
       WriteTarget target, WriteTarget.OldRow old, List<SetClause> clauses, Scope outer) {
     Scope scope = outer.in(Clause.UPDATE);
     List<Expr> row = Exprs.references(old.columns());
-    Set<Integer> assigned = new HashSet<>();
+    // Whether each column was set in part, which may be done more than once.
+    Map<Integer, Boolean> assigned = new HashMap<>();
     for (SetClause clause : clauses) {
       for (int i = 0; i < clause.columns().size(); i++) {
         int index = target.indexOf(clause.columns().get(i));
         Definition.TableColumn column = target.columns().get(index);
         Expression written = clause.parenthesized() ? part(clause, i) : clause.value();
+        boolean inPart = !clause.subscripts().isEmpty();
         row.set(
             index,
-            written != null
-                ? target.assign(index, written, scope)
-                : target.assign(index, subqueryColumn(clause, i, scope)));
-        if (!assigned.add(index)) {
+            inPart
+                ? target.assign(index, CompositeBinder.withElement(row.get(index), clause, scope))
+                : written != null
+                    ? target.assign(index, written, scope)
+                    : target.assign(index, subqueryColumn(clause, i, scope)));
+        Boolean earlier = assigned.put(index, inPart);
+        if (earlier != null && !(earlier && inPart)) {
           throw new SqlException(
               SqlState.SYNTAX_ERROR,
               "multiple assignments to same column \"" + column.name() + '"');
         }
-        if (column.identity() == Definition.Identity.ALWAYS
+        if ((column.generated() || column.identity() == Definition.Identity.ALWAYS)
             && !(written instanceof Expression.Default)) {
           throw new SqlException(
               SqlState.GENERATED_ALWAYS,

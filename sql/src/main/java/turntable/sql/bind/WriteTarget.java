@@ -137,7 +137,7 @@ final class WriteTarget {
   Expr defaultOf(int index) {
     TableColumn column = columns().get(index);
     String text = column.defaultExpression();
-    if (text == null) {
+    if (text == null || column.generated()) {
       return Coercions.nullOf(column.type());
     }
     Supplier<Expr> value =
@@ -194,6 +194,11 @@ final class WriteTarget {
     return fields;
   }
 
+  /** The new row follows the action, the row id, the stamp and the old key. */
+  private Plan withGenerated(Plan changes) {
+    return GeneratedColumns.compute(changes, 3 + Slots.primaryKey(table).size(), this);
+  }
+
   Program.Write<Plan> finish(
       Program.Command command,
       Plan changes,
@@ -204,11 +209,14 @@ final class WriteTarget {
             || command == Program.Command.UPDATE
             || command == Program.Command.MERGE;
     Claim claim = binding.claim();
+    Plan update = onConflict == null ? null : onConflict.update();
     return new Program.Write<>(
         command,
         slot,
-        changes,
-        onConflict,
+        writesRows ? withGenerated(changes) : changes,
+        onConflict == null || update == null
+            ? onConflict
+            : new Program.OnConflict<>(onConflict.arbiter(), withGenerated(update)),
         writesRows ? changed.violations() : null,
         changed.returning(),
         List.of(),

@@ -266,7 +266,7 @@ public final class Functions {
   }
 
   /**
-   * The nextval of a bound sequence. Its arguments are the id, start, increment, minimum, maximum
+   * The nextval of a bound sequence. Its arguments are the id, origin, increment, minimum, maximum
    * and name.
    */
   public static ScalarFunction nextValue() {

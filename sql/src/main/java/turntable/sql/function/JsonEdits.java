@@ -98,7 +98,7 @@ final class JsonEdits {
   private JsonEdits() {}
 
   static void register(Registry r) {
-    r.add("||(jsonb, jsonb): jsonb", a -> concat(json(a, 0), json(a, 1)).text());
+    r.add("|| or jsonb_concat(jsonb, jsonb): jsonb", a -> concat(json(a, 0), json(a, 1)).text());
     r.add("-(jsonb, text): jsonb", a -> without(json(a, 0), Set.of(a.text(1))).text());
     r.add(
         "-(jsonb, text[]): jsonb",

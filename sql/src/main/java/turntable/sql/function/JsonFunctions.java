@@ -32,8 +32,8 @@ final class JsonFunctions {
           type + "_object_keys(" + type + "): text",
           a -> fields(a).stream().map(Map.Entry::getKey).iterator());
     }
-    r.add("@>(jsonb, jsonb): bool", a -> contains(json(a, 0), json(a, 1), true));
-    r.add("<@(jsonb, jsonb): bool", a -> contains(json(a, 1), json(a, 0), true));
+    r.add("@> or jsonb_contains(jsonb, jsonb): bool", a -> contains(json(a, 0), json(a, 1), true));
+    r.add("<@ or jsonb_contained(jsonb, jsonb): bool", a -> contains(json(a, 1), json(a, 0), true));
     r.add("? or jsonb_exists(jsonb, text): bool", a -> keys(json(a, 0)).contains(a.text(1)));
     r.add(
         "?| or jsonb_exists_any(jsonb, text[]): bool",
@@ -88,7 +88,7 @@ final class JsonFunctions {
     return SqlArrays.flatten(array).stream().filter(Objects::nonNull).map(String.class::cast);
   }
 
-  private static @Nullable String unquoted(Json json) {
+  static @Nullable String unquoted(Json json) {
     return json instanceof Json.Text string
         ? string.value()
         : json.equals(Json.Literal.NULL) ? null : json.text();

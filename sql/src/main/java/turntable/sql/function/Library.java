@@ -35,6 +35,9 @@ final class Library {
     JsonFunctions.register(registry);
     JsonBuilders.register(registry);
     JsonEdits.register(registry);
+    JsonRecordFunctions.register(registry);
+    ElementEdits.register(registry);
+    Hashes.register(registry);
     return registry;
   }
 

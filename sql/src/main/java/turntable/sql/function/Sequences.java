@@ -2,10 +2,9 @@ package turntable.sql.function;
 
 import java.util.Collections;
 import java.util.List;
-import turntable.sql.SqlException;
-import turntable.sql.SqlState;
 import turntable.sql.function.ScalarFunction.Intrinsic;
 import turntable.sql.function.ScalarFunction.Volatility;
+import turntable.sql.schema.Definition;
 import turntable.sql.type.SqlType;
 
 /** Turns the steps that the catalog counts for a sequence into its values. */
@@ -22,21 +21,7 @@ final class Sequences {
   }
 
   private static Object next(Arguments a) {
-    long steps = a.environment().takeFromSequence(a.int8(0), 1);
-    long increment = a.int8(2);
-    long limit = a.int8(increment > 0 ? 4 : 3);
-    long room = increment > 0 ? limit - a.int8(1) : a.int8(1) - limit;
-    if (Long.compareUnsigned(steps, Long.divideUnsigned(room, Math.abs(increment))) > 0) {
-      throw new SqlException(
-          SqlState.SEQUENCE_GENERATOR_LIMIT_EXCEEDED,
-          "nextval: reached "
-              + (increment > 0 ? "maximum" : "minimum")
-              + " value of sequence \""
-              + a.text(5)
-              + "\" ("
-              + limit
-              + ")");
-    }
-    return a.int8(1) + steps * increment;
+    return new Definition.Sequence(a.int8(1), a.int8(1), a.int8(2), a.int8(3), a.int8(4), 0)
+        .valueAt(a.environment().takeFromSequence(a.int8(0), 1), a.text(5));
   }
 }

@@ -23,6 +23,7 @@ public enum SessionFunction {
   TEMP_SCHEMA("pg_my_temp_schema(): oid"),
   IS_OTHER_TEMP_SCHEMA("pg_is_other_temp_schema(oid): bool"),
   ROLE_NAME("pg_get_userbyid(oid): name"),
+  DEFAULT_ACCESS("acldefault(char, oid): text[]"),
   TABLE_IS_VISIBLE("pg_table_is_visible(oid): bool"),
   EXPRESSION("pg_get_expr(text, oid; bool): text"),
   CONSTRAINT_DEFINITION("pg_get_constraintdef(oid; bool): text"),
@@ -48,6 +49,8 @@ public enum SessionFunction {
   DATABASE_PRIVILEGE(withRoles("has_database_privilege", "text", "oid")),
   HAS_ROLE(withRoles("pg_has_role", "name", "oid")),
   SET_VALUE("setval(regclass, int8; bool): int8"),
+  NEXT_VALUE("nextval(regclass): int8"),
+  LAST_DRAWN("pg_sequence_last_value(regclass): int8"),
   CURRENT_VALUE("currval(regclass): int8"),
   LAST_VALUE("lastval(): int8");
 
@@ -71,8 +74,16 @@ public enum SessionFunction {
   }
 
   static boolean hasEffect(String name) {
-    // Reading a setting must keep its place among the calls that change it.
-    return Stream.of(CURRENT_SETTING, SET_CONFIG, SET_VALUE, CANCEL_BACKEND, TERMINATE_BACKEND)
+    // Reading a setting or a sequence must keep its place among the calls that change it.
+    return Stream.of(
+            CURRENT_SETTING,
+            SET_CONFIG,
+            SET_VALUE,
+            NEXT_VALUE,
+            CURRENT_VALUE,
+            LAST_VALUE,
+            CANCEL_BACKEND,
+            TERMINATE_BACKEND)
         .anyMatch(function -> function.signatures.startsWith(name + "("));
   }
 

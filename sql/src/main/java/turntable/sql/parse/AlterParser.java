@@ -1,7 +1,9 @@
 package turntable.sql.parse;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
@@ -10,28 +12,36 @@ import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.SchemaChange.AddColumn;
 import turntable.sql.syntax.SchemaChange.AddConstraint;
 import turntable.sql.syntax.SchemaChange.AddIdentity;
+import turntable.sql.syntax.SchemaChange.AdoptIndex;
 import turntable.sql.syntax.SchemaChange.Alter;
 import turntable.sql.syntax.SchemaChange.Alteration;
+import turntable.sql.syntax.SchemaChange.ChangeIdentity;
+import turntable.sql.syntax.SchemaChange.ChangeStorage;
 import turntable.sql.syntax.SchemaChange.DropColumn;
 import turntable.sql.syntax.SchemaChange.DropConstraint;
+import turntable.sql.syntax.SchemaChange.DropExpression;
 import turntable.sql.syntax.SchemaChange.DropIdentity;
+import turntable.sql.syntax.SchemaChange.NoEffect;
 import turntable.sql.syntax.SchemaChange.ObjectKind;
 import turntable.sql.syntax.SchemaChange.OwnedBy;
 import turntable.sql.syntax.SchemaChange.RenameColumn;
 import turntable.sql.syntax.SchemaChange.RenameConstraint;
 import turntable.sql.syntax.SchemaChange.RenameTo;
-import turntable.sql.syntax.SchemaChange.Restart;
 import turntable.sql.syntax.SchemaChange.SetDefault;
 import turntable.sql.syntax.SchemaChange.SetEngine;
 import turntable.sql.syntax.SchemaChange.SetNotNull;
 import turntable.sql.syntax.SchemaChange.SetOwner;
 import turntable.sql.syntax.SchemaChange.SetSchema;
 import turntable.sql.syntax.SchemaChange.SetType;
+import turntable.sql.syntax.SchemaChange.ValidateConstraint;
 import turntable.sql.syntax.Statement;
 import turntable.sql.syntax.TypeName;
 
 /** ALTER TABLE and its relatives. */
 final class AlterParser {
+  private static final Set<String> IDENTITY_OPTIONS =
+      Keywords.words("generated start increment minvalue maxvalue no cache cycle");
+
   private AlterParser() {}
 
   static Statement alter(Tokens in) {
@@ -47,8 +57,8 @@ final class AlterParser {
     if (in.accept("set", "schema")) {
       return new Alter(kind, name, ifExists, List.of(new SetSchema(in.name())));
     }
-    if (kind == ObjectKind.SEQUENCE && (in.at("restart") || in.at("owned"))) {
-      return new Alter(kind, name, ifExists, List.of(sequence(in)));
+    if (kind == ObjectKind.SEQUENCE && !in.at("owner") && !in.at("set")) {
+      return new Alter(kind, name, ifExists, sequence(in));
     }
     if (kind != ObjectKind.TABLE && !in.at("owner")) {
       throw other(in, "ALTER " + kind);
@@ -68,12 +78,15 @@ final class AlterParser {
     throw in.unexpected();
   }
 
-  private static Alteration sequence(Tokens in) {
-    if (in.accept("restart")) {
-      return new Restart(in.accept("with") || !in.atStatementEnd() ? in.signedInteger() : null);
-    }
-    in.expect("owned", "by");
-    return new OwnedBy(in.accept("none") ? null : SchemaParser.columnOf(in));
+  private static List<Alteration> sequence(Tokens in) {
+    List<Alteration> changes = new ArrayList<>();
+    do {
+      changes.add(
+          in.accept("owned", "by")
+              ? new OwnedBy(SchemaParser.owningColumn(in))
+              : SchemaParser.sequenceChange(in));
+    } while (!in.atStatementEnd() && !in.at(",") && !in.at(")") && !in.at("set"));
+    return changes;
   }
 
   private static Alteration rename(Tokens in) {
@@ -99,6 +112,20 @@ final class AlterParser {
     if (in.accept("set", "engine")) {
       return engine(in);
     }
+    if (in.at("set", "(") || in.at("reset", "(")) {
+      return new ChangeStorage(
+          in.next().is("set"), in.parenthesizedList(TableParser::storageOption));
+    }
+    if (in.accept("validate", "constraint")) {
+      return new ValidateConstraint(in.name());
+    }
+    if (in.accept("enable", "trigger") || in.accept("disable", "trigger")) {
+      if (in.acceptAny("all", "user").isEmpty()) {
+        throw new SqlException(
+            SqlState.UNDEFINED_OBJECT, "trigger \"" + in.name() + "\" does not exist");
+      }
+      return new NoEffect(null);
+    }
     if (in.at("alter", "constraint") || !in.accept("alter")) {
       throw other(in, "ALTER TABLE");
     }
@@ -118,6 +145,13 @@ final class AlterParser {
   }
 
   private static Alteration add(Tokens in) {
+    int mark = in.mark();
+    String name = in.accept("constraint") ? in.name() : null;
+    boolean primary = in.accept("primary", "key", "using", "index");
+    if (primary || in.accept("unique", "using", "index")) {
+      return new AdoptIndex(name, primary, in.name());
+    }
+    in.reset(mark);
     if (TableParser.atConstraint(in)) {
       return new AddConstraint(TableParser.tableConstraint(in));
     }
@@ -154,6 +188,17 @@ final class AlterParser {
     }
     if (in.accept("drop", "identity")) {
       return new DropIdentity(column, SchemaParser.ifExists(in));
+    }
+    if (in.accept("drop", "expression")) {
+      return new DropExpression(column, SchemaParser.ifExists(in));
+    }
+    if (in.accept("set", "statistics")) {
+      in.signedInteger();
+      return new NoEffect(column);
+    }
+    if (in.at("restart") || (in.at("set") && IDENTITY_OPTIONS.contains(in.peek(1).symbol()))) {
+      Boolean always = in.accept("set", "generated") ? TableParser.always(in) : null;
+      return new ChangeIdentity(column, always, SchemaParser.sequenceChange(in));
     }
     if (!in.accept("type") && !in.accept("set", "data", "type")) {
       throw other(in, "ALTER COLUMN");

@@ -27,7 +27,7 @@ final class CallParser {
     boolean star = in.accept("*");
     String quantifier = star ? "" : in.acceptAny("distinct", "all");
     List<Expression> arguments =
-        star || (quantifier.isEmpty() && in.at(")")) ? List.of() : in.list(CallParser::argument);
+        star || (quantifier.isEmpty() && in.at(")")) ? List.of() : arguments(in, name);
     List<Query.Ordering> order = star ? List.of() : QueryParser.orderBy(in);
     in.expect(")");
     boolean distinct = quantifier.equals("distinct");
@@ -61,8 +61,24 @@ final class CallParser {
         in.accept("over") ? WindowParser.over(in) : null);
   }
 
+  /** The elements of a VARIADIC array that is written out become arguments. */
+  private static List<Expression> arguments(Tokens in, QualifiedName function) {
+    List<Expression> arguments = new ArrayList<>();
+    do {
+      if (in.accept("variadic")) {
+        if (!function.name().matches("jsonb?_extract_path(_text)?")
+            || !(expression(in) instanceof Expression.ArrayOf array)) {
+          throw in.unsupported("VARIADIC other than with an ARRAY of a JSON path");
+        }
+        arguments.addAll(array.elements());
+        break;
+      }
+      arguments.add(argument(in));
+    } while (in.accept(","));
+    return arguments;
+  }
+
   private static Expression argument(Tokens in) {
-    in.refuse("VARIADIC", "variadic");
     if (!in.peek().isLabel() || !(in.peek(1).is("=>") || in.peek(1).is(":="))) {
       return expression(in);
     }

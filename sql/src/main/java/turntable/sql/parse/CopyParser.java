@@ -2,8 +2,6 @@ package turntable.sql.parse;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
-import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.Query;
 import turntable.sql.syntax.Sourced;
@@ -19,36 +17,17 @@ final class CopyParser {
       in.refuse("COPY of a write", "insert", "update", "delete");
       Sourced<Query> query = in.sourced(QueryParser::query);
       in.expect(")", "to");
-      return new Statement.CopyTo(null, query, options(in, false));
+      return new Statement.CopyTo(null, List.of(), query, options(in, false));
     }
     boolean binary = in.accept("binary");
-    Sourced<QualifiedName> table = in.sourced(Tokens::qualifiedName);
-    List<Sourced<String>> columns =
-        in.at("(") ? in.parenthesizedList(t -> t.sourced(Tokens::name)) : List.of();
+    QualifiedName table = in.qualifiedName();
+    List<String> columns = in.columnNames();
     if (in.expectAny("from", "to").equals("to")) {
-      return new Statement.CopyTo(table.tree(), select(table, columns), options(in, binary));
+      return new Statement.CopyTo(table, columns, null, options(in, binary));
     }
     List<Option> options = options(in, binary);
     in.refuse("COPY FROM with WHERE", "where");
-    return new Statement.CopyFrom(
-        table.tree(), columns.stream().map(Sourced::tree).toList(), options);
-  }
-
-  private static Sourced<Query> select(
-      Sourced<QualifiedName> table, List<Sourced<String>> columns) {
-    int position = table.tree().position();
-    if (columns.isEmpty()) {
-      return new Sourced<>(
-          QueryParser.selectFrom(table.tree(), List.of(new Expression.Star(List.of(), position))),
-          "SELECT * FROM " + table.text());
-    }
-    List<Expression> values =
-        columns.stream()
-            .<Expression>map(column -> new Expression.ColumnName(List.of(column.tree()), position))
-            .toList();
-    String list = columns.stream().map(Sourced::text).collect(Collectors.joining(", "));
-    return new Sourced<>(
-        QueryParser.selectFrom(table.tree(), values), "SELECT " + list + " FROM " + table.text());
+    return new Statement.CopyFrom(table, columns, options);
   }
 
   /** Reads the other end of the copy, then the options. */

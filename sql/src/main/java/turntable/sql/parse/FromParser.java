@@ -127,9 +127,15 @@ final class FromParser {
             && in.peek(name).isName()
             && in.peek(name + 2).isName()
             && in.peek(name + 3).isLabel())) {
-      throw in.unsupported("a column definition list");
+      in.accept("as");
+      Alias alias = in.at("(") ? null : new Alias(in.name(), List.of());
+      return new FunctionRows(
+          calls,
+          ordinality,
+          alias,
+          in.parenthesizedList(t -> new FromItem.TypedColumn(t.name(), TypeParser.type(t))));
     }
-    return new FunctionRows(calls, ordinality, alias(in));
+    return new FunctionRows(calls, ordinality, alias(in), List.of());
   }
 
   /** A table's name. ONLY and a star change nothing, as no table has children. */

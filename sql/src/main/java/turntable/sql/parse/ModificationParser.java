@@ -136,11 +136,28 @@ final class ModificationParser {
   }
 
   private static SetClause setClause(Tokens in) {
+    if (in.peek(1).is("[")) {
+      return elementClause(in);
+    }
     boolean parenthesized = in.at("(");
     List<ColumnTarget> columns =
         parenthesized ? in.parenthesizedList(ModificationParser::column) : List.of(column(in));
     in.expect("=");
-    return new SetClause(columns, parenthesized, ExpressionParser.expression(in));
+    return new SetClause(columns, parenthesized, List.of(), ExpressionParser.expression(in));
+  }
+
+  private static SetClause elementClause(Tokens in) {
+    int position = in.position();
+    ColumnTarget column = new ColumnTarget(in.name(), position);
+    List<Expression> subscripts = new ArrayList<>();
+    while (in.accept("[")) {
+      in.refuse("assigning to a slice", ":");
+      subscripts.add(ExpressionParser.expression(in));
+      in.refuse("assigning to a slice", ":");
+      in.expect("]");
+    }
+    in.expect("=");
+    return new SetClause(List.of(column), false, subscripts, ExpressionParser.expression(in));
   }
 
   private static @Nullable Expression where(Tokens in) {

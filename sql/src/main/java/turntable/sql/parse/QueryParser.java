@@ -143,7 +143,7 @@ final class QueryParser {
     return Query.of(select(in));
   }
 
-  static Query selectFrom(QualifiedName table, List<Expression> values) {
+  private static Query selectFrom(QualifiedName table, List<Expression> values) {
     List<Item> items = values.stream().map(value -> new Item(value, null)).toList();
     return Query.of(
         new Select(

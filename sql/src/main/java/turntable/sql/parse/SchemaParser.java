@@ -2,6 +2,7 @@ package turntable.sql.parse;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -12,6 +13,7 @@ import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.Query;
 import turntable.sql.syntax.SchemaChange;
+import turntable.sql.syntax.SchemaChange.ChangeSequence;
 import turntable.sql.syntax.SchemaChange.ColumnOf;
 import turntable.sql.syntax.SchemaChange.Comment;
 import turntable.sql.syntax.SchemaChange.CreateIndex;
@@ -20,6 +22,7 @@ import turntable.sql.syntax.SchemaChange.CreateSequence;
 import turntable.sql.syntax.SchemaChange.CreateView;
 import turntable.sql.syntax.SchemaChange.Drop;
 import turntable.sql.syntax.SchemaChange.ObjectKind;
+import turntable.sql.syntax.SchemaChange.Restart;
 import turntable.sql.syntax.SchemaChange.SequenceOptions;
 import turntable.sql.syntax.SchemaChange.Truncate;
 import turntable.sql.syntax.Sourced;
@@ -56,7 +59,12 @@ final class SchemaParser {
       case INDEX -> index(in, unique);
       case SEQUENCE -> {
         boolean ifNotExists = ifNotExists(in);
-        yield new CreateSequence(in.qualifiedName(), temporary, ifNotExists, sequenceOptions(in));
+        yield new CreateSequence(
+            in.qualifiedName(),
+            temporary,
+            ifNotExists,
+            sequenceOptions(in),
+            in.accept("owned", "by") ? owningColumn(in) : null);
       }
       case SCHEMA -> schema(in);
       case COLUMN -> throw in.unexpected();
@@ -146,19 +154,52 @@ final class SchemaParser {
     return key;
   }
 
+  static @Nullable ColumnOf owningColumn(Tokens in) {
+    return in.accept("none") ? null : columnOf(in);
+  }
+
   static SequenceOptions sequenceOptions(Tokens in) {
+    ChangeSequence options = sequenceChange(in);
+    if (options.restart() != null) {
+      throw in.unsupported("RESTART for a new sequence");
+    }
+    return options.options();
+  }
+
+  /** In ALTER COLUMN each option but RESTART comes after a SET. */
+  static ChangeSequence sequenceChange(Tokens in) {
     String name = null;
     TypeName type = null;
+    Restart restart = null;
+    Set<String> unlimited = new HashSet<>();
     Map<String, Long> numbers = new HashMap<>();
-    while (!in.atStatementEnd() && !in.at(")")) {
+    while (!in.atStatementEnd()
+        && !in.at(")")
+        && !in.at(",")
+        && !in.at("owned")
+        && !in.at("set", "generated")) {
+      in.accept("set");
       in.refuse("a sequence that cycles", "cycle");
-      in.refuse("OWNED BY", "owned");
       String word =
           in.expectAny(
-              "as", "no", "sequence", "start", "increment", "minvalue", "maxvalue", "cache");
+              "as",
+              "no",
+              "sequence",
+              "restart",
+              "start",
+              "increment",
+              "minvalue",
+              "maxvalue",
+              "cache");
       switch (word) {
         case "as" -> type = TypeParser.type(in);
-        case "no" -> in.expectAny("minvalue", "maxvalue", "cycle");
+        case "no" -> unlimited.add(in.expectAny("minvalue", "maxvalue", "cycle"));
+        case "restart" ->
+            restart =
+                new Restart(
+                    in.accept("with") || in.at(Token.Kind.NUMBER) || in.at("-")
+                        ? in.signedInteger()
+                        : null);
         case "sequence" -> {
           in.expect("name");
           name = in.qualifiedName().name();
@@ -172,13 +213,16 @@ final class SchemaParser {
         }
       }
     }
-    return new SequenceOptions(
-        name,
-        type,
-        numbers.get("start"),
-        numbers.get("increment"),
-        numbers.get("minvalue"),
-        numbers.get("maxvalue"));
+    return new ChangeSequence(
+        new SequenceOptions(
+            name,
+            type,
+            numbers.get("start"),
+            numbers.get("increment"),
+            numbers.get("minvalue"),
+            numbers.get("maxvalue")),
+        Set.copyOf(unlimited),
+        restart);
   }
 
   static Drop drop(Tokens in) {

@@ -107,7 +107,11 @@ final class SessionParser {
       in.refuse("SET TRANSACTION SNAPSHOT", "snapshot");
       return new SetTransaction(modes(in), false);
     }
-    in.refuse("SET CONSTRAINTS", "constraints");
+    if (in.accept("constraints", "all")) {
+      in.expectAny("deferred", "immediate");
+      return new Statement.SetConstraints();
+    }
+    in.refuse("SET CONSTRAINTS with names", "constraints");
     if (in.accept("time", "zone")) {
       return new SetSetting("timezone", timeZone(in), local);
     }

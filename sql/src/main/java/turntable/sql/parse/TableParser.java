@@ -104,7 +104,7 @@ final class TableParser {
     return in.accept("with") ? in.parenthesizedList(TableParser::storageOption) : List.of();
   }
 
-  private static Option storageOption(Tokens in) {
+  static Option storageOption(Tokens in) {
     String name = in.label();
     return new Option(
         in.accept(".") ? name + "." + in.label() : name,
@@ -142,11 +142,13 @@ final class TableParser {
     Boolean notNull = behindSerial != null ? Boolean.TRUE : null;
     Sourced<Expression> defaultValue = null;
     IdentitySpec identity = null;
+    Sourced<Expression> generated = null;
     List<Constraint> constraints = new ArrayList<>();
     while (!in.at(",") && !in.at(")") && !in.atStatementEnd()) {
       String constraintName = in.accept("constraint") ? in.name() : null;
       int position = in.position();
-      boolean hasDefault = defaultValue != null || identity != null || behindSerial != null;
+      boolean hasDefault =
+          defaultValue != null || identity != null || generated != null || behindSerial != null;
       if (hasDefault && (in.at("default") || in.at("generated"))) {
         throw Tokens.syntaxError(
             "multiple default values specified for column \"" + name + '"', position);
@@ -161,6 +163,10 @@ final class TableParser {
         notNull = stated;
       } else if (in.accept("default")) {
         defaultValue = in.sourced(ExpressionParser::restricted);
+      } else if (in.at("generated", "always", "as", "(")) {
+        in.expect("generated", "always", "as");
+        generated = in.parenthesized(t -> t.sourced(ExpressionParser::expression));
+        in.expect("stored");
       } else if (in.at("generated")) {
         identity = identity(in);
         notNull = true;
@@ -179,6 +185,7 @@ final class TableParser {
         Boolean.TRUE.equals(notNull),
         defaultValue,
         identity,
+        generated,
         constraints);
   }
 
@@ -194,18 +201,23 @@ final class TableParser {
 
   static IdentitySpec identity(Tokens in) {
     in.expect("generated");
-    boolean always = in.accept("always");
-    if (!always) {
-      in.expect("by", "default");
-    }
+    boolean always = always(in);
     in.expect("as");
-    in.refuse("a generated column", "(");
+
     in.expect("identity");
     return new IdentitySpec(
         always,
         in.at("(")
             ? in.parenthesized(SchemaParser::sequenceOptions)
             : new SequenceOptions(null, null, null, null, null, null));
+  }
+
+  static boolean always(Tokens in) {
+    boolean always = in.accept("always");
+    if (!always) {
+      in.expect("by", "default");
+    }
+    return always;
   }
 
   static boolean atConstraint(Tokens in) {
@@ -220,7 +232,7 @@ final class TableParser {
   }
 
   private static List<String> keyColumns(Tokens in) {
-    in.refuse("a constraint made from an existing index", "using");
+
     return in.parenthesizedList(Tokens::name);
   }
 
@@ -230,9 +242,10 @@ final class TableParser {
     in.refuse("an exclusion constraint", "exclude");
     Constraint constraint;
     if (in.accept("check")) {
-      constraint =
-          new CheckConstraint(name, in.parenthesized(t -> t.sourced(ExpressionParser::expression)));
+      Sourced<Expression> condition =
+          in.parenthesized(t -> t.sourced(ExpressionParser::expression));
       in.accept("no", "inherit");
+      constraint = new CheckConstraint(name, condition, in.accept("not", "valid"));
     } else {
       boolean primary = in.accept("primary");
       in.expect(primary ? "key" : "unique");

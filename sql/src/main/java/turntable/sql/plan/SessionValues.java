@@ -3,10 +3,12 @@ package turntable.sql.plan;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeKind;
 
 /**
  * The calls in a statement, such as {@code current_user}, whose values only a proxy knows and which
@@ -26,7 +28,10 @@ public record SessionValues(BoundStatement statement, List<Expr> calls) {
           "user",
           "session_user",
           "current_setting",
-          "pg_backend_pid");
+          "pg_backend_pid",
+          "currval",
+          "lastval",
+          "pg_get_serial_sequence");
 
   public static SessionValues of(BoundStatement statement) {
     List<Expr> calls = sessionCalls(statement);
@@ -47,12 +52,8 @@ public record SessionValues(BoundStatement statement, List<Expr> calls) {
         statement
             .program()
             .map(query ->
-                Plans.rewriteExpressions(
-                    query,
-                    expr ->
-                        isSessionCall(expr)
-                            ? new Expr.Parameter(first + calls.indexOf(expr), expr.type())
-                            : expr));
+                replace(
+                    query, call -> new Expr.Parameter(first + calls.indexOf(call), call.type())));
     List<SqlType> parameters =
         Stream.concat(statement.parameters().stream().limit(first), calls.stream().map(Expr::type))
             .toList();
@@ -76,15 +77,27 @@ public record SessionValues(BoundStatement statement, List<Expr> calls) {
     statement
         .program()
         .map(query ->
-            Plans.anyExpression(
+            replace(
                 query,
-                expr -> {
-                  if (isSessionCall(expr)) {
-                    calls.add(expr);
-                  }
-                  return false;
+                call -> {
+                  calls.add(call);
+                  return call;
                 }));
     return List.copyOf(calls);
+  }
+
+  /** Changes each session call that is not inside another. */
+  private static Plan replace(Plan plan, UnaryOperator<Expr> change) {
+    return Plans.mapExpressions(
+        Plans.mapChildren(plan, child -> replace(child, change)), expr -> replace(expr, change));
+  }
+
+  private static Expr replace(Expr expr, UnaryOperator<Expr> change) {
+    return isSessionCall(expr)
+        ? change.apply(expr)
+        : Exprs.mapSubquery(
+            Exprs.mapChildren(expr, child -> replace(child, change)),
+            query -> replace(query, change));
   }
 
   private static boolean isSessionCall(Expr expr) {
@@ -103,6 +116,8 @@ public record SessionValues(BoundStatement statement, List<Expr> calls) {
     return expr instanceof Expr.Reference
         || Exprs.subquery(expr) != null
         || (expr instanceof Expr.Call call
-            && call.function().volatility() != ScalarFunction.Volatility.IMMUTABLE);
+            && call.function().volatility() != ScalarFunction.Volatility.IMMUTABLE
+            && !STEADY.contains(call.function().name())
+            && call.type().kind() != TypeKind.REGCLASS);
   }
 }

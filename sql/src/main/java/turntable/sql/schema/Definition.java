@@ -5,6 +5,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 import turntable.sql.type.SqlType;
 
 /** The shape of a relation. Expressions are kept as PostgreSQL text. */
@@ -21,7 +23,12 @@ public sealed interface Definition {
       List<Key> uniqueKeys,
       List<Check> checks,
       int nextColumnId)
-      implements Definition {}
+      implements Definition {
+    /** The columns of a COPY that names none. */
+    public List<TableColumn> copiedColumns() {
+      return columns.stream().filter(column -> !column.generated()).toList();
+    }
+  }
 
   /**
    * A view, whose query is bound under the search path that it was made with.
@@ -49,8 +56,40 @@ public sealed interface Definition {
       String presentSchema,
       String presentName) {}
 
-  record Sequence(long start, long increment, long min, long max, long ownerTableId)
-      implements Definition {}
+  /**
+   * A sequence.
+   *
+   * @param origin the value of its first step: the start, or what it was last restarted at
+   */
+  record Sequence(long start, long origin, long increment, long min, long max, long ownerTableId)
+      implements Definition {
+    /** The value of a step, counted from zero. Throws past the last. */
+    public long valueAt(long step, String name) {
+      if (Long.compareUnsigned(step, lastStep()) > 0) {
+        throw new SqlException(
+            SqlState.SEQUENCE_GENERATOR_LIMIT_EXCEEDED,
+            "nextval: reached %s value of sequence \"%s\" (%d)"
+                .formatted(increment > 0 ? "maximum" : "minimum", name, increment > 0 ? max : min));
+      }
+      return origin + step * increment;
+    }
+
+    /** As {@link #valueAt}, but steps past the last, which failed, do not count. */
+    public long lastValueUpTo(long step) {
+      return origin + (Long.compareUnsigned(step, lastStep()) > 0 ? lastStep() : step) * increment;
+    }
+
+    /** It keeps only its limits, which tell its type unless they were chosen by hand. */
+    public SqlType type() {
+      return (max == Short.MAX_VALUE || min == Short.MIN_VALUE)
+          ? SqlType.INT2
+          : (max == Integer.MAX_VALUE || min == Integer.MIN_VALUE) ? SqlType.INT4 : SqlType.INT8;
+    }
+
+    private long lastStep() {
+      return Long.divideUnsigned(increment > 0 ? max - origin : origin - min, Math.abs(increment));
+    }
+  }
 
   /** A view that the proxy computes. */
   record SystemView(List<TableColumn> columns) implements Definition {}
@@ -58,7 +97,12 @@ public sealed interface Definition {
   enum Identity {
     NONE,
     BY_DEFAULT,
-    ALWAYS
+    ALWAYS,
+    /**
+     * No identity: the default is computed from the row at each write, and no other value may be
+     * given.
+     */
+    GENERATED
   }
 
   /**
@@ -96,6 +140,14 @@ public sealed interface Definition {
           defaultExpression,
           identity,
           missingValue == null ? null : ByteBuffer.wrap(missingValue));
+    }
+
+    public boolean isIdentity() {
+      return identity == Identity.BY_DEFAULT || identity == Identity.ALWAYS;
+    }
+
+    public boolean generated() {
+      return identity == Identity.GENERATED;
     }
 
     public TableColumn withName(String changed) {

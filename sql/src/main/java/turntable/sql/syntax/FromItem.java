@@ -13,8 +13,15 @@ public sealed interface FromItem {
   record Derived(Query query, boolean lateral, Alias alias) implements FromItem {}
 
   /** One function, or the several of ROWS FROM. */
-  record FunctionRows(List<Expression> calls, boolean ordinality, @Nullable Alias alias)
+  record FunctionRows(
+      List<Expression> calls,
+      boolean ordinality,
+      @Nullable Alias alias,
+      List<TypedColumn> definitions)
       implements FromItem {}
+
+  /** One of a column definition list. */
+  record TypedColumn(String name, TypeName type) {}
 
   /** A cross join is an inner join with no condition. */
   record Joined(

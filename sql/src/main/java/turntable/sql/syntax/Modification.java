@@ -12,12 +12,18 @@ public sealed interface Modification extends Statement.Plannable {
   record ColumnTarget(String name, int position) {}
 
   /** {@code column = value}, or {@code (columns) = value} when {@code parenthesized}. */
-  record SetClause(List<ColumnTarget> columns, boolean parenthesized, Expression value) {}
+  record SetClause(
+      List<ColumnTarget> columns,
+      boolean parenthesized,
+      List<Expression> subscripts,
+      Expression value) {}
 
   enum Overriding {
     NOTHING,
     SYSTEM_VALUE,
-    USER_VALUE
+    USER_VALUE,
+    /** Not for clients: takes a value for any column. A generated one is computed all the same. */
+    ANYTHING
   }
 
   /**

@@ -53,6 +53,7 @@ public sealed interface SchemaChange extends Statement {
       boolean notNull,
       @Nullable Sourced<Expression> defaultValue,
       @Nullable IdentitySpec identity,
+      @Nullable Sourced<Expression> generated,
       List<Constraint> constraints) {}
 
   sealed interface Constraint {
@@ -62,7 +63,8 @@ public sealed interface SchemaChange extends Statement {
   record KeyConstraint(@Nullable String name, boolean primary, List<String> columns)
       implements Constraint {}
 
-  record CheckConstraint(@Nullable String name, Sourced<Expression> condition)
+  /** With {@code notValid}, the rows that are there already need not pass. */
+  record CheckConstraint(@Nullable String name, Sourced<Expression> condition, boolean notValid)
       implements Constraint {}
 
   /**
@@ -109,7 +111,11 @@ public sealed interface SchemaChange extends Statement {
       implements SchemaChange {}
 
   record CreateSequence(
-      QualifiedName name, boolean temporary, boolean ifNotExists, SequenceOptions options)
+      QualifiedName name,
+      boolean temporary,
+      boolean ifNotExists,
+      SequenceOptions options,
+      @Nullable ColumnOf owner)
       implements SchemaChange {}
 
   record Drop(ObjectKind kind, List<QualifiedName> names, boolean ifExists, boolean cascade)
@@ -157,8 +163,35 @@ public sealed interface SchemaChange extends Statement {
 
   record DropIdentity(String column, boolean ifExists) implements Alteration {}
 
-  /** For a sequence. A null value means its start. */
-  record Restart(@Nullable Long value) implements Alteration {}
+  /** A null value means the sequence's start. */
+  record Restart(@Nullable Long value) {}
+
+  /**
+   * Changes the options that are stated.
+   *
+   * @param unlimited has {@code minvalue} for NO MINVALUE, and {@code maxvalue} for NO MAXVALUE
+   */
+  record ChangeSequence(SequenceOptions options, Set<String> unlimited, @Nullable Restart restart)
+      implements Alteration {}
+
+  /** Changes an identity column's sequence, and with {@code always} when it is used. */
+  record ChangeIdentity(String column, @Nullable Boolean always, ChangeSequence sequence)
+      implements Alteration {}
+
+  /** Makes a generated column an ordinary one. */
+  record DropExpression(String column, boolean ifExists) implements Alteration {}
+
+  /** Makes a unique index a constraint, under the index's name if there is no other. */
+  record AdoptIndex(@Nullable String name, boolean primary, String index) implements Alteration {}
+
+  /** Every constraint is valid from the start, so this only has to find it. */
+  record ValidateConstraint(String name) implements Alteration {}
+
+  /** SET or, without {@code set}, RESET of storage parameters. */
+  record ChangeStorage(boolean set, List<Statement.Option> options) implements Alteration {}
+
+  /** A change to what cannot exist here: all triggers, or the statistics of a column. */
+  record NoEffect(@Nullable String column) implements Alteration {}
 
   /** For a sequence. A null column means NONE. */
   record OwnedBy(@Nullable ColumnOf column) implements Alteration {}

@@ -2,6 +2,7 @@ package turntable.sql.syntax;
 
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
@@ -19,6 +20,17 @@ public final class Spelling {
       }
     }
     return left.isEmpty() && right.isEmpty();
+  }
+
+  /** Every part of a statement, at any depth. */
+  public static List<Object> parts(Statement statement) {
+    List<Object> parts = new ArrayList<>();
+    for (Deque<Object> pending = new ArrayDeque<>(List.of(statement));
+        !pending.isEmpty();
+        open(parts.getLast(), pending)) {
+      parts.add(pending.pop());
+    }
+    return parts;
   }
 
   /** Pushes a node's parts, and returns what is left to compare. */

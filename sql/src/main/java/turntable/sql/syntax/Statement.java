@@ -86,6 +86,9 @@ public sealed interface Statement
   /** UNLISTEN, which pools send to reset a connection. No session can listen. */
   record Unlisten() implements SessionCommand {}
 
+  /** SET CONSTRAINTS ALL, which test frameworks send. No constraint can be deferred. */
+  record SetConstraints() implements SessionCommand {}
+
   record Prepare(String name, List<TypeName> parameters, Sourced<Plannable> statement)
       implements SessionCommand {}
 
@@ -120,8 +123,12 @@ public sealed interface Statement
   record CopyFrom(QualifiedName table, List<String> columns, List<Option> options)
       implements Statement {}
 
-  /** COPY TO STDOUT. Where a table was named, the query selects its columns. */
-  record CopyTo(@Nullable QualifiedName table, Sourced<Query> query, List<Option> options)
+  /** COPY TO STDOUT, of a table or else of a query. */
+  record CopyTo(
+      @Nullable QualifiedName table,
+      List<String> columns,
+      @Nullable Sourced<Query> query,
+      List<Option> options)
       implements Statement {}
 
   record Explain(List<Option> options, Sourced<Statement> statement) implements Statement {}

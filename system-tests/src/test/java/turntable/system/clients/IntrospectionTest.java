@@ -83,6 +83,7 @@ class IntrospectionTest {
               data.getExportedKeys(null, "shop", "customers"),
               data.getBestRowIdentifier(null, "shop", "orders", 0, false),
               data.getTablePrivileges(null, "shop", "orders"),
+              data.getUDTs(null, "shop", "%", null),
               data.getProcedures(null, "shop", "%"),
               data.getFunctions(null, "shop", "%"))) {
         facts.add(anonymous(server, describe(rows)));

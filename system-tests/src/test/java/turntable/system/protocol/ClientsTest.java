@@ -29,13 +29,52 @@ final class ClientsTest {
   private final EmbeddedCluster cluster = EmbeddedCluster.shared();
 
   @ParameterizedTest
-  @ValueSource(strings = {"psycopg2", "psycopg", "asyncpg"})
+  @ValueSource(strings = {"psycopg2", "psycopg", "asyncpg", "sqlalchemy"})
   void pythonDriver(String driver) {
     assumeTrue(
         cluster.client(DEBIAN_PYTHON, "-c", "import " + driver).status() == 0,
         driver + " is not installed");
     assertThat(cluster.client(DEBIAN_PYTHON, Psql.resource("clients.py"), driver).checked())
         .isEqualTo("ok\n");
+  }
+
+  @Test
+  void psql() {
+    assertThat(
+            cluster
+                .client(
+                    "psql", "-XAqt", "-v", "ON_ERROR_STOP=1", "-f", Psql.resource("moving.psql"))
+                .checked())
+        .isEqualTo("1\n1\n2\n30000\n1\n2\n30000\n2\n");
+  }
+
+  /** Its script divides by zero if it reads a wrong value. */
+  @Test
+  void pgbenchWithACursor() {
+    Psql.run(
+        cluster,
+        "-c",
+        "CREATE TABLE moving_bench (id int PRIMARY KEY, amount int, note text); INSERT INTO moving_bench SELECT g, 0, repeat('x', 50) FROM generate_series(1, "
+            + ROWS
+            + ") g");
+    assertThat(
+            cluster
+                .client(
+                    Postgres.BIN + "/pgbench",
+                    "-n",
+                    "-t",
+                    "2",
+                    "-M",
+                    "prepared",
+                    "-f",
+                    Psql.resource("moving.pgbench"))
+                .checked())
+        .contains("actually processed: 2/2");
+    assertThat(
+            Psql.query(
+                cluster,
+                "SELECT sum(amount), min(epoch) FROM moving_bench, turntable.routes WHERE table_name = 'moving_bench'"))
+        .isEqualTo("2|3");
   }
 
   @Test

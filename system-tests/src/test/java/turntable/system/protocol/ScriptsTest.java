@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -34,7 +35,17 @@ final class ScriptsTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"tables", "views", "transactions", "settings", "cursors", "copy", "rights"})
+      strings = {
+        "tables",
+        "views",
+        "transactions",
+        "settings",
+        "cursors",
+        "copy",
+        "rights",
+        "sequences",
+        "generated"
+      })
   void printsWhatPostgresPrints(String script) {
     String expected = transcript(postgres, script);
     for (String engine : List.of("a", "b")) {
@@ -44,17 +55,40 @@ final class ScriptsTest {
   }
 
   @Test
-  void restoresWhatPgDumpWrites(@TempDir Path directory) {
+  void aDumpOfEitherRestoresIntoTheOther(@TempDir Path directory) {
     String dump = directory.resolve("dump.sql").toString();
     Psql.run(postgres, "-f", Psql.resource("dumped.sql"));
     postgres.client(Postgres.BIN + "/pg_dump", "--schema=books", "--file", dump).checked();
     Psql.run(cluster, "-c", "CREATE ROLE postgres", "--single-transaction", "-f", dump);
+    compareBooks();
+
+    Stream.of(postgres, cluster)
+        .forEach(server -> Psql.run(server, "-c", "DROP SCHEMA books CASCADE"));
+    Psql.run(cluster, "-f", Psql.resource("dumped.sql"));
+    cluster
+        .client(Postgres.BIN + "/pg_dump", "--schema=books", "--no-owner", "--file", dump)
+        .checked();
+    Psql.run(postgres, "--single-transaction", "-f", dump);
+    compareBooks();
+  }
+
+  @Test
+  void aDumpOfEverythingLeavesOutTurntablesOwnSchema() {
+    assertThat(cluster.client(Postgres.BIN + "/pg_dump", "--schema-only").checked())
+        .contains("dump complete")
+        .doesNotContain("turntable.routes", "SCHEMA turntable");
+  }
+
+  private static void compareBooks() {
     for (String check :
         List.of(
             "SELECT * FROM books.accounts ORDER BY id",
             "SELECT * FROM books.\"Entries\" ORDER BY id",
             "SELECT * FROM books.balances ORDER BY name",
+            "SELECT * FROM books.a_count ORDER BY account",
+            "SELECT * FROM books.a_few, books.all_tags",
             "SELECT nextval('books.invoice')",
+            "INSERT INTO books.labels (title) VALUES ('two') RETURNING *",
             "INSERT INTO books.accounts (name) VALUES ('next') RETURNING id, kind",
             "INSERT INTO books.\"Entries\" (account_id) VALUES (1) RETURNING id")) {
       assertThat(Psql.query(cluster, check)).as(check).isEqualTo(Psql.query(postgres, check));

@@ -11,7 +11,7 @@ import turntable.system.Postgres;
 /** Each line of a case file must get PostgreSQL's answer on both engines. */
 class WrittenStatementsTest {
   @ParameterizedTest
-  @CsvSource({"edge-values.sql, statements.sql"})
+  @CsvSource({"edge-values.sql, statements.sql", "payments-schema.sql, payments.sql"})
   void bothEnginesAnswerAsPostgresDoes(String fixture, String cases) throws Exception {
     try (Postgres postgres = new Postgres();
         ThreeWays ways = new ThreeWays(postgres, EmbeddedCluster.shared())) {

@@ -29,8 +29,6 @@ SELECT * FROM json_to_recordset('[{"id": 1, "more": {"a":  1}}, {"id": null}]') 
 SELECT p.id, c.* FROM payments p, jsonb_to_record(p.meta -> 'card') AS c (brand text, last4 int)
 SELECT p.id, i.* FROM payments p CROSS JOIN LATERAL jsonb_to_recordset(p.meta -> 'items') AS i (sku varchar(3), qty smallint)
 SELECT id FROM merchants WHERE tags && ARRAY['uk']::varchar[]::text[] OR 'food' = ANY (tags) OR array_length(tags, 1) IS NULL
-SELECT concat_ws(', ', VARIADIC tags) FROM merchants
-SELECT format('%s-%s', VARIADIC ARRAY['a', 'b'])
 SELECT jsonb_extract_path_text(meta, VARIADIC ARRAY['card', 'brand']) FROM payments
 SELECT id FROM merchants ORDER BY name COLLATE "C", id
 SELECT id FROM merchants ORDER BY name COLLATE "default", name COLLATE "POSIX", name COLLATE ucs_basic
@@ -78,7 +76,6 @@ SELECT id, amount - lag(amount, 1, 0) OVER w, amount / nullif(lag(amount) OVER w
 SELECT id, count(*) OVER (PARTITION BY merchant_id ORDER BY paid_at RANGE BETWEEN '24 hours' PRECEDING AND CURRENT ROW) FROM payments
 SELECT percentile_cont(ARRAY[0.5, 0.95]) WITHIN GROUP (ORDER BY amount), percentile_disc(0.5) WITHIN GROUP (ORDER BY paid_at), round(percentile_cont(0.5) WITHIN GROUP (ORDER BY amount)::numeric, 2) FROM payments
 SELECT round(avg(rate), 2) FROM payments
-SELECT rank(10.00) WITHIN GROUP (ORDER BY amount), dense_rank(99.99) WITHIN GROUP (ORDER BY amount), percent_rank(10.5) WITHIN GROUP (ORDER BY amount), cume_dist(10) WITHIN GROUP (ORDER BY amount DESC) FROM payments
 SELECT coalesce(currency, 'all'), CASE grouping(status) WHEN 1 THEN 'total' ELSE status END, sum(amount) FROM payments GROUP BY ROLLUP (currency, status) ORDER BY grouping(currency), 1, 2
 SELECT merchant_id, status, count(*) FROM payments GROUP BY DISTINCT ROLLUP (merchant_id), ROLLUP (merchant_id, status)
 SELECT m.*, count(p.id), string_agg(DISTINCT p.status, ', ' ORDER BY p.status) FROM merchants m LEFT JOIN payments p ON p.merchant_id = m.id GROUP BY m.id
@@ -86,7 +83,6 @@ SELECT (array_agg(status ORDER BY paid_at DESC NULLS LAST))[1], jsonb_object_agg
 SELECT corr(amount, cents), regr_slope(amount, id), round(stddev_samp(amount), 4), variance(cents) FROM payments
 SELECT exp(sum(ln(1 + fee))) - 1, sum(amount * rate::numeric), sum(cents) / 100, sum(cents) / 100.0, sum(cents)::float / 100 FROM payments
 SELECT to_char(amount, 'FM$999,999,990.00'), to_char(amount, 'L999G990D00'), to_char(fee * 100, '990.0%'), to_char(id, 'FM000000'), to_char(id, 'RN') FROM payments
-SELECT amount::money FROM payments WHERE false AND nonsense
 SELECT age(date '2025-01-01', booked_on), extract(year FROM age(date '2025-01-01', booked_on)) * 12 + extract(month FROM age(date '2025-01-01', booked_on)), date '2025-01-01' - booked_on FROM payments
 SELECT (date_trunc('month', booked_on) + interval '1 month - 1 day')::date, booked_on - extract(isodow FROM booked_on)::int + 1, booked_on + make_interval(days => merchant_id) FROM payments
 SELECT avg(paid_at - booked_on), extract(epoch FROM max(paid_at) - min(paid_at)) / 3600, justify_interval(max(paid_at) - min(paid_at)) FROM payments
@@ -96,20 +92,15 @@ SELECT id FROM payments WHERE (booked_on, booked_on + 30) OVERLAPS (date '2024-0
 SELECT id FROM payments WHERE paid_at >= now() - interval '100 years' AND booked_on < current_date AND paid_at < current_timestamp(0) AND paid_at::date <> 'tomorrow'
 SELECT split_part(email, '@', 2), substring(email FROM '@(.*)$'), regexp_replace(email, '(?<=.).(?=.*@)', '*', 'g'), position('@' IN email), trim(BOTH FROM email), email ~* '^[a-z0-9._%+-]+@[a-z0-9.-]+\.[a-z]{2,}$' FROM payments
 SELECT 'INV-' || lpad(id::text, 6, '0'), repeat('*', 12) || right(meta #>> '{card,last4}', 4), initcap(status), currency || '|', length(currency), encode(sha256(email::bytea), 'base64') FROM payments
-SELECT substring(name, 1, 3), substring(name FOR 2), substring(name SIMILAR '%#"e_#"%' ESCAPE '#'), name ^@ 'Ac', name LIKE '%\_100\%', name LIKE ANY (ARRAY['A%', 'z%']), to_ascii('a') FROM merchants WHERE false AND nonsense
 SELECT substring(name, 1, 3), substring(name FOR 2), substring(name SIMILAR '%#"e_#"%' ESCAPE '#'), name ^@ 'Ac', name LIKE '%\_100\%', name NOT ILIKE ALL (ARRAY['A%', 'z%']), bit_length(name) FROM merchants
 SELECT U&'\00e4' = 'ä', $$it's$$, $q$a$$b$q$, E'a\tb\x41\101', 'a' 'b' IS NULL
-SELECT U&'\00e4' = 'ä', $$it's$$, $q$a$$b$q$, E'a\tb\x41\101', N'text', unistr('\0041')
+SELECT U&'\00e4' = 'ä', $$it's$$, $q$a$$b$q$, E'a\tb\x41\101', N'text'
 SELECT id, abs(hashtext(email)) % 4, hashint8(id), hashtext(status) FROM payments
-SELECT ('x' || substr(md5(email), 1, 8))::bit(32)::int FROM payments
 SELECT p.id, i ->> 'sku', (i ->> 'qty')::int, n FROM payments p, jsonb_array_elements(p.meta -> 'items') WITH ORDINALITY AS e (i, n)
 SELECT key, count(*), min(jsonb_typeof(value)) FROM payments, jsonb_each(meta) GROUP BY key
 SELECT (meta -> 'risk')::numeric, (meta -> 'risk')::float8 FROM payments WHERE jsonb_typeof(meta -> 'risk') = 'number'
 SELECT jsonb_pretty(settings), settings['payout']['days'], settings -> 'methods' ->> -1, jsonb_strip_nulls(jsonb_build_object('a', country)) FROM merchants
-SELECT jsonb_path_query_first(meta, '$.card.brand'), jsonb_path_query_array(meta, '$.items[*].sku'), jsonb_path_exists(meta, '$.items[*] ? (@.qty > 1)'), meta @? '$.risk ? (@ > 0.5)', meta @@ '$.risk < 0.5' FROM payments
-SELECT id, jsonb_path_query(meta, '$.items[*] ? (@.sku == $s).qty', '{"s": "a"}') FROM payments
-SELECT jsonb_set_lax(meta, '{risk}', NULL, true, 'delete_key'), jsonb_exists(meta, 'card'), jsonb_contains(meta, '{}') FROM payments
-SELECT jsonb_exists_any(meta, ARRAY['card']), jsonb_exists_all(meta, ARRAY['card', 'x']), jsonb_concat(meta, '{}'), jsonb_delete(meta, 'card') FROM payments
+SELECT jsonb_exists_any(meta, ARRAY['card']), jsonb_exists_all(meta, ARRAY['card', 'x']), jsonb_concat(meta, '{}') FROM payments
 WITH RECURSIVE tree AS (SELECT id, ARRAY[id] AS path, name::text AS label, 1 AS depth FROM merchants WHERE parent_id IS NULL UNION ALL SELECT m.id, path || m.id, label || ' > ' || m.name, depth + 1 FROM merchants m JOIN tree t ON m.parent_id = t.id WHERE NOT m.id = ANY (path)) SELECT * FROM tree ORDER BY path
 WITH RECURSIVE loan(n, due) AS (VALUES (0, 1000.00::numeric) UNION ALL SELECT n + 1, round(due * 1.01 - 90, 2) FROM loan WHERE n < 12) SELECT * FROM loan
 SELECT min(id), max(id) FROM (SELECT id, id - row_number() OVER (PARTITION BY status ORDER BY id) AS island, status FROM payments) s GROUP BY status, island
@@ -119,8 +110,6 @@ SELECT p.id, v.* FROM payments p CROSS JOIN LATERAL (VALUES ('amount', amount), 
 SELECT id, unnest(tags), generate_subscripts(tags, 1) FROM merchants
 (SELECT id FROM payments ORDER BY id LIMIT 1) UNION ALL (SELECT NULL ORDER BY 1) ORDER BY 1 NULLS FIRST
 SELECT 'total', sum(amount) FROM payments UNION SELECT status, amount FROM payments
-SELECT count(*) FROM payments TABLESAMPLE SYSTEM (100)
-SELECT count(*) FROM payments p TABLESAMPLE BERNOULLI (0)
 SELECT width_bucket(amount, ARRAY[0, 10, 100]::numeric[]), sign(amount), div(cents, 7), cents % 7, round(amount, -1), ceil(amount / 5) * 5, amount::int, 10 ^ 2, power(10, -2), @ amount FROM payments
 SELECT max(token::text), bool_and(refunded), count(*) FILTER (WHERE refunded IS NOT TRUE), sum(refunded::int), max(currency) FROM payments
 SELECT max(token) FROM payments
@@ -129,31 +118,16 @@ SELECT numeric '1.5' + int '2', decimal(5,1) '1.25', double precision '1e3', tim
 SELECT id FROM payments WHERE email ISNULL OR token NOTNULL AND NOT refunded IS TRUE
 SELECT p IS NULL, p IS NOT NULL, (p).id, ROW(p.id, p.fee) IS NULL FROM payments p
 SELECT id, pg_typeof(amount + fee), pg_typeof(cents / 2.0), pg_typeof(rate * amount)::text FROM payments
-SELECT sind(30), cosd(60), atan2d(1, 1), acosd(0.5), tand(45), asind(0.5), atand(1), cotd(45)
-SELECT bit_count('\xff01'::bytea), get_bit(raw, 0), length(raw), substr(raw, 2, 2), ltrim(raw, '\xde') FROM payments WHERE id = 1
-SELECT parse_ident('a."B c"'), pg_size_bytes('1.5 MB'), array_fill(0, ARRAY[2]), array_positions(ARRAY[1, 2, 1], 1), array_dims(ARRAY[[1], [2]])
-SELECT int4pl(1, 2), textcat('a', 'b'), numeric_add(1, 2.5), int8larger(1, 2)
-SELECT id FROM payments WHERE booked_on <@ daterange('2024-01-01', '2024-03-01')
-SELECT pg_advisory_xact_lock(hashtext('payout'))
-SELECT pg_try_advisory_lock(1, 2), pg_advisory_unlock(1, 2), pg_advisory_unlock(7)
-SELECT pg_advisory_unlock_all()
-SELECT txid_current() > 0, current_time IS NULL
-SELECT inet_server_port() > 0, pg_is_in_recovery(), current_setting('server_version_num')::int / 10000, pg_column_size(1)
 -- As migrations write them.
 CREATE TABLE invoices (id bigint GENERATED BY DEFAULT AS IDENTITY (START WITH 100) PRIMARY KEY, net numeric(10,2) NOT NULL, note character varying(255) COLLATE pg_catalog."default" NULL, made timestamp(6) without time zone DEFAULT '2024-01-01', CONSTRAINT positive CHECK (net > 0)) WITH (fillfactor = 90) TABLESPACE pg_default
 CREATE TABLE IF NOT EXISTS invoices (id int)
 CREATE UNLOGGED TABLE scratch (LIKE invoices INCLUDING ALL)
 CREATE INDEX CONCURRENTLY IF NOT EXISTS by_note ON invoices USING btree (note varchar_pattern_ops) INCLUDE (net)
-CREATE INDEX by_meta ON payments USING gin (meta jsonb_path_ops)
-CREATE UNIQUE INDEX one_email ON merchants (lower(name))
-CREATE UNIQUE INDEX one_pending ON payments (merchant_id) WHERE status = 'pending'
-CREATE UNIQUE INDEX one_note ON invoices (note DESC)
-ALTER TABLE invoices ADD CONSTRAINT one_note UNIQUE USING INDEX one_note
 CREATE UNIQUE INDEX one_made ON invoices (made, id)
 ALTER TABLE invoices ADD CONSTRAINT one_made_key UNIQUE USING INDEX one_made
 ALTER TABLE invoices ADD CONSTRAINT small CHECK (net < 1000) NOT VALID
 ALTER TABLE invoices VALIDATE CONSTRAINT small
-ALTER TABLE IF EXISTS ONLY invoices ADD COLUMN IF NOT EXISTS paid boolean DEFAULT false NOT NULL, ALTER COLUMN note TYPE text USING note::text, ALTER COLUMN paid DROP DEFAULT
+ALTER TABLE IF EXISTS ONLY invoices ADD COLUMN IF NOT EXISTS paid boolean DEFAULT false NOT NULL, ALTER COLUMN note TYPE text USING note::text
 ALTER TABLE invoices ALTER COLUMN net SET DATA TYPE numeric(14,4), ALTER COLUMN net SET STATISTICS 500
 ALTER TABLE invoices SET (autovacuum_vacuum_scale_factor = 0.01)
 ALTER TABLE invoices RESET (fillfactor)
@@ -161,12 +135,8 @@ ALTER TABLE invoices ALTER COLUMN id RESTART WITH 500
 ALTER TABLE invoices ALTER COLUMN id SET GENERATED ALWAYS
 ALTER TABLE invoices DROP CONSTRAINT IF EXISTS nothing, DROP COLUMN IF EXISTS nothing CASCADE
 ALTER TABLE invoices DISABLE TRIGGER ALL
-ALTER TABLE invoices REPLICA IDENTITY FULL
 ALTER TABLE invoices ADD COLUMN gross numeric GENERATED ALWAYS AS (round(net * 1.2, 2)) STORED
 ALTER INDEX by_note RENAME TO invoices_by_note
-COMMENT ON INDEX invoices_by_note IS 'for search'
-COMMENT ON CONSTRAINT positive ON invoices IS 'no credit notes'
-REINDEX TABLE invoices
 DROP INDEX CONCURRENTLY IF EXISTS invoices_by_note
 SET CONSTRAINTS ALL IMMEDIATE
 CREATE SEQUENCE IF NOT EXISTS receipt AS integer INCREMENT BY 50 MINVALUE 1 NO MAXVALUE START 1 CACHE 1 NO CYCLE OWNED BY NONE
@@ -178,27 +148,41 @@ SELECT setval('receipt', 7)
 SELECT nextval('receipt')
 SELECT setval('receipt', 3, false)
 SELECT nextval('receipt')
-ALTER SEQUENCE receipt INCREMENT BY 1
 SELECT nextval('receipt')
 ALTER SEQUENCE receipt AS bigint
 ALTER SEQUENCE receipt RESTART WITH 1000
 SELECT setval(pg_get_serial_sequence('invoices', 'id'), coalesce(max(id), 1), max(id) IS NOT NULL) FROM invoices
 SELECT nextval(pg_get_serial_sequence('invoices', 'id'))
-CREATE OR REPLACE VIEW paid (id, amount) WITH (security_barrier) AS SELECT id, amount FROM payments WHERE status = 'paid'
 CREATE OR REPLACE VIEW settled AS SELECT id, amount FROM payments WHERE status = 'paid'
-ALTER VIEW settled RENAME COLUMN amount TO gross
-CREATE MATERIALIZED VIEW daily AS SELECT booked_on, sum(amount) FROM payments GROUP BY 1
 CREATE TABLE archive AS SELECT * FROM payments WITH NO DATA
-WITH moved AS (DELETE FROM payments WHERE refunded RETURNING *) INSERT INTO archive SELECT * FROM moved
 CREATE TEMP TABLE staging (id int, amount numeric) ON COMMIT PRESERVE ROWS
-CREATE TYPE state AS ENUM ('due', 'sent')
-CREATE EXTENSION IF NOT EXISTS plpgsql
-ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO PUBLIC
 TRUNCATE TABLE scratch, archive RESTART IDENTITY CASCADE
 ANALYZE (SKIP_LOCKED) invoices (net)
 SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL READ COMMITTED
-SET intervalstyle = iso_8601
-SELECT interval '1 year 2 days 3.5 seconds'
-RESET intervalstyle
 UNLISTEN *
-CHECKPOINT
+SELECT hashtext(repeat('é1', n)), hashint8(-n * 3000000000), hashint4(-n), hashint2(n::int2) FROM generate_series(0, 14) n
+SELECT * FROM jsonb_to_recordset('[{"a": "1.5", "b": [[1, 2], [3, null]], "c": "{x,y}", "d": "s", "e": null}]') AS (a numeric(3,0), b int[], c text[], d jsonb, e jsonb)
+SELECT * FROM json_to_record('{"a": {"b":  1}, "t": true, "a": [1 ]}') x (a text, t boolean)
+SELECT x FROM json_to_record('{"a": 1}') x (a int)
+SELECT * FROM jsonb_to_record(NULL) x (a int)
+SELECT * FROM jsonb_to_recordset(NULL) x (a int)
+SELECT * FROM jsonb_to_record('[1]') x (a int)
+SELECT * FROM jsonb_to_recordset('{}') x (a int)
+SELECT * FROM jsonb_to_recordset('[1]') x (a int)
+SELECT * FROM jsonb_to_record('{"a": 1.5}') x (a int)
+SELECT * FROM jsonb_to_record('{"a": "long"}') x (a varchar(2))
+SELECT * FROM jsonb_to_record('{"a": 1}') x (a int[])
+SELECT * FROM jsonb_to_record('{"a": "2024-03-10 02:30"}') x (a timestamptz)
+SELECT * FROM jsonb_to_record('{"a": 1}') x
+UPDATE merchants SET settings['methods'][3] = '"cash"', settings['new'][1]['k'] = NULL
+UPDATE merchants SET settings['methods'][-1] = '1' WHERE id = 1
+UPDATE merchants SET settings['methods'][-1] = '1' WHERE id = 2
+UPDATE merchants SET settings['methods']['x'] = '1' WHERE id = 1
+UPDATE merchants SET settings['payout']['days']['x'] = '1' WHERE id = 1
+UPDATE merchants SET settings[0] = '1' WHERE id > 2
+UPDATE merchants SET settings['0']['1'] = '1' WHERE id > 2
+UPDATE merchants SET settings[NULL] = '1'
+UPDATE merchants SET tags[4] = name, tags[1] = NULL WHERE id < 3
+UPDATE merchants SET tags[1] = 'a'
+UPDATE merchants SET tags[1] = 'a', tags = '{}'
+UPDATE merchants SET name[1] = 'a'

@@ -1,0 +1,20 @@
+package turntable.proxy.dispatch;
+
+/** Learns which values a statement took from sequences, for {@code currval} and {@code lastval}. */
+public interface Draws {
+  /** For a run that no client asked for. */
+  Draws IGNORED =
+      new Draws() {
+        @Override
+        public void drew(long sequenceId, long step) {}
+
+        @Override
+        public void lost() {}
+      };
+
+  /** The last step that was taken of a sequence, counted from zero. */
+  void drew(long sequenceId, long step);
+
+  /** The statement may have drawn values, but its engine died before it said which. */
+  void lost();
+}

@@ -1,0 +1,102 @@
+package turntable.proxy.system;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.SqlException;
+import turntable.sql.bind.Binder;
+import turntable.sql.parse.Identifiers;
+import turntable.sql.parse.Parser;
+import turntable.sql.parse.TableRenamer;
+import turntable.sql.plan.BoundStatement;
+import turntable.sql.schema.Definition;
+import turntable.sql.schema.Definition.Dependency;
+import turntable.sql.schema.Definition.TableColumn;
+import turntable.sql.syntax.FromItem;
+import turntable.sql.syntax.QualifiedName;
+import turntable.sql.syntax.Query;
+
+/**
+ * A view's query as it was written, changed only where it would now mean something else to this
+ * session. pg_dump relies on that.
+ */
+record ViewText(Definition.View view, Directory directory) {
+  /** A star of columns, or a join by whatever columns match. */
+  private static final Pattern TAKES_ALL_COLUMNS = Pattern.compile("(?i)(?<!\\()\\*|\\bnatural\\b");
+
+  static @Nullable String of(RelationInfo relation, Directory directory) {
+    return relation.definition() instanceof Definition.View view
+        ? " " + new ViewText(view, directory).query(relation.name()) + ";"
+        : null;
+  }
+
+  private String query(String viewName) {
+    String query = TableRenamer.rename(view.query(), this::presentForm);
+    List<String> names = view.columns().stream().map(TableColumn::name).toList();
+    return names.equals(ownNames(query))
+        ? query
+        : "SELECT * FROM ("
+            + query
+            + "\n) "
+            + Identifiers.quote(viewName)
+            + names.stream().map(Identifiers::quote).collect(Collectors.joining(", ", " (", ")"));
+  }
+
+  private List<String> ownNames(String query) {
+    try {
+      return Binder.bindAsWritten(
+              (Query) Parser.parseStatement(query), directory.session().namespace(), List.of())
+          .results()
+          .stream()
+          .map(BoundStatement.ResultColumn::name)
+          .toList();
+    } catch (SqlException _) {
+      return List.of();
+    }
+  }
+
+  private @Nullable String presentForm(FromItem.Named table) {
+    Dependency read = dependency(table.name());
+    RelationInfo now = read == null ? null : directory.relation(read.id());
+    if (read == null || now == null) {
+      return null;
+    }
+    String alias = table.alias() == null ? " " + Identifiers.quote(read.name()) : "";
+    List<TableColumn> known =
+        now.columns().stream().filter(column -> read.columns().containsKey(column.id())).toList();
+    boolean gained =
+        !read.columns().isEmpty()
+            && known.size() < now.columns().size()
+            && TAKES_ALL_COLUMNS.matcher(view.query()).find();
+    if (gained
+        || known.stream()
+            .anyMatch(column -> !column.name().equals(read.columns().get(column.id())))) {
+      return known.stream()
+              .map(column ->
+                  Identifiers.quote(column.name())
+                      + " AS "
+                      + Identifiers.quote(requireNonNull(read.columns().get(column.id()))))
+              .collect(
+                  Collectors.joining(
+                      ", ", "(SELECT ", " FROM " + directory.shortestName(now) + ")"))
+          + alias;
+    }
+    return now.equals(directory.resolve(table.name().schema(), table.name().name()))
+        ? null
+        : directory.shortestName(now) + (now.name().equals(read.name()) ? "" : alias);
+  }
+
+  private @Nullable Dependency dependency(QualifiedName name) {
+    return (name.schema() != null ? List.of(name.schema()) : view.searchPath())
+        .stream()
+            .flatMap(schema ->
+                view.dependencies().stream()
+                    .filter(
+                        read -> read.schema().equals(schema) && read.name().equals(name.name())))
+            .findFirst()
+            .orElse(null);
+  }
+}

@@ -1,0 +1,77 @@
+package turntable.sql.bind;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.parse.Parser;
+import turntable.sql.plan.Column;
+import turntable.sql.plan.Expr;
+import turntable.sql.plan.Exprs;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.PlanningTime;
+import turntable.sql.schema.Definition.TableColumn;
+import turntable.sql.schema.Relation;
+import turntable.sql.syntax.Expression;
+
+/**
+ * Stored generated columns. A write leaves them NULL at first, and computes them from the rest of
+ * each new row.
+ */
+final class GeneratedColumns {
+  private GeneratedColumns() {}
+
+  /** Fills them in, in a query whose new row starts at column {@code first}. */
+  static Plan compute(Plan changes, int first, WriteTarget target) {
+    List<TableColumn> columns = target.columns();
+    if (columns.stream().noneMatch(TableColumn::generated)) {
+      return changes;
+    }
+    Binding binding = target.binding();
+    List<Field> fields = Field.of(changes.output());
+    Range row =
+        Range.ofFields(
+            target.relation().name(), List.copyOf(fields.subList(first, first + columns.size())));
+    Scope scope = Scope.root(binding).with(List.of(row)).in(Clause.GENERATED);
+    for (int i = 0; i < columns.size(); i++) {
+      TableColumn column = columns.get(i);
+      if (column.generated()) {
+        fields.set(
+            first + i, new Field(column.name(), target.assign(i, scope.bind(expression(column)))));
+      }
+    }
+    return binding.project(changes, fields);
+  }
+
+  /** Checks a column's expression, and returns the columns that it reads. */
+  static List<TableColumn> check(TableColumn column, Relation table, Binding binding) {
+    List<TableColumn> columns = WriteTarget.definition(table).columns();
+    List<Column> row = binding.columns(columns);
+    Expr value =
+        Scope.root(binding)
+            .with(List.of(Range.of(table.name(), row)))
+            .in(Clause.GENERATED)
+            .bind(expression(column));
+    List<TableColumn> read =
+        Exprs.freeColumns(value).stream().map(each -> columns.get(row.indexOf(each))).toList();
+    for (TableColumn other : read) {
+      if (other.generated()) {
+        throw new SqlException(
+            SqlState.INVALID_OBJECT_DEFINITION,
+            "cannot use generated column \"" + other.name() + "\" in column generation expression");
+      }
+    }
+    if (Exprs.any(
+        Coercions.assign(binding, value, column.name(), column.type()),
+        node -> node instanceof Expr.Call call && !PlanningTime.computes(call.function()))) {
+      throw new SqlException(
+          SqlState.INVALID_OBJECT_DEFINITION, "generation expression is not immutable");
+    }
+    return read;
+  }
+
+  private static Expression expression(TableColumn column) {
+    return Parser.parseExpression(requireNonNull(column.defaultExpression()));
+  }
+}

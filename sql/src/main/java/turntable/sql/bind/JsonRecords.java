@@ -1,0 +1,79 @@
+package turntable.sql.bind;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.function.Casts;
+import turntable.sql.plan.Expr;
+import turntable.sql.plan.Plan;
+import turntable.sql.syntax.Expression;
+import turntable.sql.syntax.FromItem;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeKind;
+
+/**
+ * {@code json_to_record} and its kin, whose columns the query lists. Each becomes a cast of one
+ * field of an object.
+ */
+final class JsonRecords {
+  private static final Set<String> NAMES =
+      Set.of("json_to_record", "json_to_recordset", "jsonb_to_record", "jsonb_to_recordset");
+
+  private JsonRecords() {}
+
+  static boolean isOne(Expression expression) {
+    return expression instanceof Expression.FunctionCall call
+        && NAMES.contains(CallBinder.name(call));
+  }
+
+  static Plan rows(FromItem.FunctionRows item, Scope scope) {
+    if (item.calls().size() > 1 || !isOne(item.calls().getFirst())) {
+      throw SqlException.unsupported("a column definition list for this function");
+    }
+    if (item.definitions().isEmpty()) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR,
+          "a column definition list is required for functions returning \"record\"");
+    }
+    if (item.ordinality()) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "WITH ORDINALITY cannot be used with a column definition list");
+    }
+    Binding binding = scope.binding();
+    Expression.FunctionCall call = (Expression.FunctionCall) item.calls().getFirst();
+    Plan objects =
+        SetFunctions.scan("pg_" + CallBinder.name(call), scope.bind(call.arguments()), binding);
+    Expr object = new Expr.Reference(objects.output().getFirst());
+    List<Field> fields = new ArrayList<>();
+    for (FromItem.TypedColumn column : item.definitions()) {
+      if (fields.stream().anyMatch(field -> field.name().equals(column.name()))) {
+        throw new SqlException(
+            SqlState.DUPLICATE_COLUMN,
+            "column name \"" + column.name() + "\" specified more than once");
+      }
+      fields.add(
+          new Field(
+              column.name(), field(object, column.name(), Coercions.type(column.type()), binding)));
+    }
+    return binding.project(objects, fields);
+  }
+
+  private static Expr field(Expr object, String name, SqlType type, Binding binding) {
+    boolean json = type.kind() == TypeKind.JSON || type.kind() == TypeKind.JSONB;
+    if (json && type.array()) {
+      throw SqlException.unsupported("an array of JSON in a column definition list");
+    }
+    Expr text =
+        CallBinder.scalar(
+            binding,
+            json ? "pg_field_json" : type.array() ? "pg_field_array" : "pg_field_text",
+            List.of(object, new Expr.Constant(name, SqlType.TEXT)));
+    return Coercions.assign(
+        binding,
+        Coercions.convert(binding, text, type.unmodified(), Casts.Context.EXPLICIT),
+        name,
+        type);
+  }
+}

@@ -1,0 +1,78 @@
+package turntable.sql.function;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.type.Json;
+import turntable.sql.type.Json.Fields;
+import turntable.sql.type.Json.Items;
+
+/**
+ * What the binder makes {@code json_to_record} and its kin from: the objects that are rows, and a
+ * field as the text that its column's type reads.
+ */
+final class JsonRecordFunctions {
+  private JsonRecordFunctions() {}
+
+  static void register(Registry r) {
+    for (String type : List.of("json", "jsonb")) {
+      r.put(
+          "pg_T_to_record(T): T".replace("T", type),
+          new Registry.Table(
+              List.of("object"),
+              List.of(),
+              false,
+              a ->
+                  Collections.singleton(a.isNull(0) ? null : object(JsonFunctions.json(a, 0)))
+                      .iterator()));
+      r.table(
+          "pg_T_to_recordset(T): T".replace("T", type),
+          a -> {
+            if (!(JsonFunctions.json(a, 0) instanceof Items array)) {
+              throw Errors.invalid(
+                  "argument of " + type + "_to_recordset must be an array of objects");
+            }
+            return array.items().stream().map(JsonRecordFunctions::object).toList().iterator();
+          });
+      r.add("pg_field_json(" + type + ", text): text", a -> field(a, Json::text));
+      r.add("pg_field_text(" + type + ", text): text", a -> field(a, JsonFunctions::unquoted));
+      r.add(
+          "pg_field_array(" + type + ", text): text",
+          a ->
+              field(
+                  a,
+                  json ->
+                      json instanceof Json.Text literal ? literal.value() : arrayLiteral(json)));
+    }
+  }
+
+  private static String object(Json json) {
+    if (!(json instanceof Fields)) {
+      throw Errors.invalid("cannot make a record from a JSON " + json.typeName());
+    }
+    return json.text();
+  }
+
+  private static @Nullable String field(Arguments a, Function<Json, @Nullable String> text) {
+    Json value = JsonFunctions.json(a, 0) instanceof Fields object ? object.get(a.text(1)) : null;
+    return value == null || value.equals(Json.Literal.NULL) ? null : text.apply(value);
+  }
+
+  private static String arrayLiteral(Json json) {
+    if (!(json instanceof Items array)) {
+      throw new SqlException(SqlState.INVALID_TEXT_REPRESENTATION, "expected JSON array");
+    }
+    boolean nested = !array.items().isEmpty() && array.items().getFirst() instanceof Items;
+    return array.items().stream()
+        .map(item -> nested ? arrayLiteral(item) : element(JsonFunctions.unquoted(item)))
+        .collect(Collectors.joining(",", "{", "}"));
+  }
+
+  private static String element(@Nullable String text) {
+    return text == null ? "NULL" : '"' + text.replace("\\", "\\\\").replace("\"", "\\\"") + '"';
+  }
+}
