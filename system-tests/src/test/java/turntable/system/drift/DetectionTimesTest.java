@@ -10,12 +10,21 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
+import turntable.cli.cluster.ClusterDescription;
+import turntable.cli.cluster.FreePorts;
+import turntable.cli.cluster.LocalSize;
+import turntable.cli.cluster.NodeDescription;
 import turntable.cli.demo.FaultyEngineB;
 import turntable.system.EmbeddedCluster;
+import turntable.system.Monitoring;
 
 /**
  * Measures how soon each planted fault is found when its statement is a thousandth of the traffic.
@@ -25,6 +34,8 @@ import turntable.system.EmbeddedCluster;
 @EnabledIfSystemProperty(named = DetectionTimesTest.PROPERTY, matches = ".+")
 class DetectionTimesTest {
   static final String PROPERTY = "turntable.drift.measure";
+  private static final Pattern ENGINE_CPU =
+      Pattern.compile("engine_cpu_seconds_total\\{purpose=\"(\\w+)\"} (\\S+)");
   private static final int ONE_IN = 1_000;
   private static final int WARM_UP_STATEMENTS = 25_000;
   private static final Duration PATIENCE = Duration.ofSeconds(60);
@@ -39,9 +50,12 @@ class DetectionTimesTest {
   @ParameterizedTest(name = "hidden from witness tables: {0}")
   @ValueSource(booleans = {false, true})
   void everyFaultIsFoundWithinAMinute(boolean hidden, @TempDir Path directory)
-      throws SQLException, IOException {
+      throws SQLException, IOException, InterruptedException {
     List<Outcome> outcomes = new ArrayList<>();
-    try (EmbeddedCluster cluster = new EmbeddedCluster(directory, engineB);
+    ClusterDescription size =
+        CommandLine.populateCommand(new LocalSize(), "--memory=3000").describe(FreePorts.block());
+    try (EmbeddedCluster cluster =
+            new EmbeddedCluster(Monitoring.create(directory, size), engineB);
         Background background = new Background(cluster);
         Sql sql = new Sql(cluster.connect());
         PrintStream out =
@@ -53,6 +67,7 @@ class DetectionTimesTest {
       background.await(WARM_UP_STATEMENTS);
       long start = System.nanoTime();
       long sentBefore = background.sent();
+      Map<String, Double> cpuBefore = engineCpuSeconds(cluster);
       out.println(
           "| Fault | Found by | Seconds | Runs | Wrong answers |\n| --- | --- | --- | --- | --- |");
       for (Fault fault :
@@ -71,6 +86,11 @@ class DetectionTimesTest {
           UNIFORM_RUNS,
           100 * Math.pow(1 - 1.0 / UNIFORM_RUNS, PATIENCE.toSeconds() * rate / ONE_IN),
           PATIENCE.toSeconds());
+      Map<String, Double> cpu = engineCpuSeconds(cluster);
+      cpu.replaceAll((purpose, seconds) -> seconds - cpuBefore.getOrDefault(purpose, 0.0));
+      out.printf(
+          "%nThe engines' processor seconds in %.0f s: %s. In the warm-up: %s.%n",
+          secondsSince(start), cpu, cpuBefore);
       assertThat(
               sql.run("SELECT statement_a FROM turntable.drift WHERE tables = 'public.accounts'"))
           .as("false alarms")
@@ -123,6 +143,19 @@ class DetectionTimesTest {
     List<String> rows = sql.answer("SELECT * FROM " + table).lines().sorted().toList();
     sql.run("ROLLBACK");
     return answer.equals("error 40001") ? effect(sql, fault, table) : answer + rows;
+  }
+
+  private static Map<String, Double> engineCpuSeconds(EmbeddedCluster cluster)
+      throws IOException, InterruptedException {
+    Map<String, Double> seconds = new TreeMap<>();
+    for (NodeDescription node : cluster.description().nodes()) {
+      ENGINE_CPU
+          .matcher(Monitoring.get(node.httpPort(), "/metrics").body())
+          .results()
+          .forEach(
+              line -> seconds.merge(line.group(1), Double.valueOf(line.group(2)), Double::sum));
+    }
+    return seconds;
   }
 
   private static double secondsSince(long nanos) {

@@ -3,14 +3,10 @@ package turntable.system.operations;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static turntable.system.Monitoring.get;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.net.Socket;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,12 +16,9 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import turntable.catalog.protocol.Protocol;
-import turntable.cli.cluster.ClusterDescription;
-import turntable.cli.cluster.ClusterDirectory;
 import turntable.cli.cluster.NodeDescription;
 import turntable.net.Deadline;
 import turntable.net.Method;
@@ -33,6 +26,7 @@ import turntable.net.Network;
 import turntable.net.RpcException;
 import turntable.net.Transport;
 import turntable.system.EmbeddedCluster;
+import turntable.system.Monitoring;
 
 /** What each node's ports tell a monitor, and what they refuse a stranger. */
 class PortsTest {
@@ -40,21 +34,7 @@ class PortsTest {
 
   /** One node of each role. */
   private EmbeddedCluster start() throws IOException {
-    ObjectNode description = ClusterDirectory.JSON.valueToTree(Layouts.smallest());
-    for (JsonNode node : description.get("nodes")) {
-      ((ObjectNode) node).put("http_port", node.get("port").asInt() + 50);
-    }
-    new ClusterDirectory(root)
-        .create(ClusterDirectory.JSON.treeToValue(description, ClusterDescription.class));
-    return new EmbeddedCluster(root);
-  }
-
-  private static HttpResponse<String> get(@Nullable Integer port, String path) throws Exception {
-    try (HttpClient client = HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).build()) {
-      return client.send(
-          HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path)).build(),
-          HttpResponse.BodyHandlers.ofString());
-    }
+    return new EmbeddedCluster(Monitoring.create(root, Layouts.smallest()));
   }
 
   private static void awaitHealthy(NodeDescription node) throws Exception {
