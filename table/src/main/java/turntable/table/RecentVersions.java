@@ -61,7 +61,7 @@ final class RecentVersions implements Weighed {
     Schema known = schema;
     if (known == null
         || (known.definition() != definition && !known.definition().equals(definition))) {
-      known = schemas.make(definition);
+      known = schemas.of(definition);
       schema = known;
     }
     return known;

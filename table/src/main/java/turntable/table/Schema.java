@@ -60,12 +60,9 @@ final class Schema {
     allFields = like.allFields;
   }
 
-  /** Equal for schemas that differ only in what storage ignores. */
-  Object likeness() {
-    return List.of(List.of(fields), layout);
-  }
+  
 
-  /** The schema of a definition with the same likeness. */
+  /** The schema of a definition with the same columns and primary key. */
   Schema sharedWith(Definition.Table other) {
     return new Schema(other, this);
   }

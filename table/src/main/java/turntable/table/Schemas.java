@@ -1,34 +1,22 @@
 package turntable.table;
 
+import turntable.sql.schema.Definition;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.LoadingCache;
-import turntable.sql.schema.Definition;
-
-/**
- * Makes schemas. Tables with the same columns share their parts, which then stay in the processor's
- * cache.
- */
+/** Makes schemas. Tables with the same columns share their parts, which then stay in the processor's cache. */
 final class Schemas {
   private static final int MAX_KEPT = 1_000;
 
-  private final Cache<Object, Schema> byColumns =
-      Caffeine.newBuilder().maximumSize(MAX_KEPT).executor(Runnable::run).build();
+  /** All that storage takes from a definition. */
+  private record Likeness(List<Definition.TableColumn> columns, List<Integer> keyIds) {}
 
-  /** By the definition's identity. */
-  private final LoadingCache<Definition.Table, Schema> recent =
-      Caffeine.newBuilder()
-          .weakKeys()
-          .maximumSize(MAX_KEPT)
-          .executor(Runnable::run)
-          .build(this::make);
+  private final Cache<Likeness, Schema> shared = Caffeine.newBuilder().maximumSize(MAX_KEPT).executor(Runnable::run).build();
 
   Schema of(Definition.Table definition) {
-    return recent.get(definition);
-  }
-
-  Schema make(Definition.Table definition) {
-    Schema own = new Schema(definition);
-    return byColumns.get(own.likeness(), _ -> own).sharedWith(definition);
+    Definition.Key key = definition.primaryKey();
+    return shared.get(new Likeness(definition.columns(), key == null ? List.of() : key.columnIds()), _ -> new Schema(definition)).sharedWith(definition);
   }
 }

@@ -1,5 +1,7 @@
 package turntable.sql.schema;
 
+import java.util.Objects;
+
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -122,25 +124,16 @@ public sealed interface Definition {
       byte @Nullable [] missingValue) {
     @Override
     public boolean equals(Object other) {
-      return other instanceof TableColumn column && fields().equals(column.fields());
+      return other instanceof TableColumn column && id == column.id && name.equals(column.name) && type.equals(column.type) && notNull == column.notNull
+ && Objects.equals(defaultExpression, column.defaultExpression) && identity == column.identity && Arrays.equals(missingValue, column.missingValue);
     }
 
     @Override
     public int hashCode() {
-      return fields().hashCode();
+      return 31 * (31 * id + name.hashCode()) + type.hashCode();
     }
 
-    /** With the bytes in a form that compares by content. */
-    private List<@Nullable Object> fields() {
-      return Arrays.asList(
-          id,
-          name,
-          type,
-          notNull,
-          defaultExpression,
-          identity,
-          missingValue == null ? null : ByteBuffer.wrap(missingValue));
-    }
+    
 
     public boolean isIdentity() {
       return identity == Identity.BY_DEFAULT || identity == Identity.ALWAYS;
