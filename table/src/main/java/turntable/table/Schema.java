@@ -60,8 +60,6 @@ final class Schema {
     allFields = like.allFields;
   }
 
-  
-
   /** The schema of a definition with the same columns and primary key. */
   Schema sharedWith(Definition.Table other) {
     return new Schema(other, this);

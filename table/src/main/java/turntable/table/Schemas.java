@@ -1,22 +1,29 @@
 package turntable.table;
 
-import turntable.sql.schema.Definition;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-/** Makes schemas. Tables with the same columns share their parts, which then stay in the processor's cache. */
+import java.util.List;
+import turntable.sql.schema.Definition;
+
+/**
+ * Makes schemas. Tables with the same columns share their parts, which then stay in the processor's
+ * cache.
+ */
 final class Schemas {
   private static final int MAX_KEPT = 1_000;
 
   /** All that storage takes from a definition. */
   private record Likeness(List<Definition.TableColumn> columns, List<Integer> keyIds) {}
 
-  private final Cache<Likeness, Schema> shared = Caffeine.newBuilder().maximumSize(MAX_KEPT).executor(Runnable::run).build();
+  private final Cache<Likeness, Schema> shared =
+      Caffeine.newBuilder().maximumSize(MAX_KEPT).executor(Runnable::run).build();
 
   Schema of(Definition.Table definition) {
     Definition.Key key = definition.primaryKey();
-    return shared.get(new Likeness(definition.columns(), key == null ? List.of() : key.columnIds()), _ -> new Schema(definition)).sharedWith(definition);
+    return shared
+        .get(
+            new Likeness(definition.columns(), key == null ? List.of() : key.columnIds()),
+            _ -> new Schema(definition))
+        .sharedWith(definition);
   }
 }

@@ -15,7 +15,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -23,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import turntable.kernel.Restriction;
 import turntable.sql.type.Interval;
 import turntable.sql.type.NonFinite;
 import turntable.sql.type.SqlType;
@@ -66,23 +69,10 @@ class DataFileTest {
   @ValueSource(ints = {1, 2, 100, 129, 1024, 1025, 5000})
   void everyValueComesBackFromTheLogAndFromFiles(int rows) {
     Random random = new Random(rows);
-    SqlType[] types =
-        Stream.concat(Stream.of(SqlType.INT8), CASES.stream().map(Map.Entry::getKey))
-            .toArray(SqlType[]::new);
+
     List<Object[]> expected =
-        LongStream.range(0, rows)
-            .mapToObj(id -> {
-              List<Object> row = new ArrayList<>(List.of(id));
-              CASES.forEach(each ->
-                  row.add(
-                      id / 1024 == 2 || (id / 1024 != 1 && random.nextInt(4) == 0)
-                          ? null
-                          : each.getValue().get(random.nextInt(each.getValue().size()))));
-              row.addAll(List.of(id, 7L));
-              return row.toArray();
-            })
-            .toList();
-    try (Fixture fixture = new Fixture(Fixture.table(List.of(1), types))) {
+        LongStream.range(0, rows).mapToObj(id -> awkwardRow(id, random)).toList();
+    try (Fixture fixture = awkwardTable()) {
       StoredTables node = fixture.node();
       fixture.commit(node, fixture.write(node, expected.stream()));
       for (int pass = 0; pass < 2; pass++) {
@@ -92,6 +82,62 @@ class DataFileTest {
                     .toArray())
             .isEqualTo(expected.toArray());
         node.upkeep(Fixture.TABLE, true);
+      }
+    }
+  }
+
+  private static Fixture awkwardTable() {
+    return new Fixture(
+        Fixture.table(
+            List.of(1),
+            Stream.concat(Stream.of(SqlType.INT8), CASES.stream().map(Map.Entry::getKey))
+                .toArray(SqlType[]::new)));
+  }
+
+  /** The second page of consecutive keys has no NULL, and the third nothing else. */
+  private static Object[] awkwardRow(long id, Random random) {
+    List<Object> row = new ArrayList<>(List.of(id));
+    CASES.forEach(each ->
+        row.add(
+            id / 1024 == 2 || (id / 1024 != 1 && random.nextInt(4) == 0)
+                ? null
+                : each.getValue().get(random.nextInt(each.getValue().size()))));
+    row.addAll(List.of(id, 7L));
+    return row.toArray();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 3, Long.MAX_VALUE / 2000})
+  void newerRowsOfEveryTypeHideOlderOnes(long gap) {
+    Random random = new Random(gap);
+    NavigableMap<Long, Object[]> model = new TreeMap<>();
+    LongStream.range(-500, 2000).forEach(i -> model.put(i * gap, awkwardRow(i * gap, random)));
+    try (Fixture fixture = awkwardTable()) {
+      StoredTables node = fixture.node();
+      fixture.commit(node, fixture.write(node, model.values().stream()));
+      for (int round = 0; round < 30; round++) {
+        List<Row> rows = new ArrayList<>();
+        for (int left = random.nextInt(100); left > 0; left--) {
+          // The first rounds only update and delete.
+          long id =
+              random.nextInt(-500, 2000) * gap + (round > 10 && random.nextInt(20) == 0 ? 1 : 0);
+          model.put(id, awkwardRow(id, random));
+          boolean deleted = random.nextInt(9) == 0;
+          rows.add(Schema.row(deleted ? model.remove(id) : model.get(id), deleted));
+        }
+        fixture.commit(node, new Change.Rows(rows));
+        long low = random.nextInt(-600, 1000) * gap;
+        long high = low + random.nextInt(1000) * gap;
+        assertThat(
+                Fixture.scan(
+                        fixture.latest(node), 1, new Restriction.Range(0, low, false, high, true))
+                    .stream()
+                    .map(List::toArray)
+                    .toArray())
+            .isEqualTo(model.subMap(low, false, high, true).values().toArray());
+        if (round % 12 == 11) {
+          node.upkeep(Fixture.TABLE, true);
+        }
       }
     }
   }

@@ -35,8 +35,13 @@ final class ExporterTest {
     fixture.close();
   }
 
-  /** A node that has not read the table starts no upkeep of its own, which would race with the tests'. */
- private void write(long first, long count, long value) { fixture.commit(fixture.node(),
+  /**
+   * A node that has not read the table starts no upkeep of its own, which would race with the
+   * tests'.
+   */
+  private void write(long first, long count, long value) {
+    fixture.commit(
+        fixture.node(),
         fixture.write(
             node,
             LongStream.range(first, first + count)

@@ -69,17 +69,18 @@ class LargeTableTest {
     return LongStream.range(0, end).boxed().toList();
   }
 
-  @Test void aWarmedTableNeedsNoRequestAndIsNotFetchedAgain() {
- load(LongStream.range(0, ROWS), 0);
- StoredTables cold = fixture.node();
- cold.warm(Fixture.TABLE, fixture.now().position(), fixture.definition);
- fixture.gets.set(0);
- assertThat(Fixture.scan(fixture.latest(cold), 1)).hasSize(ROWS);
- cold.warm(Fixture.TABLE, fixture.now().position(), fixture.definition);
- assertThat(fixture.gets).hasValue(0);
- }
+  @Test
+  void aWarmedTableNeedsNoRequestAndIsNotFetchedAgain() {
+    load(LongStream.range(0, ROWS), 0);
+    StoredTables cold = fixture.node();
+    cold.warm(Fixture.TABLE, fixture.now().position(), fixture.definition);
+    fixture.gets.set(0);
+    assertThat(Fixture.scan(fixture.latest(cold), 1)).hasSize(ROWS);
+    cold.warm(Fixture.TABLE, fixture.now().position(), fixture.definition);
+    assertThat(fixture.gets).hasValue(0);
+  }
 
- private static void assertFails(SqlState state, Runnable call) {
+  private static void assertFails(SqlState state, Runnable call) {
     assertThatThrownBy(call::run)
         .isInstanceOfSatisfying(
             SqlException.class, failure -> assertThat(failure.state()).isEqualTo(state));

@@ -1,11 +1,9 @@
 package turntable.sql.schema;
 
-import java.util.Objects;
-
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -124,16 +122,20 @@ public sealed interface Definition {
       byte @Nullable [] missingValue) {
     @Override
     public boolean equals(Object other) {
-      return other instanceof TableColumn column && id == column.id && name.equals(column.name) && type.equals(column.type) && notNull == column.notNull
- && Objects.equals(defaultExpression, column.defaultExpression) && identity == column.identity && Arrays.equals(missingValue, column.missingValue);
+      return other instanceof TableColumn column
+          && id == column.id
+          && name.equals(column.name)
+          && type.equals(column.type)
+          && notNull == column.notNull
+          && Objects.equals(defaultExpression, column.defaultExpression)
+          && identity == column.identity
+          && Arrays.equals(missingValue, column.missingValue);
     }
 
     @Override
     public int hashCode() {
       return 31 * (31 * id + name.hashCode()) + type.hashCode();
     }
-
-    
 
     public boolean isIdentity() {
       return identity == Identity.BY_DEFAULT || identity == Identity.ALWAYS;

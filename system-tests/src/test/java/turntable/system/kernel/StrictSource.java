@@ -2,16 +2,19 @@ package turntable.system.kernel;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import turntable.kernel.DataSource;
 import turntable.kernel.MemorySource;
 import turntable.kernel.Restriction;
 import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.BatchStream;
 import turntable.kernel.vector.Batches;
+import turntable.kernel.vector.Vector;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Types;
 
@@ -36,10 +39,32 @@ record StrictSource(List<Object[]> rows, List<SqlType> types) implements DataSou
     List<Batch> batches = new ArrayList<>();
     for (int start = 0; start < kept.size(); start += BATCH_ROWS) {
       batches.add(
-          Batches.of(types, kept.subList(start, Math.min(kept.size(), start + BATCH_ROWS))));
+          coded(Batches.of(types, kept.subList(start, Math.min(kept.size(), start + BATCH_ROWS)))));
     }
     List<BatchStream> streams = new MemorySource(batches).scan(fields, restrictions, maxStreams);
     return streams.size() == 1 ? streams : streams.stream().map(StrictSource::slow).toList();
+  }
+
+  /** Gives text with few values as storage does, and with one value that no row has. */
+  private static Batch coded(Batch batch) {
+    Vector[] columns = batch.columns().clone();
+    for (int i = 0; i < columns.length; i++) {
+      if (columns[i] instanceof Vector.Boxed boxed) {
+        List<Object> dictionary =
+            Stream.concat(Stream.of("unused"), Arrays.stream(boxed.values(), 0, batch.size()))
+                .distinct()
+                .toList();
+        byte[] codes = new byte[batch.size()];
+        for (int row = 0; row < codes.length; row++) {
+          codes[row] = (byte) dictionary.indexOf(boxed.get(row));
+        }
+        columns[i] =
+            dictionary.size() <= Byte.MAX_VALUE
+                ? Vector.Boxed.coded(codes, dictionary.toArray(), codes.length)
+                : boxed;
+      }
+    }
+    return new Batch(columns, batch.size());
   }
 
   /** Slow enough for the kernel to call its helpers. */
