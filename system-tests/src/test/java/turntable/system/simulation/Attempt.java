@@ -25,7 +25,7 @@ final class Attempt {
   final Books books;
   private final Journal journal;
   private final String kind;
-  private final int session;
+  private final int session; private final String proxy;
   private final long start;
   private Transaction transaction;
   private boolean committing;
@@ -38,8 +38,7 @@ final class Attempt {
       Journal journal,
       Dispatcher dispatcher,
       String kind,
-      int session,
-      long id) {
+      int session, String proxy, long id) { this.proxy = proxy;
     this.world = world;
     this.books = books;
     this.journal = journal;
@@ -86,7 +85,7 @@ final class Attempt {
   private void record(Call.Outcome outcome, String state, String message) {
     Call call =
         new Call(
-            kind, session, "proxy", start, start, micros(), slowestMicros, outcome, state, message);
+            kind, session, proxy, start, start, micros(), slowestMicros, outcome, state, message);
     journal.count(kind + (outcome == Call.Outcome.DONE ? "" : " " + outcome));
     journal.events.add(new Event.Write(call, id, touches));
     journal.events.add(new Event.Read(call, scans));

@@ -36,7 +36,7 @@ final class Box {
 
   void startIfDown() {
     if (process == null || process.isDead()) {
-      Threads.Group started = threads.new Group();
+      Threads.Group started = threads.new Group(address.toString());
       process = started;
       Transport transport = wires.attach(address, started);
       Member self = new Member(address.toString(), role, address, "zone", world.eventCount());

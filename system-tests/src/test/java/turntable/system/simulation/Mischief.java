@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import turntable.bench.faults.history.Event;
 import turntable.catalog.simulation.World;
 
 /**
@@ -26,13 +27,17 @@ final class Mischief {
 
   private static final Duration STORM = Duration.ofSeconds(3);
 
+/** Longer than any wait that is promised, so that a wait which only healing ends is caught. */
+private static final Duration LONG_STORM = Duration.ofSeconds(14);
+
   private final World world;
   private final Cluster cluster;
   private final Journal journal;
   private final List<Kind> kinds = new ArrayList<>(List.of(Kind.KILL));
   private final Duration longestGap;
   private final Duration longestFault;
-  private boolean stopped;
+  private final Duration length;
+private boolean stopped;
 
   Mischief(World world, Cluster cluster, Journal journal) {
     this.world = world;
@@ -44,8 +49,10 @@ final class Mischief {
               world.anyOf(kind == Kind.POWER_LOSS_EVERYWHERE ? List.of(0, 0, 1) : List.of(0, 1, 4)),
               kind));
     }
-    longestGap = Duration.ofMillis(world.anyOf(List.of(200, 600, 1_500)));
-    longestFault = Duration.ofMillis(world.anyOf(List.of(100, 1_000, 2_500)));
+    boolean lasting = world.oneIn(Integer.getInteger("simulation.lasting", 30));
+length = lasting ? LONG_STORM : STORM;
+longestGap = Duration.ofMillis(world.anyOf(List.of(200, 600, 1_500))).multipliedBy(lasting ? 3 : 1);
+longestFault = lasting ? LONG_STORM.multipliedBy(2) : Duration.ofMillis(world.anyOf(List.of(100, 1_000, 2_500)));
   }
 
   private void inject() {
@@ -67,6 +74,8 @@ final class Mischief {
       case KILL -> kill(victim);
       case FREEZE -> {
         victim.process().freeze();
+long micros = world.now() / 1_000;
+journal.events.add(new Event.Fault("freeze", victim.role.name(), List.of(), micros, micros + length.toNanos() / 1_000, List.of(victim.process().name), true));
         later(victim.process()::thaw);
       }
       case ISOLATE, SPLIT, ONE_WAY_CUT -> cutOff(victim, kind);
@@ -123,7 +132,7 @@ final class Mischief {
 
   void rage() {
     world.within(Duration.ofMillis(500), this::inject);
-    world.runFor(STORM);
+    world.runFor(length);
     stopped = true;
   }
 }
