@@ -51,9 +51,10 @@ public final class EngineProtocol {
    * @param idle it waits for a lock or sleeps, and costs the engine nothing
    * @param mayCommit false once it has run so long that it will hand its change to the proxy, so
    *     there is no commit to resolve
+   * @param stalledNanos how long it has now been waiting for the catalog or storage, or 0
    */
-  public record Progress(boolean idle, boolean mayCommit) {
-    public static final Progress UNKNOWN = new Progress(false, true);
+  public record Progress(boolean idle, boolean mayCommit, long stalledNanos) {
+    public static final Progress UNKNOWN = new Progress(false, true, 0);
   }
 
   /** Frees the locks that a transaction took in steps {@code first} to {@code last}. */

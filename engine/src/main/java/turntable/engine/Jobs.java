@@ -82,6 +82,7 @@ final class Jobs {
   private static CompletableFuture<Reply> attempt(
       Job job, Function<Job, CompletableFuture<Reply>> work) {
     try {
+      job.runsOnThisThread();
       return work.apply(job);
     } catch (RuntimeException | Error failure) {
       return CompletableFuture.completedFuture(explain(failure));

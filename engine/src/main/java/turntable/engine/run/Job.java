@@ -35,6 +35,9 @@ public final class Job {
 
   private static final long LONG_WORK_NANOS = 50_000_000;
 
+  /** Longer than healthy storage takes. */
+  private static final long STALL_NANOS = 200_000_000;
+
   private enum Commit {
     UNDECIDED,
     SENT,
@@ -58,6 +61,7 @@ public final class Job {
   private volatile boolean cancelled;
   private volatile boolean abandoned;
   private volatile boolean idle;
+  private volatile @Nullable Thread thread;
   private volatile long sliceStart = arrived + FIRST_SLICE_NANOS - TIME_SLICE_NANOS;
 
   public Job(Request request) {
@@ -143,7 +147,26 @@ public final class Job {
     if (olderThan(MAX_AGE_TO_COMMIT)) {
       commit.compareAndSet(Commit.UNDECIDED, Commit.BARRED);
     }
-    return new EngineProtocol.Progress(idle, commit.get() != Commit.BARRED);
+    return new EngineProtocol.Progress(idle, commit.get() != Commit.BARRED, stalledNanos());
+  }
+
+  /**
+   * Work, and any wait for a lock or a client, checks for a cancel all the time. A thread that is
+   * parked and does not is waiting on another node.
+   */
+  private long stalledNanos() {
+    Thread running = thread;
+    long quiet = System.nanoTime() - sliceStart;
+    return idle
+            || quiet < STALL_NANOS
+            || running == null
+            || running.getState() == Thread.State.RUNNABLE
+        ? 0
+        : quiet;
+  }
+
+  public void runsOnThisThread() {
+    thread = Thread.currentThread();
   }
 
   /** Marks the time that it spends waiting for a lock or sleeping. */

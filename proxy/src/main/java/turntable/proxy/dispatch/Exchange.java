@@ -32,6 +32,9 @@ final class Exchange {
    */
   private static final long SHORT_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** How long a silent node is given once the allowance is spent. */
+  private static final int OVERDUE_SLICES = 4;
+
   private static final long FIRST_PROBE_NANOS = Duration.ofMillis(90).toNanos();
   private static final long PROBE_EVERY_NANOS = Duration.ofMillis(500).toNanos();
   private static final Duration PROBE_WAIT = Duration.ofSeconds(1);
@@ -52,8 +55,16 @@ final class Exchange {
   private long nextProbe = started + FIRST_PROBE_NANOS;
   private boolean cancelSent;
   private Draws draws = Draws.IGNORED;
+  private int overdueSlices;
+  private boolean wasIdle;
   private volatile boolean probing;
   private volatile boolean idle;
+  private volatile boolean stalled;
+
+  // Written by one probe at a time.
+  private volatile long stalledNanos;
+  private volatile long lastProbed = started;
+
   private volatile boolean mayCommit = true;
 
   private <Q> Exchange(Links links, Member node, long id, Method<Q, Reply> method, Q request) {
@@ -148,11 +159,14 @@ final class Exchange {
     if (idle || elapsedNanos() > SHORT_NANOS) {
       patience.leavePlace();
     }
+    wasIdle |= idle;
     long heard = health.lastHeard();
     silentSlices = heard == heardAtLastSlice ? silentSlices + 1 : 0;
     heardAtLastSlice = heard;
     long now = System.nanoTime();
-    if (!probing && (silentSlices > 1 || now - nextProbe > 0)) {
+    boolean overdue = patience.isOverdue(elapsedNanos() - stalledNanos - silentNanos());
+    overdueSlices = overdue ? overdueSlices + 1 : 0;
+    if (!probing && (silentSlices > 1 || overdue || now - nextProbe > 0)) {
       nextProbe = now + PROBE_EVERY_NANOS;
       probe();
     }
@@ -164,10 +178,17 @@ final class Exchange {
         elapsedNanos() < Patience.LONGEST_FAULT_IN_ATTEMPT.toNanos()
             && !links.nodes().isInFleet(node);
     if (expelled || silentNanos() > allowed) {
-      cancel();
-      reply.completeExceptionally(
-          new RpcException(RpcException.Reason.TIMED_OUT, node.name() + " does not answer"));
+      giveUp(RpcException.Reason.TIMED_OUT, "does not answer");
+    } else if (overdue
+        && (stalled || (overdueSlices >= OVERDUE_SLICES && silentSlices >= OVERDUE_SLICES))) {
+      giveUp(RpcException.Reason.HANDLER_FAILED, "is not getting on");
     }
+  }
+
+  /** In this order, or the node's answer to the cancel could reach a client that sent none. */
+  private void giveUp(RpcException.Reason reason, String why) {
+    reply.completeExceptionally(new RpcException(reason, node.name() + " " + why));
+    cancel();
   }
 
   private void probe() {
@@ -184,6 +205,11 @@ final class Exchange {
               if (progress != null) {
                 health.heard();
                 idle = progress.idle();
+                stalled = progress.stalledNanos() > 0;
+                long now = System.nanoTime();
+                long before = stalledNanos;
+                stalledNanos = before + Math.min(progress.stalledNanos(), now - lastProbed);
+                lastProbed = now;
                 if (!progress.mayCommit()) {
                   mayCommit = false;
                 }
@@ -194,7 +220,7 @@ final class Exchange {
 
   /** The reply of an exchange that has ended. Throws RpcException if the node failed. */
   Reply take(Patience patience) {
-    patience.noteAttempt(elapsedNanos());
+    patience.noteAttempt(elapsedNanos(), stalledNanos + silentNanos(), wasIdle);
     try {
       Reply answer = Transport.await(reply);
       if (!(answer instanceof Reply.Drew drew)) {

@@ -74,7 +74,13 @@ public final class FleetDispatcher implements Dispatcher {
   private Result write(
       Statement statement, Invocation invocation, ReadPoint point, Relation target) {
     Writing writing =
-        new Writing(links, statement, invocation, Scope.of(point), Request.Mode.READ_COMMITTED);
+        new Writing(
+            links,
+            statement,
+            invocation,
+            Scope.of(point),
+            Request.Mode.READ_COMMITTED,
+            links.patienceLeft());
     Owner owner = new Owner(links);
     try {
       while (true) {

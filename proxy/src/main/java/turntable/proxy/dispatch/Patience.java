@@ -19,7 +19,7 @@ final class Patience {
   /** A node that has only just started takes up to this long over its first statements. */
   static final Duration COLD_START = Duration.ofSeconds(3);
 
-  /** No engine waits longer on a fault before it says so, so the rest of an attempt was work. */
+  /** This much of an attempt may have gone on faults unnoticed. */
   static final Duration LONGEST_FAULT_IN_ATTEMPT = Duration.ofSeconds(4);
 
   /** A flip costs one retry and a lost race another, and neither is helped by waiting. */
@@ -27,10 +27,15 @@ final class Patience {
 
   private static final long FIRST_BACKOFF_NANOS = 500_000;
   private static final int MAX_DOUBLINGS = 8;
+
+  /** A shorter time may be a run of stalls that were each too brief to be reported. */
+  private static final Duration SURELY_WORK = Duration.ofSeconds(1);
+
   private static final Duration LAST_CHANCE = Duration.ofMillis(700);
 
   private Deadline deadline;
   private int retries;
+  private long lastWorkedNanos;
   private @Nullable Admission admitted;
 
   Patience() {
@@ -71,16 +76,34 @@ final class Patience {
         : Deadline.after(LAST_CHANCE);
   }
 
-  void noteAttempt(long nanos) {
-    long worked = nanos - LONGEST_FAULT_IN_ATTEMPT.toNanos();
-    if (worked > 0) {
-      deadline = new Deadline(deadline.nanoTime() + worked);
+  /** A wait for a lock may be a fault's doing too, unless it outlasted the whole allowance. */
+  void noteAttempt(long nanos, long stalledNanos, boolean waitedForLock) {
+    lastWorkedNanos = Math.max(0, nanos - stalledNanos);
+    long credit = Math.min(lastWorkedNanos, nanos - LONGEST_FAULT_IN_ATTEMPT.toNanos());
+    if (credit > 0 && (!waitedForLock || nanos > ALLOWANCE.toNanos())) {
+      deadline = new Deadline(deadline.nanoTime() + credit);
     }
   }
 
-  /** For when an engine has shown progress that will not be lost. */
+  /**
+   * Whether an attempt that has worked so long should end if it is waiting on a fault. Long work is
+   * worth saving.
+   */
+  boolean isOverdue(long workedNanos) {
+    return workedNanos < LONGEST_FAULT_IN_ATTEMPT.toNanos() && deadline.passed();
+  }
+
+  /**
+   * For when an engine has shown progress that will not be lost. Only long work earns a whole new
+   * allowance.
+   */
   void renew() {
-    deadline = Deadline.after(ALLOWANCE);
+    if (lastWorkedNanos > LONGEST_FAULT_IN_ATTEMPT.toNanos()) {
+      deadline = Deadline.after(ALLOWANCE);
+    } else if (lastWorkedNanos > SURELY_WORK.toNanos()) {
+      deadline = new Deadline(deadline.nanoTime() + lastWorkedNanos).atMost(ALLOWANCE);
+    }
+    lastWorkedNanos = 0;
   }
 
   /** For when no node is left. One that came back any later could not answer in time. */

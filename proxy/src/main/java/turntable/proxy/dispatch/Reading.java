@@ -39,11 +39,15 @@ final class Reading {
   }
 
   Reading(Links links, Statement statement, Invocation invocation, Scope scope) {
+    this(links, statement, invocation, scope, links.patienceLeft());
+  }
+
+  Reading(Links links, Statement statement, Invocation invocation, Scope scope, Patience patience) {
     this.links = links;
     this.statement = statement;
     this.invocation = invocation;
     this.scope = scope;
-    this.patience = links.patienceLeft();
+    this.patience = patience;
     TableHead most = null;
     for (long id : statement.tableIds()) {
       TableHead head = scope.head(id);

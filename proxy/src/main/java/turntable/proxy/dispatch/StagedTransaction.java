@@ -26,12 +26,19 @@ final class StagedTransaction implements Transaction {
   private final Owner owner;
   private final StagedWork work = new StagedWork();
   private final Replay replay;
+  private final @Nullable Patience shared;
   private @Nullable ReadPoint pinned;
   private long lastPosition;
   private Deadline lastPositionStale = Deadline.after(Duration.ZERO);
   private boolean over;
 
   StagedTransaction(Links links, Isolation isolation) {
+    this(links, isolation, null);
+  }
+
+  /** With {@code shared}, all its statements together have that one allowance. */
+  private StagedTransaction(Links links, Isolation isolation, @Nullable Patience shared) {
+    this.shared = shared;
     this.links = links;
     this.repeatable = isolation == Isolation.REPEATABLE_READ;
     this.owner = new Owner(links);
@@ -40,7 +47,7 @@ final class StagedTransaction implements Transaction {
 
   @Override
   public ReadPoint readPoint(long[] tableIds) {
-    return readPoint(tableIds, new Patience());
+    return readPoint(tableIds, shared != null ? shared : new Patience());
   }
 
   private ReadPoint readPoint(long[] tableIds, Patience patience) {
@@ -48,6 +55,10 @@ final class StagedTransaction implements Transaction {
     lastPosition = point.position();
     lastPositionStale = Committing.freshUntil();
     return point;
+  }
+
+  private Patience patienceLeft() {
+    return shared != null ? shared : links.patienceLeft();
   }
 
   private Scope scopeAt(ReadPoint point) {
@@ -67,7 +78,7 @@ final class StagedTransaction implements Transaction {
     Relation target = statement.target();
     Result result;
     if (target == null) {
-      result = new Reading(links, statement, invocation, scopeAt(point)).run();
+      result = new Reading(links, statement, invocation, scopeAt(point), patienceLeft()).run();
     } else {
       Request.Mode shared = repeatable ? Request.Mode.REPEATABLE_READ : Request.Mode.READ_COMMITTED;
       result =
@@ -96,7 +107,8 @@ final class StagedTransaction implements Transaction {
     int before = owner.step();
     try {
       Writing.Done done =
-          new Writing(links, statement, invocation, scopeAt(point), mode).run(owner, false);
+          new Writing(links, statement, invocation, scopeAt(point), mode, patienceLeft())
+              .run(owner, false);
       if (done.staged() != null) {
         work.add(
             owner.step(),
@@ -218,7 +230,7 @@ final class StagedTransaction implements Transaction {
       return commitOnce(patience);
     } catch (LockLostException lost) {
       while (replay.possible() && patience.pause()) {
-        StagedTransaction again = new StagedTransaction(links, Isolation.READ_COMMITTED);
+        StagedTransaction again = new StagedTransaction(links, Isolation.READ_COMMITTED, patience);
         try {
           if (!replay.runOn(again)) {
             break;

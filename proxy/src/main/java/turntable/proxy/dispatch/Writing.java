@@ -36,7 +36,13 @@ final class Writing {
   /** The write's answer, and its part if it is not committed yet. */
   record Done(HeldResult result, Request.Target target, @Nullable StagedPart staged) {}
 
-  Writing(Links links, Statement statement, Invocation invocation, Scope scope, Request.Mode mode) {
+  Writing(
+      Links links,
+      Statement statement,
+      Invocation invocation,
+      Scope scope,
+      Request.Mode mode,
+      Patience patience) {
     this.links = links;
     this.statement = statement;
     this.invocation = invocation;
@@ -44,7 +50,7 @@ final class Writing {
     this.mode = mode;
     this.table = requireNonNull(statement.target());
     this.supplies = invocation.supplied() == null ? null : new Supplies(invocation.supplied());
-    this.patience = links.patienceLeft();
+    this.patience = patience;
   }
 
   Patience patience() {

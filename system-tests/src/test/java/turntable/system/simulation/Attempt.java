@@ -25,7 +25,8 @@ final class Attempt {
   final Books books;
   private final Journal journal;
   private final String kind;
-  private final int session; private final String proxy;
+  private final int session;
+  private final String proxy;
   private final long start;
   private Transaction transaction;
   private boolean committing;
@@ -38,7 +39,10 @@ final class Attempt {
       Journal journal,
       Dispatcher dispatcher,
       String kind,
-      int session, String proxy, long id) { this.proxy = proxy;
+      int session,
+      String proxy,
+      long id) {
+    this.proxy = proxy;
     this.world = world;
     this.books = books;
     this.journal = journal;

@@ -27,8 +27,8 @@ final class Mischief {
 
   private static final Duration STORM = Duration.ofSeconds(3);
 
-/** Longer than any wait that is promised, so that a wait which only healing ends is caught. */
-private static final Duration LONG_STORM = Duration.ofSeconds(14);
+  /** Longer than any wait that is promised, so that a wait which only healing ends is caught. */
+  private static final Duration LONG_STORM = Duration.ofSeconds(14);
 
   private final World world;
   private final Cluster cluster;
@@ -37,7 +37,7 @@ private static final Duration LONG_STORM = Duration.ofSeconds(14);
   private final Duration longestGap;
   private final Duration longestFault;
   private final Duration length;
-private boolean stopped;
+  private boolean stopped;
 
   Mischief(World world, Cluster cluster, Journal journal) {
     this.world = world;
@@ -50,9 +50,13 @@ private boolean stopped;
               kind));
     }
     boolean lasting = world.oneIn(Integer.getInteger("simulation.lasting", 30));
-length = lasting ? LONG_STORM : STORM;
-longestGap = Duration.ofMillis(world.anyOf(List.of(200, 600, 1_500))).multipliedBy(lasting ? 3 : 1);
-longestFault = lasting ? LONG_STORM.multipliedBy(2) : Duration.ofMillis(world.anyOf(List.of(100, 1_000, 2_500)));
+    length = lasting ? LONG_STORM : STORM;
+    longestGap =
+        Duration.ofMillis(world.anyOf(List.of(200, 600, 1_500))).multipliedBy(lasting ? 3 : 1);
+    longestFault =
+        lasting
+            ? LONG_STORM.multipliedBy(2)
+            : Duration.ofMillis(world.anyOf(List.of(100, 1_000, 2_500)));
   }
 
   private void inject() {
@@ -74,8 +78,16 @@ longestFault = lasting ? LONG_STORM.multipliedBy(2) : Duration.ofMillis(world.an
       case KILL -> kill(victim);
       case FREEZE -> {
         victim.process().freeze();
-long micros = world.now() / 1_000;
-journal.events.add(new Event.Fault("freeze", victim.role.name(), List.of(), micros, micros + length.toNanos() / 1_000, List.of(victim.process().name), true));
+        long micros = world.now() / 1_000;
+        journal.events.add(
+            new Event.Fault(
+                "freeze",
+                victim.role.name(),
+                List.of(),
+                micros,
+                micros + length.toNanos() / 1_000,
+                List.of(victim.process().name),
+                true));
         later(victim.process()::thaw);
       }
       case ISOLATE, SPLIT, ONE_WAY_CUT -> cutOff(victim, kind);

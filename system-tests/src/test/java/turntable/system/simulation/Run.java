@@ -215,7 +215,15 @@ final class Run {
                     ? Script.Kind.READ
                     : reader ? Script.Kind.FLIP : world.anyOf(kinds);
             Attempt attempt =
-                new Attempt(world, books, journal, dispatcher, kind.name(), session, process.name, ++attempts);
+                new Attempt(
+                    world,
+                    books,
+                    journal,
+                    dispatcher,
+                    kind.name(),
+                    session,
+                    process.name,
+                    ++attempts);
             underWay.put(attempt, process);
             attempt.perform(() -> new Script(world, journal, attempt).run(kind));
             underWay.remove(attempt);

@@ -43,14 +43,17 @@ final class Threads implements Hooks.Host {
   }
 
   /** The threads of one process. Each belongs to the process that started it. */
-  final class Group { final String name;
+  final class Group {
+    final String name;
     private final List<Runnable> held = new ArrayList<>();
     private final List<Thread> started = new ArrayList<>();
     private boolean frozen;
     private boolean dead;
     private boolean excused;
 
-Group(String name) { this.name = name; }
+    Group(String name) {
+      this.name = name;
+    }
 
     /** Its own clients' stalls do not count, since it is the node at fault. */
     void excuse() {
