@@ -51,17 +51,21 @@ final class BasicCodecs {
   }
 
   static Codec<Object> of(BiConsumer<Object, ByteBuf> writer, Function<ByteBuf, Object> reader) {
-    return new Codec<>() {
-      @Override
-      public void write(Object value, ByteBuf out) {
-        writer.accept(value, out);
-      }
+    return new Halves(writer, reader);
+  }
 
-      @Override
-      public Object read(ByteBuf in) {
-        return reader.apply(in);
-      }
-    };
+  /** A record, because the compiler trusts its fields not to change. */
+  private record Halves(BiConsumer<Object, ByteBuf> writer, Function<ByteBuf, Object> reader)
+      implements Codec<Object> {
+    @Override
+    public void write(Object value, ByteBuf out) {
+      writer.accept(value, out);
+    }
+
+    @Override
+    public Object read(ByteBuf in) {
+      return reader.apply(in);
+    }
   }
 
   private static Codec<Object> list(Codec<Object> element) {

@@ -2,11 +2,6 @@ package turntable.net;
 
 import static java.util.Objects.requireNonNull;
 
-import io.netty.buffer.ByteBuf;
-import java.lang.invoke.MethodHandle;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.MethodType;
-import java.lang.reflect.Constructor;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -122,70 +117,31 @@ final class DerivedCodecs {
     for (int i = 0; i < type.getTypeParameters().length; i++) {
       variables.put(type.getTypeParameters()[i].getName(), arguments.get(i));
     }
-    RecordComponent[] components = type.getRecordComponents();
-    Field[] fields = new Field[components.length];
-    try {
-      for (int i = 0; i < fields.length; i++) {
-        RecordComponent component = components[i];
-        component.getAccessor().setAccessible(true);
-        fields[i] =
-            new Field(
-                type.getSimpleName() + "." + component.getName(),
-                MethodHandles.lookup()
-                    .unreflect(component.getAccessor())
-                    .asType(MethodType.genericMethodType(1)),
-                component.getAnnotatedType().isAnnotationPresent(Nullable.class),
-                derive(component.getGenericType(), variables));
-      }
-      Constructor<?> constructor =
-          type.getDeclaredConstructor(
-              Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new));
-      constructor.setAccessible(true);
-      return new RecordCodec(
-          fields,
-          MethodHandles.lookup()
-              .unreflectConstructor(constructor)
-              .asType(MethodType.genericMethodType(fields.length))
-              .asSpreader(Object[].class, fields.length));
-    } catch (ReflectiveOperationException e) {
-      throw new IllegalArgumentException("no codec for " + type, e);
+    List<Codec<Object>> components = new ArrayList<>();
+    for (RecordComponent component : type.getRecordComponents()) {
+      Codec<Object> codec = derive(component.getGenericType(), variables);
+      components.add(
+          component.getAnnotatedType().isAnnotationPresent(Nullable.class)
+              ? optional(codec)
+              : required(codec, type.getSimpleName() + "." + component.getName()));
     }
+    return RecordCodecs.of(type, List.copyOf(components));
   }
 
-  private record Field(String name, MethodHandle accessor, boolean nullable, Codec<Object> codec) {}
+  @SuppressWarnings("NullAway") // Only a record's own codec calls it.
+  private static Codec<Object> optional(Codec<Object> codec) {
+    return BasicCodecs.of(
+        (value, out) -> {
+          out.writeBoolean(value != null);
+          if (value != null) {
+            codec.write(value, out);
+          }
+        },
+        in -> in.readBoolean() ? codec.read(in) : null);
+  }
 
-  private record RecordCodec(Field[] fields, MethodHandle constructor) implements Codec<Object> {
-    @Override
-    public void write(Object value, ByteBuf out) {
-      for (Field field : fields) {
-        Object component;
-        try {
-          component = (Object) field.accessor.invokeExact(value);
-        } catch (Throwable e) {
-          throw new IllegalStateException("cannot read " + field.name, e);
-        }
-        if (field.nullable) {
-          out.writeBoolean(component != null);
-        }
-        if (component != null || !field.nullable) {
-          field.codec.write(requireNonNull(component, field.name), out);
-        }
-      }
-    }
-
-    @Override
-    public Object read(ByteBuf in) {
-      @Nullable Object[] components = new Object[fields.length];
-      for (int i = 0; i < fields.length; i++) {
-        if (!fields[i].nullable || in.readBoolean()) {
-          components[i] = fields[i].codec.read(in);
-        }
-      }
-      try {
-        return (Object) constructor.invokeExact(components);
-      } catch (Throwable e) {
-        throw new IllegalArgumentException("a record refused its components", e);
-      }
-    }
+  private static Codec<Object> required(Codec<Object> codec, String name) {
+    return BasicCodecs.of(
+        (value, out) -> codec.write(requireNonNull(value, name), out), codec::read);
   }
 }

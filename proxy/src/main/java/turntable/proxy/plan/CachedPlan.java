@@ -43,6 +43,21 @@ public final class CachedPlan {
 
   /** Takes what {@code form} was bound to, and the names that served. */
   public CachedPlan(StatementText.Form form, BoundStatement written, Names names) {
+    this(form, written, names, new ConstantErrors(written.program()));
+  }
+
+  /**
+   * The plan of the same statement on similar tables, which shares what was worked out for this
+   * one.
+   */
+  CachedPlan on(String text, BoundStatement written, Names names) {
+    CachedPlan plan = new CachedPlan(new StatementText.Plain(text), written, names, constantErrors);
+    plan.statement.takePlanHashOf(statement);
+    return plan;
+  }
+
+  private CachedPlan(
+      StatementText.Form form, BoundStatement written, Names names, ConstantErrors constantErrors) {
     readsSystemView =
         written.sources().stream().anyMatch(source -> source.role() == Source.Role.SYSTEM);
     boolean readsTable =
@@ -63,7 +78,7 @@ public final class CachedPlan {
           case StatementText.InsertInto insert ->
               Statement.insertInto(insert.table(), insert.query(), names.searchPath(), bound);
         };
-    constantErrors = new ConstantErrors(written.program());
+    this.constantErrors = constantErrors;
     scope = names.scope();
     lookups = names.lookups();
     agreedWith = names.entries().stamp();

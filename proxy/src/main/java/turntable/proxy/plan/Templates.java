@@ -8,7 +8,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
-import turntable.engineapi.StatementText;
 import turntable.sql.parse.Stencil;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.schema.Definition;
@@ -84,11 +83,7 @@ final class Templates {
     if (use == null || template == null || !template.confirmed()) {
       return null;
     }
-    CachedPlan plan =
-        new CachedPlan(
-            new StatementText.Plain(statement.text()), on(use.tables(), template), names);
-    plan.statement().takePlanHashOf(template.plan().statement());
-    return plan;
+    return template.plan().on(statement.text(), on(use.tables(), template), names);
   }
 
   /** Takes note of a statement that was bound. */

@@ -1,0 +1,111 @@
+package turntable.net;
+
+import static java.lang.constant.ConstantDescs.BSM_CLASS_DATA_AT;
+import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_void;
+import static java.lang.constant.ConstantDescs.DEFAULT_NAME;
+import static java.lang.constant.ConstantDescs.INIT_NAME;
+import static java.lang.constant.ConstantDescs.MTD_void;
+
+import io.netty.buffer.ByteBuf;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.CodeBuilder;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.DynamicConstantDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.RecordComponent;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Makes a class for each record's codec. Its components' codecs are constants there, so the
+ * compiler inlines a whole message, which it cannot do in a loop that all records share.
+ */
+final class RecordCodecs {
+  private static final ClassDesc CODEC = describe(Codec.class);
+  private static final MethodTypeDesc WRITE =
+      MethodTypeDesc.of(CD_void, CD_Object, describe(ByteBuf.class));
+  private static final MethodTypeDesc READ = MethodTypeDesc.of(CD_Object, describe(ByteBuf.class));
+
+  private RecordCodecs() {}
+
+  @SuppressWarnings("unchecked")
+  static Codec<Object> of(Class<?> type, List<Codec<Object>> components) {
+    byte[] bytes =
+        ClassFile.of()
+            .build(
+                ClassDesc.of(type.getName() + "$Codec"),
+                made ->
+                    made.withInterfaceSymbols(CODEC)
+                        .withMethodBody(
+                            INIT_NAME,
+                            MTD_void,
+                            ClassFile.ACC_PUBLIC,
+                            code ->
+                                code.aload(0)
+                                    .invokespecial(CD_Object, INIT_NAME, MTD_void)
+                                    .return_())
+                        .withMethodBody(
+                            "write", WRITE, ClassFile.ACC_PUBLIC, code -> write(type, code))
+                        .withMethodBody(
+                            "read", READ, ClassFile.ACC_PUBLIC, code -> read(type, code)));
+    try {
+      return (Codec<Object>)
+          MethodHandles.privateLookupIn(type, MethodHandles.lookup())
+              .defineHiddenClassWithClassData(
+                  bytes, components, true, MethodHandles.Lookup.ClassOption.NESTMATE)
+              .lookupClass()
+              .getConstructor()
+              .newInstance();
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalArgumentException("no codec for " + type, e);
+    }
+  }
+
+  /** {@code codec0.write(value.component0(), out); ...} */
+  private static void write(Class<?> type, CodeBuilder code) {
+    RecordComponent[] components = type.getRecordComponents();
+    for (int i = 0; i < components.length; i++) {
+      Class<?> own = components[i].getType();
+      code.ldc(codecOf(i))
+          .aload(1)
+          .checkcast(describe(type))
+          .invokevirtual(describe(type), components[i].getName(), MethodTypeDesc.of(describe(own)));
+      if (own.isPrimitive()) {
+        code.invokestatic(boxed(own), "valueOf", MethodTypeDesc.of(boxed(own), describe(own)));
+      }
+      code.aload(2).invokeinterface(CODEC, "write", WRITE);
+    }
+    code.return_();
+  }
+
+  /** {@code return new Type(codec0.read(in), ...);} */
+  private static void read(Class<?> type, CodeBuilder code) {
+    RecordComponent[] components = type.getRecordComponents();
+    List<ClassDesc> parameters = new ArrayList<>();
+    code.new_(describe(type)).dup();
+    for (int i = 0; i < components.length; i++) {
+      Class<?> own = components[i].getType();
+      parameters.add(describe(own));
+      code.ldc(codecOf(i)).aload(1).invokeinterface(CODEC, "read", READ).checkcast(boxed(own));
+      if (own.isPrimitive()) {
+        code.invokevirtual(boxed(own), own.getName() + "Value", MethodTypeDesc.of(describe(own)));
+      }
+    }
+    code.invokespecial(describe(type), INIT_NAME, MethodTypeDesc.of(CD_void, parameters)).areturn();
+  }
+
+  private static DynamicConstantDesc<?> codecOf(int component) {
+    return DynamicConstantDesc.ofNamed(BSM_CLASS_DATA_AT, DEFAULT_NAME, CODEC, component);
+  }
+
+  private static ClassDesc boxed(Class<?> type) {
+    return describe(MethodType.methodType(type).wrap().returnType());
+  }
+
+  private static ClassDesc describe(Class<?> type) {
+    return type.describeConstable().orElseThrow();
+  }
+}
