@@ -124,6 +124,7 @@ final class Committing {
     }
     List<Part> parts = new ArrayList<>(tables.size());
     for (Exchange exchange : exchanges) {
+      exchange.discountTimeSoFar();
       Part part = sealed(exchange);
       if (part != null) {
         parts.add(part);

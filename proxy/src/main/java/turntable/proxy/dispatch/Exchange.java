@@ -115,6 +115,12 @@ final class Exchange {
     return this;
   }
 
+  /** For an exchange that is awaited after others, whose waits are already accounted for. */
+  void discountTimeSoFar() {
+    lastProbed = System.nanoTime();
+    stalledNanos = lastProbed - started;
+  }
+
   Member node() {
     return node;
   }
@@ -180,7 +186,9 @@ final class Exchange {
     if (expelled || silentNanos() > allowed) {
       giveUp(RpcException.Reason.TIMED_OUT, "does not answer");
     } else if (overdue
-        && (stalled || (overdueSlices >= OVERDUE_SLICES && silentSlices >= OVERDUE_SLICES))) {
+        && (stalled
+            || idle
+            || (overdueSlices >= OVERDUE_SLICES && silentSlices >= OVERDUE_SLICES))) {
       giveUp(RpcException.Reason.HANDLER_FAILED, "is not getting on");
     }
   }
