@@ -118,7 +118,10 @@ final class ExporterTest {
     assertThat(sum(second, "c2")).isEqualTo(ROWS + 1_010);
   }
 
-  @Test
+  @Test void aTableWithMoreFilesThanFitInMemoryIsRefused() { write(0, ROWS, 1); Exporter small = new Exporter(fixture.catalog, fixture.blobs, "root/", 5_000);
+assertThatThrownBy(() -> small.export(Fixture.TABLE, fixture.now().position(), _ -> {})).hasMessageContaining("too many files"); }
+
+@Test
   void filesOutliveCompactionUntilTheHorizonPassesTheExport() throws Exception {
     write(0, ROWS, 1);
     node.upkeep(Fixture.TABLE, true);
