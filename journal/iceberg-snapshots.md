@@ -23,8 +23,8 @@ pull definitions. So a load writes a lease to the blob store, and a sweep lists 
 
 - Spark's vectorised reader fails on a decimal stored as bytes of varying length. Tables with more than 18 digits turn it off by a
   table property.
-- Spark 4.1 loads a table again between planning and running. With a column dropped every second it never finished a query, so
-  its test changes columns less often than PyIceberg's.
+- Spark 4.1 loads a table again between planning and running. It fails if a column has gone in between, so
+  the test alters columns again only after a read has finished.
 - Python 3.13 refused the cluster's certificates, which lacked an authority key identifier.
 
 **Where it runs.** In the controller: a proxy's pauses are the product's headline figure, and a new role would be one more JVM for

@@ -60,7 +60,9 @@ final class Requests implements HttpHandler {
       case Refusal refusal -> refusal;
       case SqlException e when e.state() == SqlState.INSUFFICIENT_PRIVILEGE ->
           new Refusal(Refusal.Kind.FORBIDDEN, message);
-      case SqlException e when e.state() == SqlState.FEATURE_NOT_SUPPORTED || e.state() == SqlState.PROGRAM_LIMIT_EXCEEDED ->
+      case SqlException e
+          when e.state() == SqlState.FEATURE_NOT_SUPPORTED
+              || e.state() == SqlState.PROGRAM_LIMIT_EXCEEDED ->
           new Refusal(Refusal.Kind.BAD_REQUEST, message);
       case SqlException _, RpcException _, BlobException _ ->
           new Refusal(Refusal.Kind.UNAVAILABLE, message);

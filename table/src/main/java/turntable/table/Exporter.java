@@ -41,8 +41,13 @@ public final class Exporter {
 
   private static final int FILES_AT_ONCE = 8;
 
-/** About what one file, and each of its columns, takes in an export and in the metadata made from it. */
-private static final int FILE_BYTES = 1_000; private static final int COLUMN_BYTES = 300;
+  /**
+   * About what one file, and each of its columns, takes in an export and in the metadata made from
+   * it.
+   */
+  private static final int FILE_BYTES = 1_000;
+
+  private static final int COLUMN_BYTES = 300;
 
   private static final Projection POSITIONS =
       Projection.all(
@@ -70,15 +75,20 @@ private static final int FILE_BYTES = 1_000; private static final int COLUMN_BYT
   private final BlobStore blobs;
   private final FileStore store;
   private final TableHistory history;
-  private final String root; private final long maxBytes;
+  private final String root;
+  private final long maxBytes;
 
   /** A copy holds a whole file's rows in memory. */
   private final Semaphore copying = new Semaphore(1);
 
-  /** Readers know a file as {@code root} followed by its name. {@code cacheBytes} also bounds the description of one export. */
+  /**
+   * Readers know a file as {@code root} followed by its name. {@code cacheBytes} also bounds the
+   * description of one export.
+   */
   public Exporter(Catalog catalog, BlobStore blobs, String root, long cacheBytes) {
     this.blobs = blobs;
-    this.root = root; maxBytes = cacheBytes;
+    this.root = root;
+    maxBytes = cacheBytes;
     store = new FileStore(blobs, new SharedCache(cacheBytes));
     history = new TableHistory(catalog, store);
   }
@@ -171,7 +181,10 @@ private static final int FILE_BYTES = 1_000; private static final int COLUMN_BYT
               .gather(
                   Gatherers.mapConcurrent(FILES_AT_ONCE, file -> part(requireNonNull(file), newer)))
               .flatMap(Optional::stream)
-              .forEachOrdered(part -> { parts.add(part); requireRoomFor(parts.size()); });
+              .forEachOrdered(part -> {
+                parts.add(part);
+                requireRoomFor(parts.size());
+              });
           newer.add(run);
         }
       }
@@ -179,9 +192,15 @@ private static final int FILE_BYTES = 1_000; private static final int COLUMN_BYT
           log.head().id(), log.head().version(), log.position(), schema.definition(), parts);
     }
 
-    private void requireRoomFor(long files) { if (files * (FILE_BYTES + (long) COLUMN_BYTES * schema.fieldCount()) > maxBytes) { throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "the table has too many files for this node's heap; raise its memory_mb"); } }
+    private void requireRoomFor(long files) {
+      if (files * (FILE_BYTES + (long) COLUMN_BYTES * schema.fieldCount()) > maxBytes) {
+        throw new SqlException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "the table has too many files for this node's heap; raise its memory_mb");
+      }
+    }
 
-/** Rows that are still in the log get files that no commit names. */
+    /** Rows that are still in the log get files that no commit names. */
     private @Nullable Run asRun(Layer layer) {
       return switch (layer) {
         case Run run -> run;

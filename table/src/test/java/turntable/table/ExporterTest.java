@@ -1,6 +1,7 @@
 package turntable.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -118,10 +119,15 @@ final class ExporterTest {
     assertThat(sum(second, "c2")).isEqualTo(ROWS + 1_010);
   }
 
-  @Test void aTableWithMoreFilesThanFitInMemoryIsRefused() { write(0, ROWS, 1); Exporter small = new Exporter(fixture.catalog, fixture.blobs, "root/", 5_000);
-assertThatThrownBy(() -> small.export(Fixture.TABLE, fixture.now().position(), _ -> {})).hasMessageContaining("too many files"); }
+  @Test
+  void aTableWithMoreFilesThanFitInMemoryIsRefused() {
+    write(0, ROWS, 1);
+    Exporter small = new Exporter(fixture.catalog, fixture.blobs, "root/", 5_000);
+    assertThatThrownBy(() -> small.export(Fixture.TABLE, fixture.now().position(), _ -> {}))
+        .hasMessageContaining("too many files");
+  }
 
-@Test
+  @Test
   void filesOutliveCompactionUntilTheHorizonPassesTheExport() throws Exception {
     write(0, ROWS, 1);
     node.upkeep(Fixture.TABLE, true);

@@ -14,6 +14,7 @@ import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import turntable.blob.ReplicatedStore;
 import turntable.catalog.api.Entry;
 import turntable.cli.cluster.LocalCluster;
@@ -30,7 +31,8 @@ final class ChangingTable implements AutoCloseable {
   private static final int ROWS = 140_000;
 
   private final String table;
-  private final int roundsPerRedefinition;
+  private final AtomicBoolean mayRedefine = new AtomicBoolean();
+  private boolean redefining = true;
   private final Connection connection;
   private final Random random = new Random(9);
   private final List<String> digests = new CopyOnWriteArrayList<>();
@@ -40,13 +42,7 @@ final class ChangingTable implements AutoCloseable {
   private volatile int acknowledged;
   private volatile boolean closed;
 
-  /**
-   * Changes come in rounds of twenty, and one round in {@code roundsPerRedefinition} changes the
-   * columns.
-   */
-  ChangingTable(EmbeddedCluster cluster, String table, int roundsPerRedefinition)
-      throws SQLException {
-    this.roundsPerRedefinition = roundsPerRedefinition;
+  ChangingTable(EmbeddedCluster cluster, String table) throws SQLException {
     this.table = table;
     connection = cluster.connect();
     run(
@@ -113,9 +109,12 @@ final class ChangingTable implements AutoCloseable {
   private int change() throws SQLException {
     int step = digests.size();
     int key = random.nextInt(2 * ROWS);
+    if (step % 20 == 0) {
+      redefining = mayRedefine.getAndSet(false);
+    }
     boolean redefines = List.of(3, 11, 17).contains(step % 20);
     run(
-        switch (redefines && step / 20 % roundsPerRedefinition != 0 ? 0 : step % 20) {
+        switch (redefines && !redefining ? 0 : step % 20) {
           case 3 -> {
             extraColumns.add("extra" + step);
             yield "ALTER TABLE % ADD COLUMN extra"
@@ -189,6 +188,14 @@ final class ChangingTable implements AutoCloseable {
       row.next();
       return row.getString(1);
     }
+  }
+
+  /**
+   * Lets the next round of twenty changes alter the columns too. Spark would never finish a read if
+   * every round did.
+   */
+  void allowRedefinition() {
+    mayRedefine.set(true);
   }
 
   /** The number of the newest change that was acknowledged. */

@@ -22,7 +22,7 @@ final class IcebergReadersTest {
   @Test
   void pyIcebergSeesOneFreshSnapshotWhileAllChanges() throws Exception {
     try (Tools.Reader reader = Tools.pyIceberg(cluster.environment())) {
-      readWhileChanging(reader, "changing_python", 1, String::equals);
+      readWhileChanging(reader, "changing_python", String::equals);
     }
   }
 
@@ -34,17 +34,13 @@ final class IcebergReadersTest {
   void sparkSeesOneFreshSnapshotWhileAllChanges() throws Exception {
     try (Tools.Reader reader = Tools.spark(cluster.environment())) {
       readWhileChanging(
-          reader, "changing_spark", 5, (state, read) -> (state + "|").startsWith(read + "|"));
+          reader, "changing_spark", (state, read) -> (state + "|").startsWith(read + "|"));
     }
   }
 
   private void readWhileChanging(
-      Tools.Reader reader,
-      String name,
-      int roundsPerRedefinition,
-      BiPredicate<String, String> shows)
-      throws Exception {
-    try (ChangingTable table = new ChangingTable(cluster, name, roundsPerRedefinition)) {
+      Tools.Reader reader, String name, BiPredicate<String, String> shows) throws Exception {
+    try (ChangingTable table = new ChangingTable(cluster, name)) {
       int reads = 0;
       while (reads < LEAST_READS || table.acknowledged() < CHANGES) {
         int before = table.acknowledged();
@@ -52,6 +48,7 @@ final class IcebergReadersTest {
         if (!read.contains("INCOMPATIBLE_TABLE_CHANGE_AFTER_ANALYSIS")) {
           assertThat(table.statesFrom(before)).as(read).anyMatch(state -> shows.test(state, read));
           reads++;
+          table.allowRedefinition();
         }
       }
       System.out.printf("%s: %d reads during %d changes%n", name, reads, table.acknowledged());
