@@ -4,6 +4,7 @@ import java.sql.SQLException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
@@ -32,6 +33,9 @@ final class Traffic implements AutoCloseable {
   /** A sleep ends about this late, which would count as the server's. */
   private static final long OVERSLEEP_NANOS = 100_000;
 
+  private static final long LATE_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+  private static final int LATE_BATCH = 16;
+
   private record Due(Operation operation, long nanoTime) {}
 
   private final Samples samples;
@@ -52,6 +56,7 @@ final class Traffic implements AutoCloseable {
   private final Queue<Client> idle;
   private final Queue<Due> waiting = new ArrayDeque<>();
   private final ExecutorService arrivals = Executors.newSingleThreadExecutor();
+  private final ExecutorService helpers = Executors.newFixedThreadPool(4);
   private final ExecutorService jobs = Executors.newCachedThreadPool();
   private volatile double rate;
 
@@ -89,6 +94,7 @@ final class Traffic implements AutoCloseable {
   void start(Workload workload, long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     arrivals.execute(() -> {
+      List<Due> late = new ArrayList<>();
       for (long due = System.nanoTime();
           !arrivals.isShutdown();
           due += (long) (random.nextExponential() * 1e9 / rate)) {
@@ -96,6 +102,14 @@ final class Traffic implements AutoCloseable {
         if (operation == null) {
           continue;
         }
+        if (System.nanoTime() - due > LATE_NANOS) {
+          late.add(new Due(operation, due));
+          if (late.size() == LATE_BATCH) {
+            catchUp(late);
+          }
+          continue;
+        }
+        catchUp(late);
         for (long early = due - System.nanoTime(); early > 0; early = due - System.nanoTime()) {
           if (early > OVERSLEEP_NANOS) {
             LockSupport.parkNanos(early - OVERSLEEP_NANOS);
@@ -103,7 +117,19 @@ final class Traffic implements AutoCloseable {
         }
         arrive(new Due(operation, due));
       }
+      catchUp(late);
     });
+  }
+
+  /**
+   * Waking a client takes tens of microseconds, so at high rates one thread cannot wake them all.
+   */
+  private void catchUp(List<Due> late) {
+    if (!late.isEmpty()) {
+      List<Due> batch = List.copyOf(late);
+      late.clear();
+      helpers.execute(() -> batch.forEach(this::arrive));
+    }
   }
 
   /** Runs a job over and over, on a thread of its own because checking it takes a while. */
@@ -216,6 +242,7 @@ final class Traffic implements AutoCloseable {
   public void close() {
     jobs.close();
     arrivals.close();
+    helpers.close();
     threads.close();
   }
 }
