@@ -55,3 +55,6 @@ for name, options in ways.items():
     pq.write_table(table, f"{sys.argv[1]}/arrow-{name}.parquet", **options)
 duckdb.sql(f"COPY (FROM '{sys.argv[1]}/arrow-none.parquet') TO '{sys.argv[1]}/duck.parquet'")
 pq.write_table(table.slice(0, 0), f"{sys.argv[1]}/empty")
+ids = [*range(200_000), 5]
+large = pa.table({"id": ids, "note": [f"{i:0100}" for i in ids]})
+pq.write_table(large, f"{sys.argv[1]}/large", compression="none")

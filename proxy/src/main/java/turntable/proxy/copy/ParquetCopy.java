@@ -74,7 +74,7 @@ public final class ParquetCopy implements Iterator<@Nullable Object[]>, AutoClos
             'W',
             "COPY "
                 + table
-                + ", line "
+                + ", record "
                 + (rowsTaken + 1)
                 + (rows.failedColumn() == null ? "" : ", column " + rows.failedColumn()));
       }
@@ -97,7 +97,7 @@ public final class ParquetCopy implements Iterator<@Nullable Object[]>, AutoClos
   private FileChannel receive() {
     try {
       Path path = Files.createTempFile("copy", ".parquet");
-      FileStore disk = Files.getFileStore(path);
+      FileStore disk = Files.getFileStore(path.getParent());
       file =
           FileChannel.open(
               path,

@@ -80,11 +80,13 @@ final class ParquetImportTest {
         "-c",
         "CREATE TABLE narrow (note varchar(20), big int, id bigint, extra int DEFAULT 5)");
     assertThat(copy("narrow", file)).contains("22P04", "no column \"extra\"");
-    assertThat(copy("narrow (id, big)", file)).contains("22003", "line 74, column big");
+    assertThat(copy("narrow (id, big)", file)).contains("22003", "record 74, column big");
     assertThat(copy("narrow (id, note)", file)).isEqualTo("COPY 5000\n");
     assertThat(Psql.query(cluster, "SELECT count(*), sum(extra), count(note) FROM narrow"))
         .isEqualTo("5000|25000|4286");
 
+    assertThat(copy("from_arrow (id, note)", directory.resolve("large")))
+        .contains("23505", "record 200001");
     byte[] bytes = Files.readAllBytes(file);
     assertThat(copy("from_arrow", Files.write(file, Arrays.copyOf(bytes, bytes.length - 1))))
         .contains("22P04", "cut short");
