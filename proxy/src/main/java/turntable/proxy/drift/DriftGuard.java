@@ -1,5 +1,6 @@
 package turntable.proxy.drift;
 
+import java.time.Duration;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -40,6 +41,11 @@ import turntable.sql.schema.Relation;
  */
 public final class DriftGuard implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DriftGuard.class);
+
+  private static final Duration WAIT_BEFORE_ENGINE_A = Duration.ofSeconds(2);
+
+  /** Within the ten seconds that a statement may be kept waiting. */
+  private static final Duration WAIT_BEFORE_REFUSAL = Duration.ofSeconds(8);
 
   private final Catalog catalog;
   private final Dispatcher dispatcher;
@@ -238,9 +244,13 @@ public final class DriftGuard implements AutoCloseable {
       Invocation invocation,
       ReadPoint point,
       boolean committedSchema) {
+    Consumer<Watch> check =
+        shape ->
+            witnesses.ensureWithin(
+                shape, waitForCheck(statement, invocation), invocation.cancellation());
     SqlException refusal;
     try {
-      Optional<String> obstacle = obstacle(watch, witnesses::ensureInTime);
+      Optional<String> obstacle = obstacle(watch, check);
       if (obstacle.isEmpty() && watch.beyondEngine) {
         obstacle = watch.engineLimit(witnesses.builds());
       }
@@ -250,7 +260,7 @@ public final class DriftGuard implements AutoCloseable {
           && !shadow
               .compare(watch, statement, invocation, point, DriftReport.Layer.VERIFY)
               .agreed()) {
-        obstacle = obstacle(watch, witnesses::ensureInTime);
+        obstacle = obstacle(watch, check);
       }
       if (obstacle.isEmpty()) {
         return invocation;
@@ -285,6 +295,16 @@ public final class DriftGuard implements AutoCloseable {
         invocation.cancellation(),
         invocation.supplied(),
         invocation.draws());
+  }
+
+  /** A read that may run on A waits least. A session that forces B has asked for B's pace. */
+  private Duration waitForCheck(Statement statement, Invocation invocation) {
+    if (invocation.forced() == Engine.B) {
+      return WitnessCheck.LONGEST_CHECK;
+    }
+    return statement.target() == null && runs(Engine.A)
+        ? WAIT_BEFORE_ENGINE_A
+        : WAIT_BEFORE_REFUSAL;
   }
 
   private boolean mustVerify(

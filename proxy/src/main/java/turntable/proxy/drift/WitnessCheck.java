@@ -29,6 +29,7 @@ import turntable.net.EagerThreads;
 import turntable.net.Method;
 import turntable.net.RpcException;
 import turntable.net.Transport;
+import turntable.proxy.dispatch.Cancellation;
 import turntable.rewrite.Rewriter;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -48,10 +49,7 @@ final class WitnessCheck {
    * Real Spark takes seconds over one shape. A node gets this long while it still answers other
    * calls.
    */
-  private static final Duration LONGEST_CHECK = Duration.ofMinutes(2);
-
-  /** Within the ten seconds that a statement may be kept waiting. */
-  private static final Duration LONGEST_CLIENT_WAIT = Duration.ofSeconds(8);
+  static final Duration LONGEST_CHECK = Duration.ofMinutes(2);
 
   private static final Duration PROBE_EVERY = Duration.ofMillis(500);
   private static final Duration FLEET_POLL = Duration.ofMillis(20);
@@ -153,11 +151,15 @@ final class WitnessCheck {
    * As {@link #ensure}, but throws RpcException once a client has waited long enough. The check
    * goes on.
    */
-  void ensureInTime(Watch watch) {
+  void ensureWithin(Watch watch, Duration wait, Cancellation cancellation) {
+    Deadline deadline = Deadline.after(wait);
     CompletableFuture<Void> check =
         CompletableFuture.runAsync(() -> ensure(watch), Thread::startVirtualThread);
-    if (!Futures.awaitFor(check, LONGEST_CLIENT_WAIT.toNanos())) {
-      throw new RpcException(RpcException.Reason.TIMED_OUT, "the check is still under way");
+    while (!Futures.awaitFor(check, FLEET_POLL.toNanos())) {
+      cancellation.throwIfCancelled();
+      if (deadline.passed()) {
+        throw new RpcException(RpcException.Reason.TIMED_OUT, "the check is still under way");
+      }
     }
     Transport.await(check);
   }

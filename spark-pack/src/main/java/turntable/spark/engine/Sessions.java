@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.apache.spark.SparkConf;
 import org.apache.spark.sql.classic.SparkSession;
+import scala.runtime.BoxedUnit;
 import turntable.spark.SparkPack;
 import turntable.spark.SparkValues;
 
@@ -42,6 +43,10 @@ final class Sessions {
             .config(meaning())
             .config(embedding(scratch))
             .config(shortQueries())
+            .withExtensions(hooks -> {
+              hooks.injectColumnar(_ -> new Interruptible.Hook());
+              return BoxedUnit.UNIT;
+            })
             .create();
     session
         .experimental()

@@ -4,10 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -16,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import turntable.catalog.protocol.Request;
+import turntable.net.Deadline;
 import turntable.system.EmbeddedCluster;
 
 /** A cluster whose engine B is real Spark. It runs with -Pspark. */
@@ -45,6 +51,7 @@ class SparkEngineTest {
   void createTable() throws SQLException {
     one = new Client(cluster.connect(), schema);
     two = new Client(cluster.connect(), schema);
+    List.of(one, two).forEach(client -> client.must("SET turntable.engine = 'b'"));
     one.must(
         "CREATE TABLE t (id int PRIMARY KEY, v bigint NOT NULL)",
         "INSERT INTO t SELECT i, 0 FROM generate_series(1, 5) i",
@@ -84,11 +91,10 @@ class SparkEngineTest {
   void sparkReadsTheSnapshotWithTheSessionsOwnChanges() {
     String read = "SELECT id, v FROM t ORDER BY id";
     one.must(
-        "SET turntable.engine = 'b'",
         "BEGIN ISOLATION LEVEL REPEATABLE READ",
         "DELETE FROM t WHERE id > 2",
         "INSERT INTO t VALUES (9, 9)");
-    two.must("SET turntable.engine = 'b'", "INSERT INTO t VALUES (7, 7)");
+    two.must("INSERT INTO t VALUES (7, 7)");
     assertThat(one.must(read)).isEqualTo("1|0, 2|0, 9|9");
     assertThat(two.must(read)).isEqualTo("1|0, 2|0, 3|0, 4|0, 5|0, 7|7");
     one.must("COMMIT");
@@ -97,9 +103,7 @@ class SparkEngineTest {
 
   @Test
   void aLargeTableIsReadInPartitionsAndKeepsItsOrder() {
-    one.must(
-        "SET turntable.engine = 'b'",
-        "INSERT INTO t SELECT i, i FROM generate_series(6, 300000) i");
+    one.must("INSERT INTO t SELECT i, i FROM generate_series(6, 300000) i");
     assertThat(one.must("SELECT count(*), sum(v) FROM t WHERE id > 5"))
         .isEqualTo("299995|45000149985");
     assertThat(one.must("SELECT id FROM t ORDER BY v DESC OFFSET 100000 LIMIT 2"))
@@ -111,7 +115,6 @@ class SparkEngineTest {
 
   @Test
   void errorsKeepTheirState() {
-    one.must("SET turntable.engine = 'b'");
     assertThat(one.run("SELECT 1 / v FROM t")).isEqualTo("error 22012");
     assertThat(one.run("SELECT (SELECT v FROM t)")).isEqualTo("error 21000");
     assertThat(one.run("SELECT ('x' || v)::date FROM t")).isEqualTo("error 22007");
@@ -122,22 +125,41 @@ class SparkEngineTest {
   void aLongQueryCanBeCancelled() {
     String endless = "SELECT sum(a.v + b.v + c.v) FROM t a, t b, t c";
     one.must(
-        "SET turntable.engine = 'b'",
         endless,
         "INSERT INTO t SELECT i, i FROM generate_series(6, 9000) i",
         "SET statement_timeout = 1000");
     assertThat(one.run(endless)).isEqualTo("error 57014");
+    await(() ->
+        Thread.getAllStackTraces().values().stream()
+            .flatMap(Arrays::stream)
+            .noneMatch(frame -> frame.getClassName().contains("NestedLoopJoin")));
     one.must("RESET statement_timeout");
     assertThat(one.must("SELECT count(*) FROM t")).isEqualTo("9000");
+  }
+
+  private static void await(BooleanSupplier condition) {
+    Deadline deadline = Deadline.after(Duration.ofSeconds(30));
+    while (!condition.getAsBoolean()) {
+      assertThat(deadline.passed()).isFalse();
+      LockSupport.parkNanos(50_000_000);
+    }
   }
 
   @Test
   void sequencesWork() {
     one.must(
         "CREATE TABLE s (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, v int)",
-        "ALTER TABLE s SET ENGINE b",
-        "SET turntable.engine = 'b'");
+        "ALTER TABLE s SET ENGINE b");
     assertThat(one.must("INSERT INTO s (v) VALUES (7), (8) RETURNING id, v")).isEqualTo("1|7, 2|8");
+  }
+
+  @Test
+  void aVolatileQueryThatIsReadTwiceRunsOnce() {
+    one.must("CREATE SEQUENCE q");
+    assertThat(
+            one.must(
+                "WITH c AS (SELECT nextval('q') AS n FROM t a JOIN t b USING (id)) SELECT count(*), (SELECT max(n) FROM c) FROM c x JOIN c y USING (n)"))
+        .isEqualTo("5|5");
   }
 
   @Test
@@ -146,10 +168,13 @@ class SparkEngineTest {
         "CREATE TABLE n (id int PRIMARY KEY, v numeric(5,2))",
         "INSERT INTO n VALUES (1, 'NaN')",
         "ALTER TABLE n SET ENGINE b");
-    assertThat(one.must("SELECT v FROM n")).isEqualTo("NaN");
-    two.must("SET turntable.engine = 'b'");
+    String write = "UPDATE n SET id = id + 1 RETURNING id, v";
     assertThat(two.run("SELECT v FROM n")).isEqualTo("error 0A000");
-    assertThat(one.must("UPDATE n SET id = id + 1 RETURNING id, v")).isEqualTo("2|NaN");
+    assertThat(two.run(write)).isEqualTo("error 0A000");
+    one.must("SET turntable.engine = 'auto'");
+    assertThat(one.must("SELECT v FROM n")).isEqualTo("NaN");
+    assertThat(one.must("SELECT id, v FROM n")).isEqualTo("1|NaN");
+    assertThat(one.must(write)).isEqualTo("2|NaN");
     assertThat(
             one.must(
                 "SELECT engine FROM turntable.routes WHERE table_schema = '"
