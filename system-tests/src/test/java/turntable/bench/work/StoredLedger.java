@@ -51,7 +51,9 @@ import turntable.table.TailFlusher;
  * Ledgerline's tables in this process: the real table format, over a catalog and a store in memory.
  */
 final class StoredLedger implements Namespace, AutoCloseable {
-  private final LocalCatalog catalog = new LocalCatalog();
+  private static final int FULL_SIZE_TABLES = 40_000;
+
+private final LocalCatalog catalog = new LocalCatalog();
   private final AtomicLong blobReads = new AtomicLong();
   private final MemoryStore blobs =
       new MemoryStore() {
@@ -64,14 +66,14 @@ final class StoredLedger implements Namespace, AutoCloseable {
   private final Map<Layout, Definition.Table> definitions = new HashMap<>();
   private final Map<String, LedgerTable> byName = new HashMap<>();
   private final StoredTables tables;
-  private final TailFlusher flusher =
-      new TailFlusher(catalog, blobs, TailFlusher.DEFAULT_TOTAL_BYTES);
+  private final TailFlusher flusher;
   private final long[] versions;
   private long position;
   private long serial;
 
   StoredLedger(List<LedgerTable> all, long cacheBytes) {
     versions = new long[all.size() + 1];
+ flusher = new TailFlusher(catalog, blobs, TailFlusher.DEFAULT_TOTAL_BYTES * all.size() / FULL_SIZE_TABLES);
     try (StoredTables loader =
         new StoredTables(catalog, blobs, StoredTables.Settings.defaults(1 << 20))) {
       all.forEach(table -> load(loader, table));
@@ -211,8 +213,7 @@ final class StoredLedger implements Namespace, AutoCloseable {
   }
 
   /** Does what the controller does every few seconds. */
-  void flushTails() {
-    flusher.flushLargest();
+  int flushTails() { return flusher.flushLargest();
   }
 
   long blobReads() {
