@@ -207,6 +207,16 @@ public final class StoredTables implements Tables, AutoCloseable {
     });
   }
 
+  @Override
+  public boolean overlap(Change first, Change second, Definition.Table definition) {
+    Schema schema = schemas.of(definition);
+    return Failures.translate(() ->
+        new KeyOverlap(store, schema)
+            .between(
+                Contents.EMPTY.with(Edits.of(first, schema)),
+                Contents.EMPTY.with(Edits.of(second, schema))));
+  }
+
   private boolean needsFlush(Contents contents) {
     return contents.tailBytes() >= settings.flushBytes() || contents.layers().size() > MAX_LAYERS;
   }

@@ -50,6 +50,12 @@ public interface Tables {
 
   Change decode(byte[] change, Definition.Table definition);
 
+  /**
+   * Whether both changes write some one key, or either empties the table. Changes far apart cost no
+   * read.
+   */
+  boolean overlap(Change first, Change second, Definition.Table definition);
+
   /** A change's rows in key order as a snapshot's fields, then a boolean that marks deletes. */
   BatchStream read(Change change, Definition.Table definition);
 

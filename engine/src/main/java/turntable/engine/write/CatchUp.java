@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.run.PlannedQuery;
 import turntable.engineapi.Reply;
@@ -106,6 +107,11 @@ final class CatchUp implements Locks.Region {
 
   @Override
   public boolean overlaps(Locks.Region other) {
+    if (other instanceof CatchUp twin
+        && twin.movedTo.isEmpty()
+        && run.changes().areApart(draft, twin.draft)) {
+      return false;
+    }
     return run.changes().any(draft, row -> layout.keys(row).stream().anyMatch(other::covers));
   }
 
@@ -115,17 +121,16 @@ final class CatchUp implements Locks.Region {
     }
     Snapshot newest = run.changes().at(through);
     Set<RowKey> keys = new HashSet<>();
-    boolean whole =
-        run.changes()
-            .visitBetween(
-                caughtUpTo,
-                through,
-                row -> {
-                  run.job().checkCancelled();
-                  layout.keys(row).stream()
-                      .filter(key -> covers(key) && !isOwn(key))
-                      .forEach(keys::add);
-                });
+    Predicate<Row> note =
+        row -> {
+          run.job().checkCancelled();
+          layout.keys(row).stream().filter(key -> covers(key) && !isOwn(key)).forEach(keys::add);
+          return false;
+        };
+    boolean emptied =
+        movedTo.isEmpty()
+            ? run.changes().anyMeeting(draft, caughtUpTo, through, note)
+            : run.changes().anyBetween(caughtUpTo, through, note);
     if (inserts()) {
       keys.stream()
           .filter(key -> key.findIn(newest) != null)
@@ -137,7 +142,7 @@ final class CatchUp implements Locks.Region {
       run.noteConcurrentChange();
       patch(keys, newest, through);
     }
-    if (!whole) {
+    if (emptied) {
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE,
           "could not serialize access due to concurrent truncation");

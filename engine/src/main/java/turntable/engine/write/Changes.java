@@ -71,6 +71,27 @@ final class Changes {
     return anyChangeBetween(after, through, change -> any(change, test));
   }
 
+  /**
+   * As {@link #anyBetween}, for a test that only rows with a key of {@code own} can pass. It skips
+   * the files that have none.
+   */
+  boolean anyMeeting(Change own, long after, Version through, Predicate<Row> test) {
+    return anyChangeBetween(
+        after,
+        through,
+        change ->
+            leaves(change)
+                .anyMatch(leaf ->
+                    !(leaf instanceof Change.Files && areApart(own, leaf)) && any(leaf, test)));
+  }
+
+  /**
+   * Whether two changes surely have no key in common. Only primary keys can be compared in bulk.
+   */
+  boolean areApart(Change first, Change second) {
+    return layout.constraints() == 1 && !tables.overlap(first, second, layout.definition());
+  }
+
   /** As {@link #anyBetween}, but says yes to a large change instead of reading it. */
   boolean mayHaveBetween(long after, Version through, Predicate<Row> test) {
     return anyChangeBetween(

@@ -6,6 +6,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.CommitId;
 import turntable.engine.run.AgainException;
+import turntable.engineapi.StagedPart;
 import turntable.net.Address;
 import turntable.table.Change;
 
@@ -18,6 +19,7 @@ final class OpenTransaction {
   private final long since = System.nanoTime();
   private final Map<TableWriter, Locks.Holder> holders = new HashMap<>(2);
   private final Map<TableWriter, Change> sealedChanges = new HashMap<>(0);
+  private final Map<Long, Long> checkedVersions = new HashMap<>(0);
   private @Nullable CommitId sealedAs;
   private boolean ended;
   private boolean mayRedefine;
@@ -78,6 +80,15 @@ final class OpenTransaction {
 
   synchronized boolean mayRedefine() {
     return mayRedefine;
+  }
+
+  /** The version through which no other commit is known to conflict with a part. */
+  synchronized long checkedThrough(StagedPart part) {
+    return Math.max(part.baseVersion(), checkedVersions.getOrDefault(part.id(), 0L));
+  }
+
+  synchronized void noteChecked(StagedPart part, long version) {
+    checkedVersions.merge(part.id(), version, Math::max);
   }
 
   private void requireOpen() {

@@ -56,13 +56,13 @@ final class Sealing {
       writer.gate().enter(transaction);
       base = writer.confirm(expectations);
     } else {
-      Version checked = writer.head().version();
-      requireUntouched(writer, 0, checked);
+
+      requireUntouched(locking, writer.head().version());
       writer.gate().close(transaction);
       writer.head().drain();
       base = writer.confirm(expectations);
       if (base != null) {
-        requireUntouched(writer, checked.number(), base);
+        requireUntouched(locking, base);
       }
     }
     if (base == null) {
@@ -75,11 +75,15 @@ final class Sealing {
     return part(change, base.number(), listed ? expectations.hashes() : null);
   }
 
-  /** Checks the parts that list no keys against the table's history. */
-  private void requireUntouched(TableWriter writer, long after, Version through) {
+  /**
+   * Checks the parts that list no keys against the table's history. A seal that took long is asked
+   * for again, and must then be quick.
+   */
+  private void requireUntouched(Locking locking, Version through) {
+    TableWriter writer = locking.writer();
     Changes changes = writer.changes();
     for (StagedPart part : parts) {
-      long from = Math.max(after, part.baseVersion());
+      long from = locking.transaction().checkedThrough(part);
       boolean touched =
           from < through.number()
               && switch (part.kind()) {
@@ -88,8 +92,10 @@ final class Sealing {
                 case BULK -> {
                   Snapshot before =
                       changes.at(new Version(part.baseVersion(), part.basePosition()));
-                  Snapshot written = before.with(changes.decode(part.change()));
-                  yield changes.anyBetween(
+                  Change own = changes.decode(part.change());
+                  Snapshot written = before.with(own);
+                  yield changes.anyMeeting(
+                      own,
                       from,
                       through,
                       row ->
@@ -100,6 +106,7 @@ final class Sealing {
       if (touched) {
         throw lostLock();
       }
+      locking.transaction().noteChecked(part, through.number());
     }
   }
 

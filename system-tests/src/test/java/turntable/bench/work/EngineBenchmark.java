@@ -1,7 +1,5 @@
 package turntable.bench.work;
 
-import turntable.bench.work.Share;
-
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -45,7 +43,8 @@ public final class EngineBenchmark {
       Stream.of("UTC", "America/New_York", "Europe/London", "Asia/Kolkata")
           .map(ZoneId::of)
           .toList();
-  private static final int ROUND_STATEMENTS = 100_000; private static final int FLUSH_EVERY = 5_000;
+  private static final int ROUND_STATEMENTS = 100_000;
+  private static final int FLUSH_EVERY = 5_000;
 
   private record Clock(ZoneId timeZone, long transactionTime, long statementTime)
       implements Environment {}
@@ -93,14 +92,19 @@ public final class EngineBenchmark {
 
   private void round(Workload workload) {
     tallies.clear();
-    long blobReads = ledger.blobReads(); int flushes = 0;
+    long blobReads = ledger.blobReads();
+    int flushes = 0;
     for (int i = 0; i < ROUND_STATEMENTS; i++) {
-      run(workload.next(), ZONES.get(i % ZONES.size())); flushes += i % FLUSH_EVERY == 0 ? ledger.flushTails() : 0; }
+      run(workload.next(), ZONES.get(i % ZONES.size()));
+      flushes += i % FLUSH_EVERY == 0 ? ledger.flushTails() : 0;
+    }
     tallies.forEach((name, tally) ->
         System.out.printf(
             "%s %.1f us %d kB | ",
             name, tally.nanos / 1e3 / tally.count, tally.bytes / tally.count / 1024));
-    System.out.printf("%d flushes | %d blob reads | results %x%n", flushes,  ledger.blobReads() - blobReads, resultHash);
+    System.out.printf(
+        "%d flushes | %d blob reads | results %x%n",
+        flushes, ledger.blobReads() - blobReads, resultHash);
   }
 
   private void run(Operation operation, ZoneId zone) {

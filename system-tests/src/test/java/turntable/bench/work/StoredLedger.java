@@ -53,7 +53,7 @@ import turntable.table.TailFlusher;
 final class StoredLedger implements Namespace, AutoCloseable {
   private static final int FULL_SIZE_TABLES = 40_000;
 
-private final LocalCatalog catalog = new LocalCatalog();
+  private final LocalCatalog catalog = new LocalCatalog();
   private final AtomicLong blobReads = new AtomicLong();
   private final MemoryStore blobs =
       new MemoryStore() {
@@ -73,7 +73,9 @@ private final LocalCatalog catalog = new LocalCatalog();
 
   StoredLedger(List<LedgerTable> all, long cacheBytes) {
     versions = new long[all.size() + 1];
- flusher = new TailFlusher(catalog, blobs, TailFlusher.DEFAULT_TOTAL_BYTES * all.size() / FULL_SIZE_TABLES);
+    flusher =
+        new TailFlusher(
+            catalog, blobs, TailFlusher.DEFAULT_TOTAL_BYTES * all.size() / FULL_SIZE_TABLES);
     try (StoredTables loader =
         new StoredTables(catalog, blobs, StoredTables.Settings.defaults(1 << 20))) {
       all.forEach(table -> load(loader, table));
@@ -213,7 +215,8 @@ private final LocalCatalog catalog = new LocalCatalog();
   }
 
   /** Does what the controller does every few seconds. */
-  int flushTails() { return flusher.flushLargest();
+  int flushTails() {
+    return flusher.flushLargest();
   }
 
   long blobReads() {
