@@ -9,7 +9,8 @@ import java.lang.management.ManagementFactory;
  * to spare. The system property {@code turntable.polling} allows it.
  */
 public final class Polling {
-  private static final boolean ALLOWED = Boolean.getBoolean("turntable.polling");
+  private static final boolean ALLOWED =
+      Boolean.getBoolean("turntable.polling") && Cores.oneToSpare();
 
   /**
    * What an event earns. It runs out as time passes, so polling starts at about 200 events a

@@ -79,12 +79,12 @@ public record Deployment(ClusterDescription cluster, ClusterDirectory out) {
     directory.write(ClusterDirectory.PRIVATE_KEY, issued.privateKey());
     directory.write(ClusterDirectory.CERTIFICATE, issued.certificate());
     for (NodeDescription node : nodes) {
-      directory.write("turntable-" + node.name() + ".service", unit(node));
+      directory.write("turntable-" + node.name() + ".service", unit(node, nodes.size()));
     }
     directory.describe(cluster);
   }
 
-  private static String unit(NodeDescription node) {
+  private static String unit(NodeDescription node, int nodesHere) {
     return """
     [Unit]
     Description=Turntable %1$s
@@ -103,7 +103,7 @@ public record Deployment(ClusterDescription cluster, ClusterDirectory out) {
     [Install]
     WantedBy=multi-user.target
     """
-        .formatted(node.name(), String.join(" ", NodeLauncher.jvmOptions(node, false)));
+        .formatted(node.name(), String.join(" ", NodeLauncher.jvmOptions(node, nodesHere, false)));
   }
 
   /**

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -105,13 +106,12 @@ public final class Node implements AutoCloseable {
       }
       case ENGINE_A, ENGINE_B -> {
         if (self.engine() == null) {
-          Runnable warmUp = () -> WarmUp.run(member, standIn(Resources.serial()));
+          Supplier<QueryEngine> scratch = () -> standIn(Resources.serial());
           // Where no peer serves meanwhile, joining at once is the shorter stall.
           if (hasPeer(catalog, member)) {
-            warmUp.run();
-          } else {
-            Thread.ofPlatform().name("warm-up").daemon().start(warmUp);
+            WarmUp.load(member, scratch);
           }
+          WarmUp.start(member, scratch);
         }
         EngineNode engine =
             own(

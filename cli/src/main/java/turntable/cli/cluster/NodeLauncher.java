@@ -7,6 +7,7 @@ import java.util.Scanner;
 import java.util.Set;
 import java.util.stream.Stream;
 import turntable.catalog.api.Member;
+import turntable.net.Cores;
 
 /** The command line of a node's process. */
 public final class NodeLauncher {
@@ -24,7 +25,6 @@ public final class NodeLauncher {
 
   private static final int CROWDED_NODES_PER_CORE = 3;
   private static final long THREADS_PER_CORE = 3;
-  private static final int CORES_PER_LOOP = 4;
 
   /** The roles that a short statement passes through. */
   private static final Set<Member.Role> ON_THE_PATH =
@@ -68,9 +68,12 @@ public final class NodeLauncher {
 
   private NodeLauncher() {}
 
-  static List<String> jvmOptions(NodeDescription node, boolean crowded) {
+  static List<String> jvmOptions(NodeDescription node, int nodesHere, boolean crowded) {
     return Stream.of(
-            List.of("-Xmx" + node.memoryMb() + "m"),
+            List.of(
+                "-Xmx" + node.memoryMb() + "m",
+                "-D" + Cores.NODES_HERE + "=" + nodesHere,
+                "-Dturntable.polling=" + ON_THE_PATH.contains(node.memberRole())),
             node.engine() != null ? List.of("-XX:+UseG1GC") : crowded ? FRUGAL : rarePauses(node),
             JVM_OPTIONS,
             node.engine() == null ? List.<String>of() : INSTALLED_ENGINE)
@@ -98,16 +101,12 @@ public final class NodeLauncher {
         new ArrayList<>(
             List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
     int cores = Runtime.getRuntime().availableProcessors();
-    command.addAll(jvmOptions(node, nodesHere >= CROWDED_NODES_PER_CORE * cores));
+    command.addAll(jvmOptions(node, nodesHere, nodesHere >= CROWDED_NODES_PER_CORE * cores));
     // With a thread for every core, idle ones wake each other, and one node's collector stops its
     // neighbours.
     int threads = Math.clamp(THREADS_PER_CORE * cores / nodesHere, Math.min(2, cores), cores);
     command.add("-Djdk.virtualThreadScheduler.parallelism=" + threads);
     command.add("-XX:ParallelGCThreads=" + threads);
-    command.add("-Dturntable.loops=" + Math.max(1, cores / nodesHere / CORES_PER_LOOP));
-    command.add(
-        "-Dturntable.polling="
-            + (cores >= 2 * nodesHere && ON_THE_PATH.contains(node.memberRole())));
     command.addAll(
         new Scanner(System.getenv().getOrDefault("TURNTABLE_JAVA_OPTIONS", "")).tokens().toList());
     command.addAll(

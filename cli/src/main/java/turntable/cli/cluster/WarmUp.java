@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import turntable.blob.MemoryStore;
 import turntable.catalog.LocalCatalog;
 import turntable.catalog.api.Catalog;
@@ -20,6 +21,7 @@ import turntable.catalog.state.Limits;
 import turntable.engine.EngineNode;
 import turntable.engine.run.QueryEngine;
 import turntable.net.Address;
+import turntable.net.Cores;
 import turntable.net.Deadline;
 import turntable.net.Method;
 import turntable.net.Transport;
@@ -36,7 +38,16 @@ import turntable.table.StoredTables;
  */
 final class WarmUp {
   private static final String TABLE = "t";
-  private static final int ROUNDS = 20;
+  private static final int ROUNDS_TO_LOAD = 20;
+
+  /**
+   * Until its writer is compiled, a node that is given a busy table keeps clients waiting for 100
+   * ms or more.
+   */
+  private static final int ROUNDS_TO_COMPILE = 1_000;
+
+  private static final int ROWS = 200;
+  private static final int ROUNDS_PER_FLUSH = 10;
   private static final long CACHE_BYTES = 8 << 20;
 
   private static final List<String> STATEMENTS =
@@ -51,7 +62,18 @@ final class WarmUp {
 
   private WarmUp() {}
 
-  static void run(Member self, QueryEngine queries) {
+  /** Returns once the code is loaded. */
+  static void load(Member self, Supplier<QueryEngine> queries) {
+    run(self, queries.get(), ROUNDS_TO_LOAD);
+  }
+
+  /** Goes on in the background until the code is compiled, if the node has a core for that. */
+  static void start(Member self, Supplier<QueryEngine> queries) {
+    int rounds = Cores.oneToSpare() ? ROUNDS_TO_COMPILE : ROUNDS_TO_LOAD;
+    Thread.ofPlatform().name("warm-up").daemon().start(() -> run(self, queries.get(), rounds));
+  }
+
+  private static void run(Member self, QueryEngine queries, int rounds) {
     LikeTables schema =
         new LikeTables(
             List.of(TABLE),
@@ -85,14 +107,14 @@ final class WarmUp {
               dispatcher,
               null,
               "INSERT INTO t SELECT k, k % 7, 'b', k, now() FROM generate_series(1, $1) AS g (k)",
-              200)
+              ROWS)
           .close();
-      for (long round = 1; round <= ROUNDS; round++) {
-        runAll(schema, dispatcher, round);
+      for (long round = 1; round <= rounds; round++) {
+        runAll(schema, dispatcher, 1 + round % ROWS);
         Transaction transaction = dispatcher.begin(Transaction.Isolation.READ_COMMITTED);
-        runAll(schema, transaction, round);
+        runAll(schema, transaction, 1 + round % ROWS);
         transaction.commit();
-        tables.upkeep(schema.relation(TABLE).id(), round == ROUNDS / 2);
+        tables.upkeep(schema.relation(TABLE).id(), round % ROUNDS_PER_FLUSH == 0);
       }
     }
   }

@@ -21,6 +21,7 @@ class WarmUpTest {
             : new StandInB(Resources.serial());
     assertThatNoException()
         .isThrownBy(() ->
-            WarmUp.run(new Member("engine", role, new Address("nowhere", 1), "zone", 1), queries));
+            WarmUp.load(
+                new Member("engine", role, new Address("nowhere", 1), "zone", 1), () -> queries));
   }
 }
