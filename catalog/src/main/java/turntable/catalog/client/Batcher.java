@@ -1,5 +1,6 @@
 package turntable.catalog.client;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -40,12 +41,20 @@ final class Batcher<I, O> {
 
   private final LeaderLink link;
   private final int maxInFlight;
+  private final long slotNanos;
   private final Exchange<I, O> exchange;
   private final Deque<Waiter<I, O>> waiting = new ArrayDeque<>();
   private final List<Batch<I, O>> inFlight = new ArrayList<>();
   private boolean paused;
+  private long usedSlot = Long.MIN_VALUE;
+  private boolean awaitingSlot;
 
-  Batcher(LeaderLink link, int maxInFlight, Exchange<I, O> exchange) {
+  /**
+   * Unless {@code slot} is zero, at most one batch leaves in each such span of the clock. Batchers
+   * with the same slot send together, so their batches share a packet.
+   */
+  Batcher(LeaderLink link, int maxInFlight, Duration slot, Exchange<I, O> exchange) {
+    slotNanos = slot.toNanos();
     this.link = link;
     this.maxInFlight = maxInFlight;
     this.exchange = exchange;
@@ -68,7 +77,7 @@ final class Batcher<I, O> {
       Batch<I, O> batch;
       CompletableFuture<Reply> sent;
       synchronized (this) {
-        if (paused || waiting.isEmpty() || inFlight.size() >= maxInFlight) {
+        if (paused || waiting.isEmpty() || inFlight.size() >= maxInFlight || !takeSlot()) {
           return;
         }
         batch = new Batch<>();
@@ -77,6 +86,32 @@ final class Batcher<I, O> {
       }
       var _ = sent.whenComplete((reply, failure) -> answered(batch, reply, failure));
     }
+  }
+
+  private synchronized boolean takeSlot() {
+    if (slotNanos == 0) {
+      return true;
+    }
+    long now = link.scheduler().nanoTime();
+    long slot = Math.floorDiv(now, slotNanos);
+    if (slot != usedSlot) {
+      usedSlot = slot;
+      return true;
+    }
+    if (!awaitingSlot) {
+      awaitingSlot = true;
+      link.scheduler().schedule(this::slotBegan, Duration.ofNanos((slot + 1) * slotNanos - now));
+    }
+    return false;
+  }
+
+  private void slotBegan() {
+    synchronized (this) {
+      awaitingSlot = false;
+      // A timer that fires early must not be set again and again.
+      usedSlot = Long.MIN_VALUE;
+    }
+    sendWhatFits();
   }
 
   private synchronized CompletableFuture<Reply> fillAndSend(Batch<I, O> batch) {

@@ -23,14 +23,15 @@ public final class CommandStream {
   private final Batcher<Command, Command.Result> batcher;
 
   public CommandStream(LeaderLink link) {
-    this(link, MAX_IN_FLIGHT);
+    this(link, Duration.ZERO);
   }
 
-  CommandStream(LeaderLink link, int maxInFlight) {
+  CommandStream(LeaderLink link, Duration slot) {
     batcher =
         new Batcher<>(
             link,
-            maxInFlight,
+            MAX_IN_FLIGHT,
+            slot,
             new Batcher.Exchange<>() {
               @Override
               public CompletableFuture<Reply> send(List<Command> batch) {

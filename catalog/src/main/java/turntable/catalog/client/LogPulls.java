@@ -26,12 +26,13 @@ final class LogPulls {
   private final LeaderLink link;
   private final Batcher<Request.ReadLog, Reply> batcher;
 
-  LogPulls(LeaderLink link) {
+  LogPulls(LeaderLink link, Duration slot) {
     this.link = link;
     batcher =
         new Batcher<>(
             link,
             MAX_IN_FLIGHT,
+            slot,
             new Batcher.Exchange<>() {
               @Override
               public CompletableFuture<Reply> send(List<Request.ReadLog> batch) {

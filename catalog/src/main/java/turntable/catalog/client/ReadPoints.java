@@ -3,10 +3,12 @@ package turntable.catalog.client;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.protocol.Protocol;
@@ -37,20 +39,29 @@ public final class ReadPoints {
   private static final int SLOW_TICKS = 2;
 
   private final LeaderLink link;
+  private final Duration spareWait;
+  private final AtomicInteger turn = new AtomicInteger();
   private final Batcher<long[], ReadPoint> batcher;
   private final Map<Address, Deadline> resting = new ConcurrentHashMap<>();
   private volatile @Nullable Round newest;
 
   public ReadPoints(LeaderLink link) {
-    this(link, MAX_IN_FLIGHT);
+    this(link, Duration.ZERO);
   }
 
-  ReadPoints(LeaderLink link, int maxInFlight) {
+  /**
+   * With a {@code slot}, rounds are paced, and ask no more members than they must unless they are
+   * slow.
+   */
+  ReadPoints(LeaderLink link, Duration slot) {
+    spareWait = slot.multipliedBy(2);
+
     this.link = link;
     batcher =
         new Batcher<>(
             link,
-            maxInFlight,
+            MAX_IN_FLIGHT,
+            slot,
             new Batcher.Exchange<>() {
               @Override
               public CompletableFuture<Reply> send(List<long[]> batch) {
@@ -108,6 +119,26 @@ public final class ReadPoints {
     }
     Round round = new Round(view, witnesses.size());
     newest = round;
+    var _ = heads.thenAccept(round::answered);
+    int needed = Protocol.majorityOf(view.members().size()) - 1;
+    if (spareWait.isZero() || witnesses.size() <= needed) {
+      ask(witnesses, round);
+      return round.result;
+    }
+    Collections.rotate(witnesses, turn.getAndIncrement());
+    ask(witnesses.subList(0, needed), round);
+    link.scheduler()
+        .schedule(
+            () -> {
+              if (!round.result.isDone()) {
+                ask(witnesses.subList(needed, witnesses.size()), round);
+              }
+            },
+            spareWait);
+    return round.result;
+  }
+
+  private void ask(List<Address> witnesses, Round round) {
     for (Address member : witnesses) {
       var _ =
           link.transport()
@@ -116,11 +147,10 @@ public final class ReadPoints {
                 if (failure != null) {
                   resting.put(member, link.scheduler().after(REST));
                 }
-                round.witnessed(failure == null && term.trusted() && term.term() <= view.term());
+                round.witnessed(
+                    failure == null && term.trusted() && term.term() <= round.view.term());
               });
     }
-    var _ = heads.thenAccept(round::answered);
-    return round.result;
   }
 
   private final class Round {

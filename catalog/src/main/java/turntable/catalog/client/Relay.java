@@ -22,10 +22,11 @@ import turntable.net.RpcException;
  * statement did. It holds nothing that a node would miss, so a node may change relays at any time.
  */
 public final class Relay {
-  /** What arrives during a round trip shares the next, however many nodes there are. */
-  private static final int READ_ROUNDS = 1;
-
-  private static final int COMMAND_BATCHES = 2;
+  /**
+   * The leader hears from a relay at most this often, however many nodes are behind it. Sent as
+   * fast as round trips allow, the packets alone filled a core.
+   */
+  private static final Duration SLOT = Duration.ofMillis(5);
 
   /** As long as the node itself waits before it sends again. */
   private static final Duration MAX_WAIT = Duration.ofSeconds(4);
@@ -41,9 +42,9 @@ public final class Relay {
   public Relay(LeaderLink link, Heartbeats heartbeats) {
     this.link = link;
     this.heartbeats = heartbeats;
-    readPoints = new ReadPoints(link, READ_ROUNDS);
-    commands = new CommandStream(link, COMMAND_BATCHES);
-    logs = new LogPulls(link);
+    readPoints = new ReadPoints(link, SLOT);
+    commands = new CommandStream(link, SLOT);
+    logs = new LogPulls(link, SLOT);
     entries = new EntryPulls(link);
     heartbeats.keepInTouch();
     link.transport()
