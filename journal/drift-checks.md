@@ -36,7 +36,17 @@ Quarantining the suspect rule on every finding would send nearly all traffic bac
 witness finding now bans only its shape, since every other shape gets its own check. A finding by a sample shows that
 witness tables miss the fault, so it bans the least used rule as well.
 
+## What the 1% is a share of
+
+The budget was first counted in time at the proxy. That is mostly waiting: a statement that took milliseconds there cost an engine
+about 0.1 ms. The whole process's processor time was no better, as it includes the compiler and idle polling. So an engine times one
+statement in 16, and every sample, on the thread's own clock. A sample runs on one real thread without helpers, so none of it escapes.
+
+In these units the budget is small, and a second borrowed for first samples would have stopped all others for many minutes. Half of
+the income now repays the loan and half buys samples. The cost is that a shape's *later* samples are rare: see the hour below.
+
 ## Results
+
 
 Faults are planted by editing the text that reaches engine B. The detector's author wrote 27, in `planted.csv`. Another 26,
 in `planted-blind.csv`, were written and committed by someone who had not seen it. `DetectionTimesTest` plants one at a time,
@@ -69,8 +79,18 @@ join; barely warm), and 12.3, 10.1 and 9.7 ms after. 3,000 generated statements 
 | Samples alone | 49 | 0 | 0.5 s | 1 or 2, or no end to them |
 | A uniform 1% sample, computed for 2,500/s and not run | 78% | 0 | 40 s on average | 100 on average |
 
-Samples alone miss three faults in `ON CONFLICT DO UPDATE` and `RETURNING`, which they do not run, and one that no row shows.
-The multiplier in "interest rounded twice" was changed after the first run, so that rows do show it.
+That run compared only a write's main query, so samples alone missed three faults in `ON CONFLICT DO UPDATE` and `RETURNING`, and
+one that no row shows. The multiplier in "interest rounded twice" was changed after the first run, so that rows do show it.
+
+It was repeated once samples covered all of a write and were metered in processor time (40b5cfe, shared machine):
+
+| | Traffic | Found in 60 s | Before any client | Slowest sample | Samples' and witnesses' share of statements' processor time |
+| --- | --- | --- | --- | --- | --- |
+| Both layers | 835/s for 19 s | 53 of 53 | 51 | 0.4 s, 1 wrong answer | 0.8% and 13% |
+| Samples alone | 2,270/s for 92 s | 52 | 0 | 0.7 s, 2 wrong answers | 2.3% and 0.8% |
+
+Both shares are high because a new shape came every second or faster: its witness check is paid once, and its first sample is borrowed.
+The first samples of the 60 other shapes, in the warm-up, borrowed 0.2 s more. The table below is from the earlier run.
 
 | Fault | First run | Now | Samples alone |
 | --- | --- | --- | --- |

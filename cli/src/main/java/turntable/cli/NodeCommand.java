@@ -9,6 +9,7 @@ import picocli.CommandLine.Parameters;
 import turntable.cli.cluster.ClusterDirectory;
 import turntable.cli.cluster.LocalCluster;
 import turntable.cli.cluster.Node;
+import turntable.cli.cluster.NodeLauncher;
 import turntable.cli.cluster.NodeLock;
 
 @Command(name = "node", description = "Start, stop or run one node.")
@@ -32,6 +33,20 @@ final class NodeCommand {
       throws IOException {
     LocalCluster cluster = where.cluster();
     cluster.stop(List.of(cluster.description().node(name)));
+    return 0;
+  }
+
+  @Command(
+      name = "command",
+      hidden = true,
+      description = "Print the node's command line for this machine, with a NUL after each word.")
+  int command(@Parameters(paramLabel = "NAME") String name, @Mixin DirectoryOption where)
+      throws IOException {
+    LocalCluster cluster = where.cluster();
+    NodeLauncher.command(
+            where.directory(), cluster.description().node(name), cluster.nodes().size())
+        .forEach(word -> System.out.print(word + "\0"));
+    System.out.flush();
     return 0;
   }
 

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import turntable.catalog.api.Catalog;
@@ -14,6 +15,7 @@ import turntable.catalog.api.Engine;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryUpdates;
 import turntable.catalog.api.ReadPoint;
+import turntable.catalog.api.TableHead;
 import turntable.controlapi.TablePattern;
 import turntable.net.Deadline;
 import turntable.net.Transport;
@@ -67,18 +69,24 @@ final class EntryCache {
   }
 
   /**
-   * The engine of each of these tables that still exists. They are asked for in slices, as the
+   * The head of each of these tables that still exists. They are asked for in slices, as the
    * catalog does nothing else meanwhile.
    */
-  Map<Long, Engine> owners(List<Long> tables) {
-    Map<Long, Engine> owners = new HashMap<>();
+  Map<Long, TableHead> heads(List<Long> tables) {
+    Map<Long, TableHead> heads = new HashMap<>();
     for (List<Long> slice :
         tables.stream().gather(Gatherers.windowFixed(TABLES_PER_READ_POINT)).toList()) {
-      Transport.await(catalog.readPoint(slice.stream().mapToLong(id -> id).toArray(), deadline()))
-          .tables()
-          .forEach((id, head) -> owners.put(id, head.route().engine()));
+      heads.putAll(
+          Transport.await(
+                  catalog.readPoint(slice.stream().mapToLong(id -> id).toArray(), deadline()))
+              .tables());
     }
-    return owners;
+    return heads;
+  }
+
+  Map<Long, Engine> owners(List<Long> tables) {
+    return heads(tables).values().stream()
+        .collect(Collectors.toMap(TableHead::id, head -> head.route().engine()));
   }
 
   /** The ids of the matching tables, oldest first. */

@@ -6,8 +6,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -19,6 +21,7 @@ import turntable.catalog.api.Engine;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.Member;
+import turntable.catalog.api.TableHead;
 import turntable.controlapi.ControlProtocol;
 import turntable.controlapi.DriftReport;
 import turntable.controlapi.EngineTraffic;
@@ -27,6 +30,7 @@ import turntable.controlapi.Migration.State;
 import turntable.controlapi.RecordWriter;
 import turntable.controlapi.TablePattern;
 import turntable.controlapi.Wave;
+import turntable.sql.schema.Relation;
 
 /**
  * Runs the newest migration. What is left to move is always worked out from the catalog's routes,
@@ -85,12 +89,13 @@ final class Migrator {
     List<Long> elsewhere = chosen.stream().filter(table -> owners.get(table) != to).toList();
     Survey survey = to == Engine.B ? surveyor.apply(Set.copyOf(elsewhere)) : Survey.EMPTY;
     Set<Long> held = survey.held();
+    Map<Long, Long> warmedAt = new ConcurrentHashMap<>();
     long rehearsed =
         to == Engine.B
             ? stage.rehearse(
                 elsewhere,
                 catalog.fleet().withRole(Member.Role.ENGINE_B).size(),
-                tables -> warm(tables, to))
+                tables -> warm(tables, warmedAt))
             : 0;
     String evidence =
         to == Engine.B
@@ -111,7 +116,7 @@ final class Migrator {
       // A way back is wanted in a hurry, and engine A has the tables cached or loads them as they
       // are used.
       if (to == Engine.B) {
-        warm(wave, to);
+        warm(wave, warmedAt);
       }
       if (haltedForHarm(migration, before, startedAt)
           || !flip(migration, wave, moved, chosen.size(), evidence)) {
@@ -131,11 +136,20 @@ final class Migrator {
     }
   }
 
-  private void warm(List<Long> tables, Engine engine) {
-    warmer.warm(
-        tables.stream().flatMap(table -> entries.table(table).stream()).toList(),
-        engine,
-        entries.refresh());
+  /**
+   * Loading a table costs a request to the catalog, so one that is still at the version last loaded
+   * is left out.
+   */
+  private void warm(List<Long> tables, Map<Long, Long> warmedAt) {
+    List<Relation> changed = new ArrayList<>();
+    Map<Long, TableHead> heads = entries.heads(tables);
+    for (long table : tables) {
+      TableHead head = heads.get(table);
+      if (head != null && !Objects.equals(warmedAt.put(table, head.version()), head.version())) {
+        entries.table(table).ifPresent(changed::add);
+      }
+    }
+    warmer.warm(changed, Engine.B, entries.refresh());
   }
 
   private Stream<Wave> wavesOf(long migration) {

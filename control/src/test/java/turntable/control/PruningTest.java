@@ -6,13 +6,16 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import turntable.catalog.LocalCatalog;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryChange;
+import turntable.catalog.api.IdSource;
 import turntable.controlapi.DriftReport;
 import turntable.controlapi.Migration;
 import turntable.controlapi.Quarantine;
 import turntable.controlapi.RecordType;
+import turntable.controlapi.RecordWriter;
 import turntable.controlapi.Wave;
 
 class PruningTest {
@@ -50,6 +53,13 @@ class PruningTest {
     assertThat(keptBy(new Pruning(3, 1_000, 0))).isEqualTo(lastThree);
     assertThat(keptBy(new Pruning(100, 35, 0))).isEqualTo(lastThree);
     assertThat(Pruning.DEFAULT.drops(records)).isEmpty();
+  }
+
+  @Test
+  void recordsTakeIdsAboveThoseOfTablesAndRoles() {
+    LocalCatalog catalog = new LocalCatalog();
+    assertThat(new RecordWriter(catalog, new IdSource(catalog)).newId())
+        .isGreaterThan(Integer.toUnsignedLong(-1));
   }
 
   @Test

@@ -79,12 +79,12 @@ public record Deployment(ClusterDescription cluster, ClusterDirectory out) {
     directory.write(ClusterDirectory.PRIVATE_KEY, issued.privateKey());
     directory.write(ClusterDirectory.CERTIFICATE, issued.certificate());
     for (NodeDescription node : nodes) {
-      directory.write("turntable-" + node.name() + ".service", unit(node, nodes.size()));
+      directory.write("turntable-" + node.name() + ".service", unit(node));
     }
     directory.describe(cluster);
   }
 
-  private static String unit(NodeDescription node, int nodesHere) {
+  private static String unit(NodeDescription node) {
     return """
     [Unit]
     Description=Turntable %1$s
@@ -93,7 +93,6 @@ public record Deployment(ClusterDescription cluster, ClusterDirectory out) {
 
     [Service]
     User=turntable
-    Environment="JDK_JAVA_OPTIONS=%2$s"
     ExecStart=/opt/turntable/turntable node run %1$s --dir /var/lib/turntable
     SuccessExitStatus=143
     Restart=on-failure
@@ -103,7 +102,7 @@ public record Deployment(ClusterDescription cluster, ClusterDirectory out) {
     [Install]
     WantedBy=multi-user.target
     """
-        .formatted(node.name(), String.join(" ", NodeLauncher.jvmOptions(node, nodesHere, false)));
+        .formatted(node.name());
   }
 
   /**

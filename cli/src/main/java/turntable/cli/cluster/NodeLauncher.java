@@ -68,7 +68,7 @@ public final class NodeLauncher {
 
   private NodeLauncher() {}
 
-  static List<String> jvmOptions(NodeDescription node, int nodesHere, boolean crowded) {
+  private static List<String> jvmOptions(NodeDescription node, int nodesHere, boolean crowded) {
     return Stream.of(
             List.of(
                 "-Xmx" + node.memoryMb() + "m",
