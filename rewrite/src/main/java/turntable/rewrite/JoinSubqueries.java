@@ -9,14 +9,19 @@ import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
 
-/** Spark takes few subqueries in ON, so a condition that has them moves to a WHERE clause. */
+/**
+ * Spark takes few subqueries in ON, and no outer column on the nullable side of a join. The
+ * condition of such a join moves to a WHERE clause.
+ */
 final class JoinSubqueries {
   private JoinSubqueries() {}
 
   /** The same rows by joins that Spark can plan, or null if this one needs no change. */
   static @Nullable Plan outOfCondition(Plan.Join join, Context context) {
     List<Plan> subqueries = PlanPrinter.subqueries(List.of(join.condition()));
-    if (subqueries.isEmpty()) {
+    boolean nullableSideIsCorrelated =
+        !join.lateral() && nullableSides(join).anyMatch(side -> !Plans.freeColumns(side).isEmpty());
+    if (subqueries.isEmpty() && !nullableSideIsCorrelated) {
       return null;
     }
     if (join.kind() == Plan.JoinKind.INNER) {
@@ -25,7 +30,8 @@ final class JoinSubqueries {
           join.condition());
     }
     boolean correlated =
-        join.lateral()
+        nullableSideIsCorrelated
+            || join.lateral()
             || Exprs.any(join.condition(), term -> becomesCorrelated(term, join))
             || subqueries.stream().anyMatch(query -> !Plans.freeColumns(query).isEmpty());
     // Each form below may compute an input more than once.
@@ -49,6 +55,15 @@ final class JoinSubqueries {
         && (compare.values().size() > 1
             || Stream.of(join.left(), join.right())
                 .noneMatch(side -> side.output().containsAll(Exprs.freeColumns(compare))));
+  }
+
+  private static Stream<Plan> nullableSides(Plan.Join join) {
+    return switch (join.kind()) {
+      case INNER -> Stream.empty();
+      case LEFT -> Stream.of(join.right());
+      case RIGHT -> Stream.of(join.left());
+      case FULL -> Stream.of(join.left(), join.right());
+    };
   }
 
   private static Plan keepingAll(Plan kept, Plan matched, Expr condition) {

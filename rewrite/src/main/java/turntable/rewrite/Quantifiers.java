@@ -5,9 +5,12 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import turntable.sql.SqlException;
 import turntable.sql.pack.SparkType.Simple;
+import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Expr.Comparison;
 import turntable.sql.plan.Exprs;
+import turntable.sql.plan.Plan;
+import turntable.sql.type.SqlType;
 
 /** Prints IN, ANY and ALL over a subquery. */
 record Quantifiers(ExprPrinter exprs) {
@@ -36,6 +39,9 @@ record Quantifiers(ExprPrinter exprs) {
     if (Exprs.any(compare, ExprPrinter::isVolatile)) {
       throw SqlException.unsupported(
           "a volatile function under ANY, ALL or an IN outside WHERE on engine B");
+    }
+    if (compare.values().size() > 1 && !PlanPrinter.subqueries(compare.values()).isEmpty()) {
+      return exprs.print(valuesFirst(compare));
     }
     Comparison comparison = underAny(compare);
     exprs
@@ -72,6 +78,25 @@ record Quantifiers(ExprPrinter exprs) {
   /** {@code x op ALL (q)} is {@code NOT (x negated-op ANY (q))}, NULLs included. */
   private static Comparison underAny(Expr.CompareSubquery compare) {
     return compare.all() ? negate(compare.comparison()) : compare.comparison();
+  }
+
+  /**
+   * A row's values are printed inside a subquery, from where their own subqueries could not see the
+   * outer query. So they become columns first.
+   */
+  private static Expr valuesFirst(Expr.CompareSubquery compare) {
+    List<Column> values =
+        IntStream.range(0, compare.values().size())
+            .mapToObj(i -> new Column(-1 - i, "value", compare.values().get(i).type()))
+            .toList();
+    Plan.Assignment answer =
+        new Plan.Assignment(
+            new Column(-1 - values.size(), "answer", SqlType.BOOL),
+            new Expr.CompareSubquery(
+                compare.comparison(), compare.all(), Exprs.references(values), compare.query()));
+    return new Expr.ScalarSubquery(
+        new Plan.Project(new Plan.Values(List.of(compare.values()), values), List.of(answer)),
+        SqlType.BOOL);
   }
 
   private static Sql not(Sql condition) {

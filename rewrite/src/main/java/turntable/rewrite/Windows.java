@@ -15,6 +15,7 @@ import turntable.sql.pack.SparkType.Simple;
 import turntable.sql.pack.TypeLabel;
 import turntable.sql.pack.WindowShape;
 import turntable.sql.plan.Expr;
+import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.WindowCall;
 import turntable.sql.plan.WindowCall.Bound;
@@ -36,9 +37,30 @@ record Windows(PlanPrinter plans) {
           call.output().id(),
           own != null
               ? own
-              : packed(exprs, new WindowShape.Call(window.partition(), window.order(), call)));
+              : packed(
+                  exprs, new WindowShape.Call(window.partition(), window.order(), guarded(call))));
     }
     return select.compute(columns, "").keep(window.output());
+  }
+
+  /** Spark computes all of a pack function's operands, even for a row that the FILTER drops. */
+  private static WindowCall guarded(WindowCall call) {
+    Expr filter = call.filter();
+    if (filter == null || Exprs.any(filter, ExprPrinter::isVolatile)) {
+      return call;
+    }
+    List<Expr> arguments =
+        Exprs.map(
+            call.arguments(),
+            argument ->
+                argument instanceof Expr.Reference || ExprPrinter.isFoldable(argument)
+                    ? argument
+                    : new Expr.Case(
+                        List.of(new Expr.When(filter, argument)),
+                        new Expr.Constant(null, argument.type()),
+                        argument.type()));
+    return new WindowCall(
+        call.output(), call.kind(), call.aggregate(), arguments, filter, call.frame());
   }
 
   /** An OVER clause without its frame and closing parenthesis. Spark's ranks insist on an order. */

@@ -192,3 +192,6 @@ SELECT m.id, p.id FROM merchants m FULL JOIN payments p ON p.merchant_id = m.id 
 SELECT m.id FROM merchants m ORDER BY (SELECT sum(p.qty) FROM payments p WHERE p.merchant_id = m.id), m.id
 SELECT m.id, p.id FROM merchants m LEFT JOIN payments p ON (p.merchant_id, m.id) IN (SELECT l.id, l.id FROM limits l)
 WITH RECURSIVE r(i) AS (SELECT a.id FROM payments a WHERE $1 > ANY (SELECT x.amount FROM payments x WHERE a.captured) UNION SELECT i + 1 FROM r WHERE i < 3) SELECT * FROM r -- with 0.5
+SELECT m.id, ((SELECT min(p.id) FROM payments p WHERE p.merchant_id = m.id), m.id) IN (SELECT id, merchant_id FROM payments) FROM merchants m
+SELECT m.id, p.id, l.id FROM merchants m, LATERAL (SELECT * FROM payments WHERE merchant_id = m.id) p RIGHT JOIN limits l ON l.id = p.id
+SELECT id, avg(6 / (id - 2)) FILTER (WHERE id <> 2) OVER (ORDER BY id) FROM merchants

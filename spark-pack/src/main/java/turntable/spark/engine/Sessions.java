@@ -43,6 +43,7 @@ final class Sessions {
             .config(meaning())
             .config(embedding(scratch))
             .config(shortQueries())
+            .config(bounds())
             .withExtensions(hooks -> {
               hooks.injectColumnar(_ -> new Interruptible.Hook());
               return BoxedUnit.UNIT;
@@ -125,7 +126,17 @@ final class Sessions {
         "spark.buffer.pageSize",
         "256k",
         "spark.broadcast.compress",
-        false,
+        false);
+  }
+
+  /** What would otherwise fill the heap under an endless stream of new statements. */
+  private static Map<String, Object> bounds() {
+    return Map.of(
+        "spark.sql.parser.manageParserCaches",
+        true,
+        // States of the parser's cache, at about 6 KB each.
+        "spark.sql.parser.parserDfaCacheFlushThreshold",
+        10_000,
         "spark.ui.retainedJobs",
         10,
         "spark.ui.retainedStages",
