@@ -196,7 +196,7 @@ class HeadTest {
     deliverAll();
     head.settle();
     assertThatThrownBy(follower.sight()::awaitCommitted).isInstanceOf(AgainException.class);
-    assertThatThrownBy(() -> head.append(follower).join()).isInstanceOf(AgainException.class);
+    assertThatThrownBy(() -> head.append(follower).getNow(null)).isInstanceOf(AgainException.class);
   }
 
   @Test
@@ -206,7 +206,7 @@ class HeadTest {
     var _ = rival.append(increment(rival, 1));
     deliverAll();
     head.catchUp(newest());
-    assertThatThrownBy(() -> head.append(early).join()).isInstanceOf(AgainException.class);
+    assertThatThrownBy(() -> head.append(early).getNow(null)).isInstanceOf(AgainException.class);
   }
 
   @Test
@@ -272,10 +272,12 @@ class HeadTest {
     Head.Append overtaken = increment(head, 1);
     Head.Append alsoOvertaken = increment(head, 1);
     var _ = head.append(increment(head, 1));
-    assertThatThrownBy(() -> head.append(overtaken).join()).isInstanceOf(AgainException.class);
+    assertThatThrownBy(() -> head.append(overtaken).getNow(null))
+        .isInstanceOf(AgainException.class);
     deliverAll();
     head.settle();
-    assertThatThrownBy(() -> head.append(alsoOvertaken).join()).isInstanceOf(AgainException.class);
+    assertThatThrownBy(() -> head.append(alsoOvertaken).getNow(null))
+        .isInstanceOf(AgainException.class);
     assertThat(committedValue(1)).isEqualTo(1);
   }
 }

@@ -79,7 +79,7 @@ final class Patience {
   /** A wait for a lock may be a fault's doing too, unless it outlasted the whole allowance. */
   void noteAttempt(long nanos, long stalledNanos, boolean waitedForLock) {
     lastWorkedNanos = Math.max(0, nanos - stalledNanos);
-    long credit = Math.min(lastWorkedNanos, nanos - LONGEST_FAULT_IN_ATTEMPT.toNanos());
+    long credit = lastWorkedNanos - LONGEST_FAULT_IN_ATTEMPT.toNanos();
     if (credit > 0 && (!waitedForLock || nanos > ALLOWANCE.toNanos())) {
       deadline = new Deadline(deadline.nanoTime() + credit);
     }

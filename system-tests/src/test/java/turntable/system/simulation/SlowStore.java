@@ -1,6 +1,7 @@
 package turntable.system.simulation;
 
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import turntable.blob.BlobException;
 import turntable.blob.MemoryStore;
 import turntable.catalog.simulation.World;
@@ -24,8 +25,10 @@ final class SlowStore extends MemoryStore {
   }
 
   private void travel() {
-    Pause.upTo(world, world.oneIn(weather.slowBlob()) ? 400 : 2);
-    if (down) {
+    // As in the real store, an interrupted caller gets no answer.
+    LockSupport.parkNanos(
+        world.random.nextLong(world.oneIn(weather.slowBlob()) ? 400_000_000 : 2_000_000));
+    if (down || Thread.currentThread().isInterrupted()) {
       throw new BlobException(BlobException.Reason.UNAVAILABLE, "no blob node answers");
     }
   }
