@@ -9,20 +9,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SequencedSet;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import turntable.bench.data.LedgerTable;
 
 /**
- * The writes sent to one table since it was loaded. Its own lock guards everything, and its own
- * counter orders events.
+ * The writes sent to one table since it was loaded. Its own lock guards every change, and its own
+ * counter orders events. Checking an answer takes no lock, since statements that are being timed
+ * would wait for it.
  */
 public final class Books {
   private static final long NEVER = Long.MAX_VALUE;
 
   private final LedgerTable table;
-  private final NavigableMap<Long, Account> accounts = new TreeMap<>();
+  private final NavigableMap<Long, Account> accounts = new ConcurrentSkipListMap<>();
   private final SequencedSet<Long> openReads = new LinkedHashSet<>();
   private final Deque<Write> deletable = new ArrayDeque<>();
   private long clock;
@@ -30,9 +31,9 @@ public final class Books {
   private long sweepsStarted;
   private long sweepsDone;
 
-  private static final class Account {
-    Effect settled = Effect.NONE;
-    final List<Write> recent = new ArrayList<>(1);
+  /** One row: the sum of the writes that every read must see, and the others. */
+  private record Account(Effect settled, List<Write> recent) {
+    static final Account UNWRITTEN = new Account(Effect.NONE, List.of());
   }
 
   /**
@@ -41,13 +42,11 @@ public final class Books {
   public final class Write {
     private final long id;
     private final Effect effect;
-    private final Account account;
-    private long acknowledgedAt = NEVER;
+    private volatile long acknowledgedAt = NEVER;
 
-    private Write(long id, Effect effect, Account account) {
+    private Write(long id, Effect effect) {
       this.id = id;
       this.effect = effect;
-      this.account = account;
     }
 
     public long id() {
@@ -69,7 +68,12 @@ public final class Books {
 
     public void refused() {
       synchronized (Books.this) {
-        account.recent.remove(this);
+        accounts.computeIfPresent(
+            id,
+            (_, account) ->
+                new Account(
+                    account.settled,
+                    account.recent.stream().filter(write -> !write.equals(this)).toList()));
       }
     }
   }
@@ -87,17 +91,15 @@ public final class Books {
      */
     public Map<Long, Expectation> expectations(long first, long last, LongUnaryOperator groupOf) {
       Map<Long, Expectation> groups = new HashMap<>();
-      synchronized (Books.this) {
-        accounts
-            .subMap(first, true, last, true)
-            .forEach((id, account) -> {
-              Expectation expectation =
-                  groups.computeIfAbsent(groupOf.applyAsLong(id), _ -> new Expectation());
-              expectation.add(account.settled, true);
-              account.recent.forEach(
-                  write -> expectation.add(write.effect, write.acknowledgedAt < startedAt));
-            });
-      }
+      accounts
+          .subMap(first, true, last, true)
+          .forEach((id, account) -> {
+            Expectation expectation =
+                groups.computeIfAbsent(groupOf.applyAsLong(id), _ -> new Expectation());
+            expectation.add(account.settled, true);
+            account.recent.forEach(
+                write -> expectation.add(write.effect, write.acknowledgedAt < startedAt));
+          });
       return groups;
     }
 
@@ -141,17 +143,20 @@ public final class Books {
   }
 
   public synchronized Write write(long id, Effect effect) {
-    Account account = accounts.computeIfAbsent(id, _ -> new Account());
+    Account account = accounts.getOrDefault(id, Account.UNWRITTEN);
     long oldestRead = openReads.isEmpty() ? NEVER : openReads.getFirst();
-    account.recent.removeIf(write -> {
-      boolean seenByAll = write.acknowledgedAt < oldestRead;
-      if (seenByAll) {
-        account.settled = account.settled.plus(write.effect);
+    Effect settled = account.settled;
+    List<Write> recent = new ArrayList<>(1);
+    for (Write earlier : account.recent) {
+      if (earlier.acknowledgedAt < oldestRead) {
+        settled = settled.plus(earlier.effect);
+      } else {
+        recent.add(earlier);
       }
-      return seenByAll;
-    });
-    Write write = new Write(id, effect, account);
-    account.recent.add(write);
+    }
+    Write write = new Write(id, effect);
+    recent.add(write);
+    accounts.put(id, new Account(settled, recent));
     lastId = Math.max(lastId, id);
     return write;
   }
