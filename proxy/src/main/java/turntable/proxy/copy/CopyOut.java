@@ -21,7 +21,7 @@ public final class CopyOut {
 
   private static final int PLAIN_ROW_BYTES = 2048;
 
-private final Replies replies;
+  private final Replies replies;
   private final CopyOptions options;
   private final int columns;
   private final byte[] nullBytes;
@@ -29,9 +29,10 @@ private final Replies replies;
   /** For each byte that text format escapes, what follows the backslash. */
   private final byte[] escapes = new byte[256];
 
-  private final boolean[] special = new boolean[256]; private final byte[] plain = new byte[PLAIN_ROW_BYTES];
+  private final boolean[] special = new boolean[256];
+  private final byte[] plain = new byte[PLAIN_ROW_BYTES];
 
-private boolean signed;
+  private boolean signed;
 
   /** Starts the copy. */
   public CopyOut(Replies replies, List<String> names, CopyOptions options) {
@@ -43,8 +44,11 @@ private boolean signed;
     for (int i = 0; i < "bfnrtv\\".length(); i++) {
       escapes["\b\f\n\r\t\013\\".charAt(i)] = (byte) "bfnrtv\\".charAt(i);
     }
-    for (int i = 0; i < special.length; i++) { special[i] = escapes[i] != 0 || i == options.delimiter() || (options.csv() && i == options.quote()); }
-replies.copyOut(options.binary(), columns);
+    for (int i = 0; i < special.length; i++) {
+      special[i] =
+          escapes[i] != 0 || i == options.delimiter() || (options.csv() && i == options.quote());
+    }
+    replies.copyOut(options.binary(), columns);
 
     if (options.header() != CopyOptions.Header.NONE) {
       line(out -> header(names, out));
@@ -108,27 +112,40 @@ replies.copyOut(options.binary(), columns);
     }
   }
 
-  /** Joins a row's values in an array, and gives up on one that is long or may need an escape or quotes. */
- private boolean plainRow(byte[] bytes, int start, ByteBuf out) {
-  ByteBuffer lengths = ByteBuffer.wrap(bytes);
-  int size = 0;
-  for (int column = 0, at = start; column < columns; column++) {
-   int length = lengths.getInt(at);
-   at += Integer.BYTES;
-   if (size + Math.max(length, nullBytes.length) >= plain.length || (options.csv() && length >= 0 && (length == nullBytes.length || columns == 1))) { return false; }
-   if (length < 0) { System.arraycopy(nullBytes, 0, plain, size, nullBytes.length); size += nullBytes.length; }
-   for (int end = at + length; at < end; at++) {
-    if (special[bytes[at] & 0xff]) { return false; }
-    plain[size++] = bytes[at];
-   }
-   plain[size++] = options.delimiter();
+  /**
+   * Joins a row's values in an array, and gives up on one that is long or may need an escape or
+   * quotes.
+   */
+  private boolean plainRow(byte[] bytes, int start, ByteBuf out) {
+    ByteBuffer lengths = ByteBuffer.wrap(bytes);
+    int size = 0;
+    for (int column = 0, at = start; column < columns; column++) {
+      int length = lengths.getInt(at);
+      at += Integer.BYTES;
+      if (size + Math.max(length, nullBytes.length) >= plain.length
+          || (options.csv() && length >= 0 && (length == nullBytes.length || columns == 1))) {
+        return false;
+      }
+      if (length < 0) {
+        System.arraycopy(nullBytes, 0, plain, size, nullBytes.length);
+        size += nullBytes.length;
+      }
+      for (int end = at + length; at < end; at++) {
+        if (special[bytes[at] & 0xff]) {
+          return false;
+        }
+        plain[size++] = bytes[at];
+      }
+      plain[size++] = options.delimiter();
+    }
+    out.writeBytes(plain, 0, Math.max(0, size - 1));
+    return true;
   }
-  out.writeBytes(plain, 0, Math.max(0, size - 1));
-  return true;
- }
 
- private void row(byte[] bytes, int start, ByteBuf out) {
- if (options.forceQuote().isEmpty() && plainRow(bytes, start, out)) { return; }
+  private void row(byte[] bytes, int start, ByteBuf out) {
+    if (options.forceQuote().isEmpty() && plainRow(bytes, start, out)) {
+      return;
+    }
     ByteBuffer lengths = ByteBuffer.wrap(bytes);
     int at = start;
     for (int column = 0; column < columns; column++) {

@@ -6,13 +6,11 @@ import static java.util.Objects.requireNonNull;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import turntable.proxy.wire.Utf8;
 import turntable.sql.SqlException;
-import turntable.sql.SqlState;
 import turntable.sql.schema.Definition.TableColumn;
 import turntable.sql.type.Environment;
 import turntable.sql.type.TypeCodec;
@@ -20,8 +18,8 @@ import turntable.sql.type.Types;
 
 /** Turns the bytes of a COPY into rows of values. Each error says where it was. */
 final class RowParser {
-  /** PostgreSQL shows this much of a bad line or value. */
-  private static final int MAX_SHOWN_LENGTH = 100;
+  /** Fewer rows are parsed as they arrive, on the caller's thread. */
+  private static final int ROWS_BEFORE_READ_AHEAD = 10_000;
 
   /**
    * Past this many records of several lines, a broken constraint is placed by its record's number.
@@ -33,9 +31,10 @@ final class RowParser {
   private final List<TableColumn> columns;
   private final List<TypeCodec> codecs;
   private final CopyOptions options;
-  private final Environment environment;
+  private final Records records;
   private final Lines lines;
   private final Fields fields;
+  private @Nullable ReadAhead ahead;
   private boolean started;
   private long binaryRows;
   private long rows;
@@ -59,7 +58,7 @@ final class RowParser {
     this.table = table;
     this.columns = columns;
     this.options = options;
-    this.environment = environment;
+    records = new Records(table, columns, options, environment);
     this.codecs = columns.stream().map(column -> Types.codec(column.type())).toList();
     this.lines = new Lines(input, options);
     this.fields = new Fields(options);
@@ -80,7 +79,6 @@ final class RowParser {
       if (row == null) {
         input.drain();
       } else {
-        requireValues(row);
         noteLine();
       }
       return row;
@@ -90,7 +88,7 @@ final class RowParser {
   }
 
   private void noteLine() {
-    long offset = (options.binary() ? binaryRows : lines.number()) - rows;
+    long offset = (ahead != null ? ahead.line() : line()) - rows;
     if (rowsWithLines == rows && (offset == lineOffset || lineOffsets.size() < MAX_LINE_OFFSETS)) {
       if (offset != lineOffset) {
         lineOffsets.put(rows, offset);
@@ -147,31 +145,23 @@ final class RowParser {
   }
 
   private @Nullable Object @Nullable [] textRow() {
-    if (!lines.advance()) {
-      return null;
+    if (rows == ROWS_BEFORE_READ_AHEAD && columns.stream().noneMatch(RowParser::needsSession)) {
+      ahead = new ReadAhead(input, lines, records);
     }
-    List<@Nullable String> texts =
-        columns.isEmpty() && lines.length() == 0
-            ? List.of()
-            : fields.split(input.bytes, input.start, lines.length(), columns.size() + 1);
-    if (texts.size() > columns.size()) {
-      throw onLine(Input.badFormat("extra data after last expected column"));
+    if (ahead != null) {
+      return ahead.next();
     }
-    @Nullable Object[] row = new Object[columns.size()];
-    for (int i = 0; i < row.length; i++) {
-      if (i == texts.size()) {
-        throw onLine(Input.badFormat("missing data for column \"" + columns.get(i).name() + "\""));
-      }
-      String text = texts.get(i);
-      if (text != null) {
-        try {
-          row[i] = codecs.get(i).fromText(text, environment);
-        } catch (SqlException error) {
-          throw located(error, ", column " + columns.get(i).name() + shown(text));
-        }
-      }
-    }
-    return row;
+    return lines.advance()
+        ? records.parse(input.bytes, input.start, lines.length(), lines.number())
+        : null;
+  }
+
+  /** Such a value may be the name of an object, which only one thread at a time can look up. */
+  private static boolean needsSession(TableColumn column) {
+    return switch (column.type().kind()) {
+      case REGCLASS, REGTYPE, REGPROC, REGNAMESPACE -> true;
+      default -> false;
+    };
   }
 
   private void readSignature() {
@@ -209,7 +199,7 @@ final class RowParser {
         throw located(error, ", column " + columns.get(i).name());
       }
     }
-    return row;
+    return records.requireValues(row);
   }
 
   private int readInt() {
@@ -227,47 +217,11 @@ final class RowParser {
     return Arrays.copyOfRange(input.bytes, input.start - length, input.start);
   }
 
-  /** The writer checks this too, but it does not know the line. */
-  private void requireValues(@Nullable Object[] row) {
-    for (int i = 0; i < row.length; i++) {
-      if (row[i] == null && columns.get(i).notNull()) {
-        String name = columns.get(i).name();
-        throw onLine(
-            new SqlException(
-                SqlState.NOT_NULL_VIOLATION,
-                "null value in column \""
-                    + name
-                    + "\" of relation \""
-                    + table
-                    + "\" violates not-null constraint",
-                Map.of('t', table, 'c', name)));
-      }
-    }
-  }
-
-  private SqlException onLine(SqlException error) {
-    return located(
-        error,
-        options.binary()
-            ? ""
-            : shown(new String(input.bytes, input.start, lines.length(), options.charset())));
+  private long line() {
+    return options.binary() ? binaryRows : lines.number();
   }
 
   private SqlException located(SqlException error, String detail) {
-    return error.fields().containsKey('W')
-        ? error
-        : error.with(
-            'W',
-            "COPY "
-                + table
-                + ", line "
-                + (options.binary() ? binaryRows : lines.number())
-                + detail);
-  }
-
-  private static String shown(String text) {
-    return ": \""
-        + (text.length() > MAX_SHOWN_LENGTH ? text.substring(0, MAX_SHOWN_LENGTH) + "..." : text)
-        + "\"";
+    return records.located(error, line(), detail);
   }
 }

@@ -30,13 +30,16 @@ public final class ValueBytes {
     BYTES,
     UUID,
     INTERVAL,
-    LIST, RECORD, SHORT_DECIMAL }
+    LIST,
+    RECORD,
+    SHORT_DECIMAL
+  }
 
   private static final List<Tag> TAGS = List.of(Tag.values());
 
   private static final int LONG_DIGITS = 18;
 
-private ValueBytes() {}
+  private ValueBytes() {}
 
   public static void write(DataOutput out, @Nullable Object value) throws IOException {
     switch (value) {
@@ -47,8 +50,12 @@ private ValueBytes() {}
       case NonFinite special -> tagged(out, Tag.NON_FINITE).writeByte(special.ordinal());
       case String text -> writeBytes(tagged(out, Tag.STRING), text.getBytes(UTF_8));
       case byte[] bytes -> writeBytes(tagged(out, Tag.BYTES), bytes);
-      case BigDecimal decimal when decimal.precision() <= LONG_DIGITS -> { tagged(out, Tag.SHORT_DECIMAL).writeLong(decimal.scaleByPowerOfTen(decimal.scale()).longValue()); out.writeInt(decimal.scale()); }
- case BigDecimal decimal -> {
+      case BigDecimal decimal when decimal.precision() <= LONG_DIGITS -> {
+        tagged(out, Tag.SHORT_DECIMAL)
+            .writeLong(decimal.scaleByPowerOfTen(decimal.scale()).longValue());
+        out.writeInt(decimal.scale());
+      }
+      case BigDecimal decimal -> {
         writeBytes(tagged(out, Tag.DECIMAL), decimal.unscaledValue().toByteArray());
         out.writeInt(decimal.scale());
       }
@@ -90,7 +97,7 @@ private ValueBytes() {}
       case BYTES -> readBytes(in);
       case DECIMAL -> new BigDecimal(new BigInteger(readBytes(in)), in.getInt());
       case SHORT_DECIMAL -> BigDecimal.valueOf(in.getLong(), in.getInt());
-case UUID -> new UUID(in.getLong(), in.getLong());
+      case UUID -> new UUID(in.getLong(), in.getLong());
       case INTERVAL -> new Interval(in.getInt(), in.getInt(), in.getLong());
       case RECORD -> readRecord(in);
       case LIST -> {

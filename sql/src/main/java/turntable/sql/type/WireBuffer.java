@@ -1,12 +1,11 @@
 package turntable.sql.type;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigDecimal;
 import java.util.Arrays;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
@@ -20,9 +19,13 @@ public final class WireBuffer {
   private static final long[] POWERS_OF_TEN =
       LongStream.iterate(1, power -> power * 10).limit(MAX_DIGITS).toArray();
 
-  private static final byte[] DIGIT_PAIRS = IntStream.range(100, 200).mapToObj(number -> Integer.toString(number).substring(1)).collect(Collectors.joining()).getBytes(UTF_8);
+  private static final byte[] DIGIT_PAIRS =
+      IntStream.range(100, 200)
+          .mapToObj(number -> Integer.toString(number).substring(1))
+          .collect(Collectors.joining())
+          .getBytes(UTF_8);
 
- private byte[] bytes;
+  private byte[] bytes;
   private int size;
 
   public WireBuffer(int capacity) {
@@ -77,19 +80,28 @@ public final class WireBuffer {
   /** A number from 0 to 99. */
   WireBuffer addTwoDigits(int value) {
     reserve(2);
-    bytes[size++] = DIGIT_PAIRS[2 * value]; bytes[size++] = DIGIT_PAIRS[2 * value + 1];
+    bytes[size++] = DIGIT_PAIRS[2 * value];
+    bytes[size++] = DIGIT_PAIRS[2 * value + 1];
     return this;
   }
 
   /** A number that is not negative, with zeros in front up to a width of at least one. */
   WireBuffer addDigits(long value, int width) {
     // 1233 / 4096 is just under the logarithm of 2, so this is the number of digits or one less.
- int fewest = (Long.SIZE - Long.numberOfLeadingZeros(value)) * 1233 / 4096;
- int digits = Math.max(width, value >= POWERS_OF_TEN[fewest] ? fewest + 1 : fewest);
+    int fewest = (Long.SIZE - Long.numberOfLeadingZeros(value)) * 1233 / 4096;
+    int digits = Math.max(width, value >= POWERS_OF_TEN[fewest] ? fewest + 1 : fewest);
     reserve(digits);
-    byte[] out = bytes; int at = size + digits; long rest = value;
- for (; at - size >= 2; rest /= 100) { int pair = 2 * (int) (rest % 100); out[--at] = DIGIT_PAIRS[pair + 1]; out[--at] = DIGIT_PAIRS[pair]; }
- if (at > size) { out[size] = (byte) ('0' + rest); }
+    byte[] out = bytes;
+    int at = size + digits;
+    long rest = value;
+    for (; at - size >= 2; rest /= 100) {
+      int pair = 2 * (int) (rest % 100);
+      out[--at] = DIGIT_PAIRS[pair + 1];
+      out[--at] = DIGIT_PAIRS[pair];
+    }
+    if (at > size) {
+      out[size] = (byte) ('0' + rest);
+    }
     size += digits;
     return this;
   }
