@@ -92,7 +92,9 @@ final class Decorrelator {
     }
     BitSet outer = Terms.ids(input.output());
     List<UnaryOperator<Plan>> joins = new ArrayList<>();
-    Plan rewritten = Plans.mapExpressions(node, expr -> replace(expr, outer, joins, catalogue));
+    Plan rewritten =
+        Plans.mapExpressions(
+            node, expr -> replace(expr, node instanceof Plan.Project, outer, joins, catalogue));
     Plan joined = input;
     for (UnaryOperator<Plan> join : joins) {
       joined = join.apply(joined);
@@ -101,15 +103,21 @@ final class Decorrelator {
     return joins.isEmpty() ? null : Plans.mapChildren(rewritten, _ -> newInput);
   }
 
+  /** {@code risky} says that something which may fail can get to read the value. */
   private static Expr replace(
-      Expr expr, BitSet outer, List<UnaryOperator<Plan>> joins, Catalogue catalogue) {
+      Expr expr,
+      boolean risky,
+      BitSet outer,
+      List<UnaryOperator<Plan>> joins,
+      Catalogue catalogue) {
     if (expr instanceof Expr.Case) {
       // Few rows may reach it. Engine B also spells ANY and ALL so, which must keep their place.
       return expr;
     }
     if (!(expr
         instanceof Expr.ScalarSubquery(Plan.Project(Plan.Aggregate aggregate, var results), _))) {
-      return Exprs.mapChildren(expr, child -> replace(child, outer, joins, catalogue));
+      boolean mayFail = risky || (expr instanceof Expr.Call call && !call.function().isTotal());
+      return Exprs.mapChildren(expr, child -> replace(child, mayFail, outer, joins, catalogue));
     }
     Split split = split(aggregate.input(), outer);
     if (split == null
@@ -139,17 +147,23 @@ final class Decorrelator {
             Exprs.and(on),
             false));
     // An outer row without a group gets NULLs, but the count of no rows is zero.
-    Map<Integer, Expr> counts = new HashMap<>();
+    // Behind a COALESCE a value also stays above the join, away from the groups that no outer row
+    // asks for.
+    boolean shielded = risky || Terms.mayFail(results.getFirst().value());
+    Map<Integer, Expr> values = new HashMap<>();
     for (AggregateCall call : aggregate.calls()) {
-      if (call.function().intrinsic() == AggregateFunction.Intrinsic.COUNT) {
-        counts.put(
+      boolean counts = call.function().intrinsic() == AggregateFunction.Intrinsic.COUNT;
+      SqlType type = call.output().type();
+      if (counts || shielded) {
+        values.put(
             call.output().id(),
             new Expr.Coalesce(
-                List.of(new Expr.Reference(call.output()), new Expr.Constant(0L, SqlType.INT8)),
-                SqlType.INT8));
+                List.of(
+                    new Expr.Reference(call.output()), new Expr.Constant(counts ? 0L : null, type)),
+                type));
       }
     }
-    return Exprs.substitute(results.getFirst().value(), counts);
+    return Exprs.substitute(results.getFirst().value(), values);
   }
 
   /** The join may compute groups that no outer row asks for, so nothing in them may fail. */

@@ -16,6 +16,7 @@ import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Expr.Comparison;
 import turntable.sql.plan.Exprs;
+import turntable.sql.plan.OuterJoins;
 import turntable.sql.plan.Plan;
 
 /**
@@ -55,7 +56,7 @@ final class JoinBlock {
   private void flatten(Plan plan) {
     if (plan instanceof Plan.Join join
         && !join.lateral()
-        && JoinPlanner.reduce(join, terms).kind() == Plan.JoinKind.INNER) {
+        && OuterJoins.reduced(join, terms).kind() == Plan.JoinKind.INNER) {
       terms.addAll(0, Exprs.conjuncts(join.condition()));
       flatten(join.left());
       flatten(join.right());

@@ -14,6 +14,7 @@ import turntable.sql.SqlException;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
+import turntable.sql.plan.OuterJoins;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plan.JoinKind;
 import turntable.sql.plan.Plans;
@@ -27,25 +28,8 @@ final class JoinPlanner {
     this.planner = planner;
   }
 
-  /** The join without the NULL-padded rows that the terms above it would drop. */
-  static Plan.Join reduce(Plan.Join join, List<Expr> terms) {
-    if (join.kind() == JoinKind.INNER || terms.isEmpty()) {
-      return join;
-    }
-    Expr all = new Expr.And(terms);
-    boolean padsRight =
-        join.kind() != JoinKind.RIGHT && !Terms.rejectsNulls(all, Terms.ids(join.right().output()));
-    boolean padsLeft =
-        join.kind() != JoinKind.LEFT && !Terms.rejectsNulls(all, Terms.ids(join.left().output()));
-    JoinKind kind =
-        padsRight
-            ? (padsLeft ? JoinKind.FULL : JoinKind.LEFT)
-            : padsLeft ? JoinKind.RIGHT : JoinKind.INNER;
-    return new Plan.Join(kind, join.left(), join.right(), join.condition(), join.lateral());
-  }
-
   Planned plan(Plan.Join original, Demand demand) {
-    Plan.Join join = reduce(original, demand.filters());
+    Plan.Join join = OuterJoins.reduced(original, demand.filters());
     if (join.lateral()) {
       return lateral(join, demand);
     }

@@ -15,6 +15,7 @@ import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plan.Assignment;
 import turntable.sql.plan.Plans;
+import turntable.sql.plan.SortKey;
 
 /**
  * Dissolves projections into the expressions above them, so that plans which differ only in nesting
@@ -25,6 +26,7 @@ final class Normalizer {
   /** Bounds how much a value may grow by being copied to each use. */
   private static final int MAX_COPIED_NODES = 32;
 
+  /** How often each column is read by the expressions that are yet to be rewritten. */
   private final Int2IntOpenHashMap uses = new Int2IntOpenHashMap();
 
   /** The values of the columns whose assignments were dissolved. */
@@ -95,7 +97,14 @@ final class Normalizer {
         aggregate.keys().forEach(key -> dissolved.remove(key.column().id()));
         yield result;
       }
-      case Plan.Sort _, Plan.Limit _ -> belowProjection((Plan.SameColumns) inPlace(plan));
+      case Plan.Filter _ -> PlainForms.withLimit((Plan.Filter) inPlace(plan));
+      case Plan.Sort _ -> {
+        Plan.Sort sort = (Plan.Sort) inPlace(plan);
+        List<SortKey> keys =
+            sort.keys().stream().filter(key -> !(key.value() instanceof Expr.Constant)).toList();
+        yield keys.isEmpty() ? sort.input() : belowProjection(new Plan.Sort(sort.input(), keys));
+      }
+      case Plan.Limit _ -> belowProjection((Plan.SameColumns) inPlace(plan));
       default -> inPlace(plan);
     };
   }
@@ -106,7 +115,8 @@ final class Normalizer {
 
   private Expr rewrite(Expr expr) {
     if (expr instanceof Expr.Reference(var column)) {
-      return dissolved.getOrDefault(column.id(), expr);
+      uses.addTo(column.id(), -1);
+      return valueOf(column);
     }
     Expr inner = Exprs.mapChildren(expr, this::rewrite);
     return Simplifier.simplify(
@@ -114,7 +124,7 @@ final class Normalizer {
   }
 
   private Expr valueOf(Column column) {
-    return rewrite(new Expr.Reference(column));
+    return dissolved.getOrDefault(column.id(), new Expr.Reference(column));
   }
 
   private Plan project(Plan.Project project) {
@@ -167,12 +177,16 @@ final class Normalizer {
             ? padded(join.right())
             : normalize(join.right());
     boolean lateral = join.lateral() && Terms.reads(right, Terms.ids(left.output()));
-    Expr condition = rewrite(join.condition());
+    Plan.Join plain =
+        PlainForms.withoutLateral(
+            new Plan.Join(kind, left, right, rewrite(join.condition()), lateral));
     // Above the join its subqueries can become joins themselves. Engine B's text has them there
     // too.
-    return kind == Plan.JoinKind.INNER && Terms.hasSubquery(condition)
-        ? new Plan.Filter(new Plan.Join(kind, left, right, Exprs.TRUE, lateral), condition)
-        : new Plan.Join(kind, left, right, condition, lateral);
+    return kind == Plan.JoinKind.INNER && Terms.hasSubquery(plain.condition())
+        ? new Plan.Filter(
+            new Plan.Join(kind, left, plain.right(), Exprs.TRUE, plain.lateral()),
+            plain.condition())
+        : plain;
   }
 
   /** A side that an outer join may replace by NULLs has to compute its own values. */
@@ -182,7 +196,8 @@ final class Normalizer {
     List<Assignment> computed = new ArrayList<>();
     for (Column column : side.output()) {
       Expr value = valueOf(column);
-      if (!(value instanceof Expr.Reference(var source) && own.get(source.id()))) {
+      if (uses.get(column.id()) > 0
+          && !(value instanceof Expr.Reference(var source) && own.get(source.id()))) {
         computed.add(new Assignment(column, value));
         dissolved.remove(column.id());
       }
@@ -194,7 +209,7 @@ final class Normalizer {
    * Moves a sort or a limit below a projection that it does not read, so that calls with effects or
    * costs see only the rows that are returned, in order.
    */
-  private static Plan belowProjection(Plan.SameColumns node) {
+  static Plan belowProjection(Plan.SameColumns node) {
     if (!(node.input() instanceof Plan.Project project)) {
       return node;
     }

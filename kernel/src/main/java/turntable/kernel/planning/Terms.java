@@ -92,39 +92,6 @@ final class Terms {
             && (Compiler.isVolatile(call) || !reads(call).isEmpty()));
   }
 
-  /** Whether the condition cannot be true when all these columns are NULL. */
-  static boolean rejectsNulls(Expr condition, BitSet columns) {
-    return switch (condition) {
-      case Expr.And and -> and.terms().stream().anyMatch(term -> rejectsNulls(term, columns));
-      case Expr.Or or -> or.terms().stream().allMatch(term -> rejectsNulls(term, columns));
-      case Expr.Not(Expr.IsNull(var operand)) -> isNullWith(operand, columns);
-      default -> isNullWith(condition, columns);
-    };
-  }
-
-  private static boolean isNullWith(Expr expr, BitSet columns) {
-    return switch (expr) {
-      case Expr.Reference(var column) -> columns.get(column.id());
-      case Expr.Call call ->
-          call.function().strict()
-              && call.arguments().stream().anyMatch(argument -> isNullWith(argument, columns));
-      case Expr.Compare(var comparison, var left, var right) ->
-          comparison != Comparison.DISTINCT
-              && comparison != Comparison.NOT_DISTINCT
-              && (isNullWith(left, columns) || isNullWith(right, columns));
-      case Expr.Not(var operand) -> isNullWith(operand, columns);
-      case Expr.InList in -> isNullWith(in.value(), columns);
-      case Expr.Constant constant -> constant.value() == null;
-      case Expr.Case choice ->
-          isNullWith(choice.otherwise(), columns)
-              && choice.branches().stream()
-                  .allMatch(branch ->
-                      isNullWith(branch.result(), columns)
-                          || isNullWith(branch.condition(), columns));
-      default -> false;
-    };
-  }
-
   /**
    * A term as {@code left op right} with each side reading only its own columns, or null if it is
    * no such comparison.

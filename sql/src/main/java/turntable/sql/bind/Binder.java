@@ -7,6 +7,7 @@ import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Folding;
+import turntable.sql.plan.OuterJoins;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Program;
 import turntable.sql.schema.Definition;
@@ -38,7 +39,9 @@ public final class Binder {
   }
 
   private static BoundStatement pruned(BoundStatement statement) {
-    return statement.with(statement.program().map(Folding::prune), statement.parameters());
+    return statement.with(
+        statement.program().map(query -> OuterJoins.reduce(Folding.prune(query))),
+        statement.parameters());
   }
 
   /** As {@link #bind}, but keeps what constants make needless, since a view depends on that too. */

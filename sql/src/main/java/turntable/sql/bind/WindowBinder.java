@@ -70,7 +70,7 @@ final class WindowBinder {
 
   static Expr function(String name, FunctionCall call, Scope scope) {
     if (call.withinGroup()) {
-      throw SqlException.unsupported("a hypothetical-set aggregate");
+      return HypotheticalRanks.bind(name, call, scope);
     }
     Resolved resolved =
         resolve(

@@ -35,6 +35,7 @@ final class Library {
     JsonFunctions.register(registry);
     JsonBuilders.register(registry);
     JsonEdits.register(registry);
+    new JsonPathFunctions().register(registry);
     JsonRecordFunctions.register(registry);
     ElementEdits.register(registry);
     Hashes.register(registry);

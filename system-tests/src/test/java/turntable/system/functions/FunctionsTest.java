@@ -41,7 +41,7 @@ class FunctionsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"numbers", "dates", "formatting", "strings", "collections"})
+  @ValueSource(strings = {"numbers", "dates", "formatting", "strings", "collections", "paths"})
   void answersAsPostgresDoes(String family) throws Exception {
     List<String> queries = cases(family);
     List<String> expected = answers(postgres, queries);

@@ -186,3 +186,6 @@ UPDATE merchants SET tags[4] = name, tags[1] = NULL WHERE id < 3
 UPDATE merchants SET tags[1] = 'a'
 UPDATE merchants SET tags[1] = 'a', tags = '{}'
 UPDATE merchants SET name[1] = 'a'
+SELECT rank(10.00) WITHIN GROUP (ORDER BY amount), dense_rank(99.99) WITHIN GROUP (ORDER BY fee), percent_rank(10.5) WITHIN GROUP (ORDER BY amount), cume_dist(10) WITHIN GROUP (ORDER BY amount DESC) FROM payments GROUP BY merchant_id
+SELECT jsonb_path_query_first(meta, '$.card.brand'), jsonb_path_query_array(meta, '$.items[*].sku'), jsonb_path_exists(meta, '$.items[*] ? (@.qty > 1)') FROM payments WHERE meta @? '$.risk ? (@ > 0.5)' OR meta @@ '$.risk < 0.5'
+SELECT id, jsonb_path_query(meta, '$.items[*] ? (@.sku == $s).qty', '{"s": "a"}') FROM payments

@@ -194,3 +194,14 @@ SELECT to_json(a) FROM (SELECT array_agg(x ORDER BY id) FROM (SELECT id, k FROM 
 UPDATE t SET s = (SELECT to_json(x)::text FROM (SELECT id, k FROM u WHERE id = 3) x) WHERE id < 3
 UPDATE t SET s = to_json(r)::text FROM (SELECT x AS r, id FROM (SELECT id, k FROM u) x) v WHERE v.id = t.id RETURNING to_json(r)
 UPDATE t SET s = to_json((SELECT x FROM (SELECT id, k FROM u WHERE id = 3) x))::text WHERE id < 3
+-- Both engines read the same rows, and so meet the same errors.
+SELECT a.id, b.id FROM t a LEFT JOIN LATERAL (SELECT * FROM u y WHERE 3 / (y.id - 9) < a.id ORDER BY y.id LIMIT 2) b ON false
+SELECT * FROM (SELECT id, row_number() OVER (ORDER BY k DESC, id) AS n FROM t) s WHERE n <= 3 AND id > 1
+SELECT * FROM (SELECT id, row_number() OVER (ORDER BY k DESC, id) AS n FROM t) s WHERE n <= -1
+SELECT a.id, b.* FROM t a LEFT JOIN LATERAL (SELECT y.id, coalesce(y.k, 5) FROM u y WHERE y.h = a.h) b ON b.id > 3
+SELECT a.id, b.* FROM t a LEFT JOIN LATERAL (SELECT y.id, a.k FROM u y WHERE y.h = a.h) b ON true
+SELECT a.id FROM u a WHERE log((SELECT avg(x.n) FROM u x WHERE a.v = x.s)) = 0.5
+SELECT id FROM (SELECT a.id, (SELECT min(x.k) FROM t x WHERE x.id = a.id) AS k FROM u a WHERE a.id > 1) s WHERE 7 / k = 1
+SELECT a.id, b.id FROM u a LEFT JOIN t b ON EXISTS (SELECT 1 FROM t x WHERE x.k = b.h / a.h AND b.id IS NOT DISTINCT FROM a.g)
+SELECT a.id, b.* FROM t a LEFT JOIN LATERAL (SELECT s.* FROM (SELECT y.id, a.k FROM u y) s WHERE s.id = a.h) b ON true
+SELECT a.id, (SELECT count(b.k) FROM u x LEFT JOIN (SELECT y.id, a.k FROM t y) b ON b.id = x.id) FROM t a
