@@ -15,19 +15,26 @@ set -euo pipefail
 
 files=$WORK/tpch
 
-# copy_into SERVER STREAMS
+# copy STREAMS FILE...
+copy() {
+  # shellcheck disable=SC2016
+  printf '%s\n' "${@:2}" | sort -V | xargs -P "$1" -n 1 bash -c \
+    'name=${0##*/}; psql -Xq -v ON_ERROR_STOP=1 -c "COPY ${name%%.*} FROM STDIN (DELIMITER '"'|'"')" <"$0"'
+}
+
+# copy_into SERVER STREAMS_FOR_EACH_TABLE
 copy_into() {
   local from=$SECONDS
   use "$1"
   sql -f "$tpch_schema" -f "$files/views.sql"
-  # shellcheck disable=SC2016
-  printf '%s\n' "$files"/*.tbl | sort -V | xargs -P "$2" -n 1 bash -c \
-    'name=${0##*/}; psql -Xq -v ON_ERROR_STOP=1 -c "COPY ${name%%.*} FROM STDIN (DELIMITER '"'|'"')" <"$0"'
-  echo "$1: copied in $((SECONDS - from)) s over $2 connections"
+  copy "$2" "$files"/lineitem.*.tbl &
+  copy "$2" "$files"/[cnoprs]*.tbl
+  wait $!
+  echo "$1: copied in $((SECONDS - from)) s, $2 at a time into a table"
 }
 
 load_postgres() {
-  copy_into postgres 8
+  copy_into postgres 4
   # Without these indexes the correlated subqueries take hours. By default a scan gets few workers.
   sql -c "SET max_parallel_maintenance_workers = 8" \
     -c 'CREATE INDEX ON lineitem (l_partkey, l_suppkey)' -c 'CREATE INDEX ON orders (o_custkey)' \
@@ -49,12 +56,12 @@ load_duckdb() {
 
 load() {
   library TpchFiles "$files" "$1"
-  load_duckdb
-  start_postgres -c fsync=off
-  load_postgres &
-  copy_into turntable 8
+  start_postgres -c fsync=off -c max_wal_size=2GB
+  { load_postgres && load_duckdb; } &
+  local others=$!
+  copy_into turntable 1
   sql -c ANALYZE
-  wait $!
+  wait $others
   rm "$files"/*.tbl
 }
 
