@@ -26,27 +26,28 @@ shared and overloaded, so the latencies say little, but the histogram was clear:
 
 | Option | Verdict |
 | --- | --- |
-| Take table names out of the text, and skip binding too | Binding was 5% of the proxy's samples in that run. A name can also be a qualifier, a result's name or a string, and a slip would be a wrong answer. Not done |
+| Take table names out of the text, and skip binding too | Binding was 5% of the proxy's samples in that run. A name can also be a qualifier, a result's name or a string, and a slip would be a wrong answer. Done later, as a second step |
 | Bind each text, then intern the tree | Trees name tables only by slot, so equal trees are interchangeable by construction. Chosen |
 
 Prepared statements now look their plan up at each run and pin nothing. In a later, lighter run (700 statements/s, so not
 comparable in latency), 11,043 plans shared 4,786 read trees. Adding a plan, interning included, was 10% of the proxy's samples
 while nearly every statement missed.
 
-## Cost of a repeated statement
+## Skipping the binder
 
-`pgbench -S`, 64 clients, result cache off, the whole cluster on 3 cores of a shared machine at a load of about 70. The
-proxy's user and system time together, for each statement, once compiled:
+At full size that 5% was a wrong guess. Parsing, binding, hashing and interning were 26% of a proxy's samples, because the
+rarely used tables never stop arriving. It also showed that each table's upsert was a shape of its own, with its own drift
+check, since the plan named the key's constraint. It now names the key's columns.
 
-| Protocol | Runs |
+| Option | Verdict |
 | --- | --- |
-| simple | 59 and 54 µs |
-| prepared | 43 and 53 µs |
+| Bind a text with placeholders for its tables | The binder's errors and engine A's second binding both need the real names |
+| Cut the names out (`Stencil`), and trust the first plan | Safe only while no later change lets a table's name or id into a plan |
+| The same, but only once two bindings on different tables have come out equal (`Templates`) | Chosen |
 
-The profile is flat: no method has more than 7% of the samples. At low rates nothing is batched, and waking threads costs ten
-times the work: at 1,500 statements/s over 300 connections, the same prepared statement took about 510 µs, over half of it in
-the kernel. With 4 carrier threads in place of 32 it took about 410 µs and latency was no better (one run each, same shared
-machine). A read changes threads six times in the proxy, so fewer hand-offs is what is left to gain.
+A name is cut only where it introduces a table once and otherwise only qualifies columns. `PlanCacheTest` compares such plans
+with real bindings, for tables named like columns, aliases and `excluded`. Binding then fell from 10% of the samples to 2.5%,
+and making plans from templates took 5%.
 
 ## COPY
 
