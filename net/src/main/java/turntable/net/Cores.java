@@ -10,13 +10,14 @@ public final class Cores {
 
   private Cores() {}
 
-  public static int ofThisNode() {
+  /** Its even share, which may be a fraction. */
+  public static double ofThisNode() {
     int all = Runtime.getRuntime().availableProcessors();
-    return Math.max(1, all / Integer.getInteger(NODES_HERE, all));
+    return (double) all / Integer.getInteger(NODES_HERE, all);
   }
 
   /** Whether one core can go to polling or compiling ahead, and no request miss it. */
   public static boolean oneToSpare() {
-    return ofThisNode() > 1;
+    return ofThisNode() >= 2;
   }
 }

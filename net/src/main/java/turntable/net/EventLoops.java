@@ -14,14 +14,11 @@ import java.nio.channels.spi.SelectorProvider;
 
 /** Netty's best transport for this system: epoll on Linux, NIO elsewhere. */
 public final class EventLoops {
-  private static final int CORES_PER_THREAD = 4;
 
   private EventLoops() {}
 
-  /** The system property {@code turntable.loops} sets how many threads it has. */
-  static EventLoopGroup group(String name) {
-    int threads =
-        Integer.getInteger("turntable.loops", Math.max(1, Cores.ofThisNode() / CORES_PER_THREAD));
+  static EventLoopGroup group(String name, int threads) {
+
     SelectStrategyFactory waiting = EventLoops::pollOrSleep;
     return new MultiThreadIoEventLoopGroup(
         threads,

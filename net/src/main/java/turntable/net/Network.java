@@ -33,7 +33,7 @@ public final class Network implements Transport, AutoCloseable {
 
   private static final Duration ONE_WAY_WAIT = Duration.ofSeconds(1);
 
-  private final EventLoopGroup loops = EventLoops.group("net");
+  private final EventLoopGroup loops;
   private final Map<Integer, Service<?, ?>> services = new ConcurrentHashMap<>();
   private final Map<Address, Peer> peers = new ConcurrentHashMap<>();
   private final AtomicLong calls = new AtomicLong();
@@ -42,6 +42,11 @@ public final class Network implements Transport, AutoCloseable {
 
   /** Listens on {@code listen}, if given, where port 0 takes any free one. */
   public Network(@Nullable Address listen, Credentials credentials) {
+    this(listen, credentials, 1);
+  }
+
+  public Network(@Nullable Address listen, Credentials credentials, int threads) {
+    this.loops = EventLoops.group("net", threads);
     this.credentials = credentials;
     this.bound = listen == null ? null : bind(listen);
   }

@@ -33,6 +33,7 @@ import turntable.engine.standin.StandInA;
 import turntable.engine.standin.StandInB;
 import turntable.iceberg.IcebergNode;
 import turntable.kernel.Resources;
+import turntable.net.Cores;
 import turntable.net.Deadline;
 import turntable.net.Method;
 import turntable.net.Network;
@@ -70,8 +71,22 @@ public final class Node implements AutoCloseable {
     this.directory = directory;
     cluster = directory.description();
     self = cluster.node(name);
-    network = own(new Network(self.listenAddress(), directory.credentials()));
+    network = own(new Network(self.listenAddress(), directory.credentials(), networkThreads()));
     transport = wrapper.apply(network);
+  }
+
+  /**
+   * A proxy reads and writes a socket for every statement, which one thread does 10,000 times a
+   * second. Other nodes get theirs in batches.
+   */
+  private int networkThreads() {
+    double cores = Cores.ofThisNode();
+    return (int)
+        Math.max(
+            1,
+            self.memberRole() == Member.Role.PROXY
+                ? Math.min(1.25 * cores, 2 + cores / 2)
+                : cores / 4);
   }
 
   private <T extends AutoCloseable> T own(T part) {
