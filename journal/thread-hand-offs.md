@@ -1,49 +1,50 @@
 # Where a short statement's time goes
 
 **Problem.** At 2,500 statements/s on a quiet 32-core virtual machine, the baseline's median read took 2.6 ms and its p99
-during the move 11 to 14 ms, while a cached look-up in storage takes 3 µs. The proxies used 1.75 ms of processor time for
-each statement, against about 50 µs when saturated.
+during the move 11 to 14 ms, while a cached look-up in storage takes 3 µs. The goal is a p99 of 2 ms for reads and 5 for writes.
 
-**How we knew.** async-profiler on a proxy doing 1,500 inserts/s on an 8-core virtual machine put 52% of its samples in the
-kernel, and 24% in `finish_task_switch` alone. `/proc` showed 8 context switches for each statement in the proxies. A read
-crosses about 13 threads between the client's two socket calls, and on these machines waking an idle processor costs
-100 µs or more.
+**How we knew.** async-profiler put 30 to 50% of a proxy's samples in the kernel, mostly waking other processors. A read
+crossed about 13 threads between the client's two socket calls. Timers around each stage, on 12 busy cores with the log in
+memory, gave these medians: a read point 220 µs, a key look-up 56 µs in the engine but 390 µs as the proxy saw it, and a
+Raft round 560 µs with no disk in it. So each thread that must be woken costs about 110 µs, and the work between is cold in
+the processor's caches.
 
 ## What was tried
 
-The 8-core machines varied by more than two times between runs, so only pairs from one machine are given, and small
-differences mean little. Figures are read p50 / p99 in ms.
-
 | Change | Without | With | Kept |
 | --- | --- | --- | --- |
-| Lifting pgJDBC's `('5'::int8)` literals, so that simple-protocol clients share plans (shared machine, full size, in the move) | 7.3 / 47 | 3.6 / 24 | Yes |
-| Running a virtual thread on the network thread that wakes it (`EagerThreads`; 8 cores) | 1.02 / 5.3 | 0.87 / 5.7 | Yes, for the median |
-| Four carrier threads in each node in place of 32 (32 cores, one 12 s sample) | 2.6 / 9.8 | 1.8 / 8.3 | As three times a node's share of the cores |
-| G1 with huge pages in place of ZGC (32 cores, one sample) | 2.6 / 9.8 | 2.0 / 20 | No |
-| The same on 8 cores, two pairs | 1.4 / 6.8 and 1.3 / 8.1 | 1.9 / 12 and 0.8 / 5.7 | No |
-| Generational Shenandoah (8 cores) | 1.35 / 5.6 | 2.1 / 14 | No |
-| ZGC every 5 s, keeping its memory (8 cores) | 2.3 / 11 | 2.0 / 16 | No |
-| Lower thresholds for the optimising compiler (8 cores) | 2.4 / 11 | 2.3 / 11 | No |
-| The quick compiler alone (8 cores) | 3.2 / 13 | 5.6 / 22 | Only where nodes crowd the cores |
+| Lifting pgJDBC's `('5'::int8)` literals, so that simple-protocol clients share plans (read p50 / p99 ms) | 7.3 / 47 | 3.6 / 24 | Yes |
+| Running a virtual thread on the network thread that wakes it (bd9e9d2; 8 cores) | 1.02 / 5.3 | 0.87 / 5.7 | Yes |
+| Running a whole burst of them there (3d5f5e8; proxy CPU for a look-up, two runs each) | 89, 92 µs | 48, 60 µs | Yes |
+| Polling (`Polling`; quiet 32 cores, one run each; read p50 and short p99 in the move) | 1.1, 7.6 ms | 0.5, 6.1 ms | Yes |
+| Two network threads in place of one (the same, at 2,500/s) | 0.5, 6.1 ms | 0.6, 6.8 ms | In proxies only, three |
+| The same at 25,000/s, not moving (short p99) | 2,345 ms | 26 ms | |
+| Zero-filling the log ahead, so that a sync changes no metadata (median sync, three pairs, outside Turntable) | 327 to 357 µs | 276 to 302 µs | No: too little |
 
-`EagerThreads` came in with bd9e9d2; its parent has plain virtual threads. It needs the JDK's unpublished scheduler hook.
-Its first draft ran the thread inside `unpark`, which is unsound when the caller holds a monitor; queueing it on the event
-loop in turn could deadlock on a `ReentrantLock`, so a thread that waits for a lock always goes to the pool.
+Polling is a real trade. It kept 13.7 cores busy where 5.8 did the work, to halve the median and take a fifth off the p99.
+It is on because the p99 is what counts here, and it stops by itself when a node is idle or the machine is 70% loaded.
+d4f1f54 has it off by default.
 
-## Wrong guesses
+`EagerThreads` needs the JDK's unpublished scheduler hook. Its first draft ran the thread inside `unpark`, which is unsound
+when the caller holds a monitor; queueing it on the event loop in turn could deadlock on a `ReentrantLock`, so a thread that
+waits for a lock always goes to the pool. That pool was the JDK's until two long jobs on two carriers stalled short writes
+for 54 s: a carrier takes a thread that gave way straight back.
 
-- That the collector set the floor. It is about 7% of a proxy's time.
-- That ZGC could be left alone. It fills its whole heap before it collects, and several clusters ran a 128 GB machine out of memory. It now collects every second.
-- That one setting fits every machine. On two cores, thirteen optimising compilers and collectors left waits of 15 s at 156
-  statements/s. With the serial collector, the quick compiler and a quarter of that rate, the short p99 is 31 ms.
+Part of the wait was the load generator's own. Its virtual threads were woken through two pollers, its collector paused, and
+it checked dashboards under a lock that timed statements needed. Those were mended along the way, so a comparison with the
+baseline's own generator flatters the server by a few tenths of a millisecond.
 
-## Warm-up
+## The limit
 
-A minute after a start, a third of a proxy's time is still compilation, and engine B used to meet its first client entirely
-cold. A migration now repeats live statements on B before the first wave. Its effect was not measured on its own, and it
-does not warm B's commit path.
+The p99 of short statements is that of the slowest fifth of the writes, the transfers. One takes three round trips to the
+client, two read points, two writes, a seal and a commit: 20 messages and a sync in a row. For reads, what is left of the tail
+is [collections](collector.md), statements that must be bound, and a first touch of a table.
+
+At 40,000/s two proxies fell behind with two network threads each. With the load generator, which takes about 300 µs of
+processor time for each statement, the machine does not have the cores for 50,000/s.
 
 ## Not tried
 
-Writing to the socket from the calling thread, starting a read while its read point is on the way, and loading compiler
-profiles ahead of time. Each removes wake-ups or warm-up from the path above.
+- Sealing a transaction's part when it is staged, which would save one of a transfer's round trips. The catalog's checks
+  would keep it safe, but it must not starve a commit that lists no keys.
+- Starting a read while its read point is on the way. It would help the median read, and no write.
