@@ -1,0 +1,40 @@
+# Data errors that depend on the order of evaluation
+
+**Problem.** In 60,000 generated statements, 309 raised a data error, such as a division by zero, in PostgreSQL or here but not
+in both. The comparison counted them and moved on, so a real fault could hide among them. Nor did anything check that engines A
+and B met the same errors, and a move must change none.
+
+**Options.**
+
+| Option | Why, or why not |
+| --- | --- |
+| Copy PostgreSQL's plans | They depend on its statistics, so it does not agree with itself after an `ANALYZE` |
+| Carry errors as values, and raise only those that reach the result | The same for every plan, but it changes every operator, and would hide errors that PostgreSQL does raise |
+| Follow the orders that PostgreSQL defines, and prove each other case | Chosen |
+
+**Defined orders.** PostgreSQL folds constants while it plans. `Folding` does the same in the binder, so both engines get the
+pruned plan, and `ConstantErrors` raises at the proxy. Constants are not replaced by their values: that would stop the tests
+from exercising B's functions. Only functions that PostgreSQL declares immutable are folded. Our own list was longer, and
+folding `interval::text` raised an error that PostgreSQL does not.
+
+**The proof.** `OrderProof` has PostgreSQL run the statement with each operation inside a function that catches its error. Our
+rows are accepted if PostgreSQL gives them under three different stand-ins for the failed values. Our error is accepted if
+PostgreSQL raises that SQLSTATE in one of the operations, on rows that pass its guards. The proof is not of PostgreSQL's plan:
+it shows that the error is real and that the answer does not need the value. It found one true fault. After a correlated
+aggregate had become a join, a condition on it ran for groups that no outer row asked for.
+
+**A against B.** Both use one planner, but B's text is not A's tree, and each difference in shape could change the plan.
+
+| Where the plans parted | Remedy |
+| --- | --- |
+| `ANY` and `ALL` are a `CASE` on B | The planner places and estimates that `CASE` as it does the subquery |
+| B names a value twice, so it was computed early | A small value that may fail is computed where it is used |
+| B's date functions are an `IF`, which did not reject NULLs | The test for rejecting NULLs looks into a `CASE` |
+| Spark needs `LATERAL` for a subquery in `ON`, and row numbers for a correlated `LIMIT` | Outer joins are reduced before the rewrite, and `PlainForms` undoes both |
+
+Along the way, batches of 100,000 statements had up to 5 such differences. **Wrong guess:** we expected most of the 309 to be
+differences between the engines. Nearly all were PostgreSQL against both. What is left is in [the manual](../docs/sql.md).
+
+**Speed.** In a profile of the run, the cluster and its witness check of each new statement took most of the time. Most reads
+now run in process, through the same binder, rewriter and kernel. On a shared machine, 159,000 sqllogictest records took 151 s of
+CPU in the test's process, warm-up included.
