@@ -21,7 +21,7 @@ The main job on a quiet 32-core machine, one run each. Waits are in ms.
 | G1, a fixed young generation of 1 GB | 5.1 / 6.1 | 5.2 / 8.7 | 168 |
 | Generational Shenandoah, heap touched at start | 4.8 / 5.4 | 4.3 / 7.8 | 25 |
 
-G1 did not keep to 5 ms: it paused for 10 to 15 ms, twice a second, whatever the size of the young generation. So pauses were
+G1 did not keep to 5 ms: it paused for 10 to 15 ms, up to twice a second (12 shared cores). So pauses were
 made rare in place of short. A proxy now pauses for about 20 ms in every 8 s.
 
 Shenandoah is the smoother, and was not chosen. It goes through its whole heap, so each engine held 11 GB against G1's 3 or 4.
@@ -40,8 +40,9 @@ engine B: it met most of its traffic with code not yet compiled and pages not ye
 collections take 100 to 280 ms. Three things now happen while B has no clients:
 
 - An engine with a core to spare runs its writer on a private table at start-up. With a table flipping three times a second
-  under 3,300 statements/s, the write p99 fell from 205 ms to 8 (one run each, 12 shared cores).
+  under 3,300 statements/s, the write p99 fell from 205 ms to 8 (one run each, 12 shared cores; the second had twice
+  today's rounds, and was allowed to poll).
 - Before the first wave, proxies repeat live statements on B for about 30 s.
 - Meanwhile B loads as many of the tables as its caches hold.
 
-That makes a move longer, and puts work beside the traffic at its start, which is what keeps the ratio above its goal of 1.1.
+That makes a move longer, and puts work beside the traffic at its start, which is the likeliest reason that the ratio stays above its goal of 1.1.

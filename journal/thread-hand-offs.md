@@ -41,7 +41,7 @@ client, two read points, two writes, a seal and a commit: 20 messages and a sync
 is [collections](collector.md), statements that must be bound, and a first touch of a table.
 
 At 40,000/s two proxies fell behind with two network threads each. With the load generator, which takes about 300 µs of
-processor time for each statement, the machine does not have the cores for 50,000/s.
+processor time for each statement, 50,000/s would need about 37 cores, by an estimate from 9,000/s.
 
 ## Not tried
 
