@@ -14,6 +14,8 @@ final class Decimals {
   private static final int SIGNIFICANT_DIGITS = 16;
   private static final int MAX_RESULT_SCALE = 1000;
   private static final int GUARD_DIGITS = 20;
+  private static final int EXP_GUARD_DIGITS = 8;
+  private static final double SERIES_RANGE = 0.01;
   private static final int MAX_EXPONENT = 6000;
   private static final double LOG10_E = 0.434294481903252;
   private static final BigDecimal TENTH = new BigDecimal("0.1");
@@ -98,7 +100,10 @@ final class Decimals {
         .setScale(scale, RoundingMode.HALF_UP);
   }
 
-  /** Halves x until its series converges quickly, then squares the sum as often. */
+  /**
+   * Halves x until its series converges quickly, then squares the sum as often. It keeps just as
+   * many digits as PostgreSQL on the way, since more would round a near tie the other way.
+   */
   private static BigDecimal exp(BigDecimal x, int scale) {
     double estimate = x.doubleValue();
     if (estimate >= MAX_EXPONENT) {
@@ -107,17 +112,25 @@ final class Decimals {
     if (estimate * LOG10_E < -scale - 2) {
       return BigDecimal.ZERO.setScale(scale);
     }
-    MathContext digits = new MathContext((int) (estimate * LOG10_E) + scale + 2 * GUARD_DIGITS);
-    int halvings = Math.max(0, Math.getExponent(estimate) + 8);
-    BigDecimal small = x.divide(BigDecimal.TWO.pow(halvings), digits);
+    int halvings = 0;
+    while (Math.abs(Math.scalb(estimate, -halvings)) > SERIES_RANGE) {
+      halvings++;
+    }
+    int digits =
+        Math.max(0, 1 + (int) (estimate * LOG10_E) + scale + (int) (halvings * Math.log10(2)))
+            + EXP_GUARD_DIGITS;
+    BigDecimal small = x.divide(BigDecimal.TWO.pow(halvings));
     BigDecimal sum = BigDecimal.ONE;
     BigDecimal term = small;
-    for (int n = 2; term.signum() != 0 && exponent(term) > -digits.getPrecision(); n++) {
-      sum = sum.add(term, digits);
-      term = term.multiply(small).divide(BigDecimal.valueOf(n), digits);
+    for (int n = 2; term.signum() != 0; n++) {
+      sum = sum.add(term);
+      term =
+          term.multiply(small)
+              .setScale(digits - 1, RoundingMode.HALF_UP)
+              .divide(BigDecimal.valueOf(n), RoundingMode.HALF_UP);
     }
     for (int i = 0; i < halvings; i++) {
-      sum = sum.multiply(sum, digits);
+      sum = sum.multiply(sum).setScale(Math.max(0, digits - 8 * weight(sum)), RoundingMode.HALF_UP);
     }
     return sum.setScale(scale, RoundingMode.HALF_UP);
   }
