@@ -41,9 +41,31 @@ six rules, so `RejoinTest` and `SuspicionTest` script those. A dash means that t
 | Recovery lists incarnations | 0 | fails | fails |
 | A recovered member catches up before it votes | 0 | fails | - |
 
+The rules outside the catalog were taken out under the [whole-cluster simulation](simulation.md). The count is of failing seeds among
+the 100 that CI runs. Where 1,000 seeds showed nothing, another check does.
+
+| Rule removed | Cluster simulation | Other check |
+| --- | --- | --- |
+| Only the owner commits: the fence | 72: stale epoch | above |
+| Rows | 2: lost update | above |
+| Order | 0, and 1 of the next 900 | above |
+| Files; checkpoints swap by comparison; a majority confirms a read point | 0 each | above |
+| No clock decides, and outcomes are three: a time-out counts as a rejection | 3: applied twice, or after a refusal | |
+| The read point is taken after the statement arrived: reuse one for 50 ms | 80: stale read | |
+| A cached result agrees with the read point | not simulated | `TwoProxiesTest` |
+| A write scans at its read point: scan the writer's head | 27: lost update, mixed snapshot | |
+| Nothing uncommitted is shown; not even in an error | 12; 11: an error told of a row that was not there | |
+| A locking read is a write | 10: a write came between | |
+| A hand-over validates the parts | 32: lost update | |
+| A hand-over keeps the epoch of the work | 22: distrusted work committed | |
+| A long write catches up under its lock | 5: lost update | |
+| The writer checks a link against others' commits; against its own chain | 0; 0, but it was found so | `HeadTest` |
+| Clean-up stays behind the horizon | 12: the cluster does not recover | |
+| The horizon stays behind open positions | every drill | |
+
 ## With every rule
 
-Seeds 0 to 34,999 pass: 2.7 million acknowledged outcomes, 279,000 rejections by the fence, 138,000 old, empty or damaged disks,
-and 49,000 power cuts of all members. Spin finds no violation in all 264,503 states of `commit.pml`, or all 14.5 million of
+Seeds 0 to 99,999 of the catalog's simulation passed on bea5b36, before there were relays: 7.6 million acknowledged commits, 803,000
+rejections by the fence, 396,000 old, empty or damaged disks, and 141,000 power cuts of all members. Spin finds no violation in all 264,503 states of `commit.pml`, or all 14.5 million of
 `rejoin.pml`. That model has three members and one restart; with two restarts the search had not ended at 7.7 GB, so five members
 and repeated restarts rest on the simulation.
