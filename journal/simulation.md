@@ -23,8 +23,9 @@ The black-box fault check, with 265,000 operations in its last long run, had met
 | 44388 | A proxy that gave up on a node cancelled first, and could pass the node's `57014` to the client. | It gives up first. |
 | 7 of 300 long storms | Waits of 10 to 14 s. An attempt's time beyond 4 s counted as work, even if it went on the catalog. | The engine reports such stalls, and an overdue attempt that is stalled is ended. |
 
-After that last mend 5 of 900 long storms still had a wait of 10.01 to 12.5 s. Three were waits for a lock whose holder was itself
-held up by faults. The cluster cannot tell those from waits for a slow client, which PostgreSQL does not limit either. The check
+After that last mend 5 of 900 long storms still had a wait of 10.01 to 12.5 s. Three were waits for a lock, one was a stall that was
+undercounted and has been mended, and the shortest was not explained. The cluster cannot tell a holder that faults are delaying
+from a slow client, and PostgreSQL limits neither wait. The check
 still counts them, so a long run shows a few.
 
 Two alarms were the simulation's own. A transaction may commit across a forced flip if the proxy computed it again on the trusted
@@ -32,4 +33,14 @@ engine, with the same answers. And the fake blob store threw the wrong exception
 
 ## The long run
 
-LONGRUN
+Seeds 0 to 99,999 ran once each after the lost update was mended, in batches that took the newest commit as they began: six commits from
+9d7c00d to 52d8edc. They made 12.0 million operations through 1.4 million faults, with 252,000 commits handed over and 914,000 files cleaned up.
+None lost a write, read a wrong state or committed through a stale epoch. Five failed:
+
+| Seeds | What |
+| --- | --- |
+| 44388 | The `57014` above, since mended |
+| 78643 | The fake store's exception, since mended |
+| 4613, 10030, 70756 | Waits of 11.6 to 12 s, of which 9 s were for a lock |
+
+Only seeds 70,000 and up, and those below 12,000, had long storms among them.
