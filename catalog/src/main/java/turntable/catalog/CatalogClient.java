@@ -16,6 +16,7 @@ import turntable.catalog.api.TableLog;
 import turntable.catalog.api.Tails;
 import turntable.catalog.client.Administration;
 import turntable.catalog.client.CommandStream;
+import turntable.catalog.client.EntryReader;
 import turntable.catalog.client.Heartbeats;
 import turntable.catalog.client.LeaderLink;
 import turntable.catalog.client.ReadPoints;
@@ -138,9 +139,11 @@ public final class CatalogClient extends CommandCatalog implements AutoCloseable
   @Override
   public CompletableFuture<EntryUpdates> entriesSince(
       long definitionsAt, long minPosition, Deadline deadline) {
-    return link.ask(
-            new Request.EntriesSince(definitionsAt, Math.max(definitionsAt, minPosition)), deadline)
-        .thenApply(reply -> ((Reply.Updates) reply).updates());
+    return new EntryReader(
+            link,
+            new Request.EntriesSince(definitionsAt, Math.max(definitionsAt, minPosition)),
+            deadline)
+        .read();
   }
 
   @Override

@@ -9,54 +9,49 @@ import turntable.catalog.protocol.Request;
 import turntable.net.Deadline;
 
 /**
- * After a change of definitions every proxy asks for the same updates. One request serves them all.
+ * After a change of definitions every proxy asks for the same updates, or the same pages of them.
+ * One request serves them all.
  */
 final class EntryPulls {
-  /** An answer may be every entry there is, so few are kept, and briefly. */
-  private static final int MAX_SHARED = 16;
+  /** An answer is at most a page, so these take up to 64 MB. */
+  private static final int MAX_SHARED = 256;
 
   private static final Duration KEPT = Duration.ofSeconds(1);
 
   private final LeaderLink link;
 
-  /** By the position that the updates start from. Guarded by this. */
-  private final Map<Long, CompletableFuture<Reply>> shared = new HashMap<>();
+  /** Guarded by this. */
+  private final Map<Request, CompletableFuture<Reply>> shared = new HashMap<>();
 
   EntryPulls(LeaderLink link) {
     this.link = link;
   }
 
-  CompletableFuture<Reply> pull(Request.EntriesSince pull, Deadline deadline) {
-    CompletableFuture<Reply> earlier;
+  /** An earlier answer to the very same request is as good as a new one. */
+  CompletableFuture<Reply> pull(Request request, Deadline deadline) {
+    CompletableFuture<Reply> reply = new CompletableFuture<>();
     synchronized (this) {
-      earlier = shared.get(pull.definitionsAt());
-    }
-    if (earlier == null) {
-      return fetch(pull, deadline);
-    }
-    return earlier.thenCompose(reply -> {
-      if (((Reply.Updates) reply).updates().definitionsAt() >= pull.minPosition()) {
-        return CompletableFuture.completedFuture(reply);
+      CompletableFuture<Reply> earlier = shared.get(request);
+      if (earlier != null) {
+        return earlier;
       }
-      return fetch(pull, deadline);
-    });
-  }
-
-  private CompletableFuture<Reply> fetch(Request.EntriesSince pull, Deadline deadline) {
-    CompletableFuture<Reply> reply = link.ask(pull, deadline);
-    synchronized (this) {
-      if (shared.size() < MAX_SHARED || shared.containsKey(pull.definitionsAt())) {
-        shared.put(pull.definitionsAt(), reply);
+      if (shared.size() < MAX_SHARED) {
+        shared.put(request, reply);
       }
     }
     var _ =
-        reply.whenComplete((_, failure) ->
-            link.scheduler()
-                .schedule(() -> forget(pull, reply), failure == null ? KEPT : Duration.ZERO));
+        link.ask(request, deadline)
+            .whenComplete((answer, failure) -> {
+              link.scheduler()
+                  .schedule(
+                      () -> forget(request, reply),
+                      answer instanceof Reply.Updates ? KEPT : Duration.ZERO);
+              reply.complete(failure == null ? answer : new Reply.Unavailable());
+            });
     return reply;
   }
 
-  private synchronized void forget(Request.EntriesSince pull, CompletableFuture<Reply> reply) {
-    shared.remove(pull.definitionsAt(), reply);
+  private synchronized void forget(Request request, CompletableFuture<Reply> reply) {
+    shared.remove(request, reply);
   }
 }

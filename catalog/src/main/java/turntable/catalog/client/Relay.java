@@ -74,7 +74,7 @@ public final class Relay {
       case Request.Heartbeat heartbeat ->
           CompletableFuture.completedFuture(heartbeats.carry(heartbeat));
       case Request.ReadLog pull -> logs.pull(pull, deadline);
-      case Request.EntriesSince pull -> entries.pull(pull, deadline);
+      case Request.EntriesSince _, Request.EntryPage _ -> entries.pull(request, deadline);
       case Request.ReadLogs _,
           Request.FindEntry _,
           Request.Export _,

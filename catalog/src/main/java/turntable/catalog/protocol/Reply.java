@@ -21,6 +21,11 @@ public sealed interface Reply {
 
   record Updates(EntryUpdates updates) implements Reply {}
 
+  /** The updates are too many for one reply, and must be fetched page by page. */
+  record Paged(Request.Copy copy, int pages) implements Reply {}
+
+  record NoSuchCopy() implements Reply {}
+
   record Found(@Nullable Entry entry) implements Reply {}
 
   record Log(@Nullable TableLog log) implements Reply {}

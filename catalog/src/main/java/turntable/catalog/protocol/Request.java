@@ -22,6 +22,12 @@ public sealed interface Request {
 
   record ReadLog(long tableId, long afterVersion, long minPosition) implements Request {}
 
+  /** Names updates that one run of a member keeps for a while. */
+  record Copy(long incarnation, long number) {}
+
+  /** Answered by Updates or NoSuchCopy. */
+  record EntryPage(Copy copy, int index) implements Request {}
+
   /** Answered by Logs. */
   record ReadLogs(List<ReadLog> pulls) implements Request {}
 

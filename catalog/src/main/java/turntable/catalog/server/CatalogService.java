@@ -27,16 +27,21 @@ public final class CatalogService {
   /** Beyond this, a few long tails would hold up the many short ones in a relay's batch. */
   private static final long MAX_MERGED_TAIL_BYTES = 1 << 20;
 
+  /** Updates over a longer stretch of the log may be too many to gather on a network thread. */
+  private static final long FEW_POSITIONS = 4_096;
+
   private final Replica replica;
   private final Scheduler scheduler;
   private final FleetTracker fleet;
   private final StateExports exports;
+  private final EntryPages entries;
 
   private CatalogService(Replica replica, Transport transport, Scheduler scheduler) {
     this.replica = replica;
     this.scheduler = scheduler;
     fleet = new FleetTracker(transport, scheduler);
     exports = new StateExports(scheduler);
+    entries = new EntryPages(scheduler, replica.standing().incarnation());
   }
 
   public static void serve(Replica replica, Transport transport, Scheduler scheduler) {
@@ -68,10 +73,12 @@ public final class CatalogService {
       case Request.Heads(long[] ids) -> completedFuture(confirmable(state -> state.readPoint(ids)));
       case Request.AllHeads _ -> slowly(() -> confirmable(CatalogState::allTables));
       case Request.EntriesSince(long since, long min) -> {
-        Supplier<Reply> updates =
-            () -> from(min, state -> new Reply.Updates(state.entriesSince(since)));
-        yield since == 0 ? slowly(updates) : completedFuture(updates.get());
+        Supplier<Reply> updates = () -> from(min, state -> entries.first(state, since));
+        yield since == 0 || min - since > FEW_POSITIONS
+            ? slowly(updates)
+            : completedFuture(updates.get());
       }
+      case Request.EntryPage page -> completedFuture(entries.page(page));
       case Request.FindEntry find ->
           completedFuture(
               from(

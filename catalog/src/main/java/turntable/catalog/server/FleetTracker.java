@@ -16,6 +16,7 @@ import turntable.catalog.protocol.Protocol;
 import turntable.catalog.protocol.RecentFleets;
 import turntable.catalog.protocol.Reply;
 import turntable.catalog.protocol.Request;
+import turntable.net.Deadline;
 import turntable.net.Method;
 import turntable.net.Transport;
 
@@ -43,6 +44,14 @@ final class FleetTracker {
   /** A late node is asked this often whether it is still listening. */
   private static final int RELAYED_PING_TICKS = 4;
 
+  /** When most nodes are late the fault is elsewhere, and dialling them all would add to it. */
+  private static final int MAX_RELAYED_PINGS = 64;
+
+  /**
+   * A closed port refuses at once. A slower failure to reach a node behind a relay proves nothing.
+   */
+  private static final Duration REFUSAL_WAIT = Duration.ofMillis(500);
+
   /** Heartbeats slow down by a tick for each this many nodes, to bound the leader's work. */
   private static final int NODES_PER_TICK = 250;
 
@@ -60,6 +69,7 @@ final class FleetTracker {
   private final Map<String, Heard> silent = new HashMap<>();
   private final RecentFleets handedOut = new RecentFleets();
   private int term;
+  private int pings;
   private long ticks;
   private long changes;
   private @Nullable Fleet published;
@@ -128,23 +138,37 @@ final class FleetTracker {
       if (quiet >= (heard.relayed() ? RELAYED_SILENCE_TICKS : SILENCE_TICKS)) {
         evict(heard, heard, "is silent");
       } else if (isPingDue(heard, quiet - heartbeatTicks())) {
-        var _ =
-            transport
-                .call(
-                    heard.member().address(),
-                    Protocol.PING,
-                    Method.NOTHING,
-                    scheduler.after(TICK.multipliedBy(SILENCE_TICKS)))
-                .whenComplete((_, failure) -> {
-                  if (failure != null && Protocol.isGone(failure)) {
-                    evict(
-                        heard,
-                        new Heard(heard.member(), heard.tick(), Long.MAX_VALUE, heard.relayed()),
-                        "is not listening");
-                  }
-                });
+        ping(heard);
       }
     }
+  }
+
+  private synchronized void ping(Heard heard) {
+    if (heard.relayed() && pings >= MAX_RELAYED_PINGS) {
+      return;
+    }
+    pings++;
+    Deadline refusedBy = scheduler.after(REFUSAL_WAIT);
+    var _ =
+        transport
+            .call(
+                heard.member().address(),
+                Protocol.PING,
+                Method.NOTHING,
+                scheduler.after(TICK.multipliedBy(SILENCE_TICKS)))
+            .whenComplete((_, failure) -> {
+              synchronized (this) {
+                pings--;
+              }
+              if (failure != null
+                  && Protocol.isGone(failure)
+                  && !(heard.relayed() && scheduler.passed(refusedBy))) {
+                evict(
+                    heard,
+                    new Heard(heard.member(), heard.tick(), Long.MAX_VALUE, heard.relayed()),
+                    "is not listening");
+              }
+            });
   }
 
   private static boolean isPingDue(Heard heard, long lateTicks) {

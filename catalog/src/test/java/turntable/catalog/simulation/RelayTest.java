@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -17,7 +18,11 @@ import org.junit.jupiter.params.provider.EnumSource;
 import turntable.catalog.CatalogClient;
 import turntable.catalog.Commits;
 import turntable.catalog.api.Catalog;
+import turntable.catalog.api.Commit;
 import turntable.catalog.api.CommitId;
+import turntable.catalog.api.Entry;
+import turntable.catalog.api.EntryChange;
+import turntable.catalog.api.EntryUpdates;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.Outcome;
 import turntable.catalog.api.ReadPoint;
@@ -281,6 +286,51 @@ class RelayTest {
     }
     calls.forEach(this::finish);
     assertThat(forwarded).filteredOn(Request.class::isInstance).hasSizeLessThan(calls.size() / 20);
+  }
+
+  @Test
+  void manyEntriesArriveWholeThroughAChangeOfLeaderAndAreFetchedOnceForAll() {
+    List<CatalogClient> nodes =
+        Simulation.addresses("node", 10).stream().map(address -> client(address, relays)).toList();
+    long dropped = create(bystander);
+    long before = finish(read(bystander, dropped)).definitionsAt();
+    List<EntryChange> changes = new ArrayList<>(List.of(new EntryChange.Drop(dropped, before)));
+    for (long id = 100; id < 200; id++) {
+      changes.add(
+          new EntryChange.Create(
+              new Entry(
+                  new Entry.Name(Entry.Space.RELATION, 0, "t" + id),
+                  id,
+                  Entry.Kind.TABLE,
+                  0,
+                  new byte[20_000]),
+              Commits.A));
+    }
+    long position =
+        ((Outcome.Committed)
+                finish(
+                    bystander.commit(
+                        new Commit(new CommitId(0, 100), List.of(), changes), deadline())))
+            .position();
+    world.runFor(LONG);
+    List<Object> forwarded = sent.get(relays.getFirst());
+
+    var pulls =
+        nodes.stream().map(node -> node.entriesSince(before, position, deadline())).toList();
+    while (forwarded.stream().filter(Request.EntryPage.class::isInstance).count() < 3) {
+      world.runFor(Duration.ofNanos(10_000));
+    }
+    leader.process().kill();
+
+    for (var pull : pulls) {
+      EntryUpdates updates = finish(pull);
+      assertThat(updates.definitionsAt()).isEqualTo(position);
+      assertThat(updates.dropped()).containsExactly(dropped);
+      assertThat(updates.put())
+          .extracting(Entry::id)
+          .containsExactlyElementsOf(LongStream.range(100, 200).boxed().toList());
+    }
+    assertThat(forwarded).filteredOn(Request.EntryPage.class::isInstance).hasSizeBetween(8, 24);
   }
 
   @Test

@@ -56,6 +56,8 @@ final class CatalogLoad {
     proxies = nodes.subList(0, nodes.size() / 5);
     engines = nodes.subList(proxies.size(), nodes.size());
     ids = new IdSource(nodes.getFirst());
+    // The first id waits for the catalog, which a network thread must never do.
+    ids.next();
   }
 
   /**
