@@ -35,14 +35,17 @@ These are medians on two cores:
 The first two meet the goal of 10 ms. The last does not, and cold it only just meets the 100 ms that is needed (p99 136 ms). It took
 354 ms before long walks fetched manifests side by side.
 
+Manifests have since grown to two levels and pages are cached packed: see [cold reads](cold-reads.md) and
+[packed pages](packed-pages.md).
+
 ## Options not taken
 
 We did not build these, so the reasons are arguments and not measurements.
 
 - **Position deletes or deletion vectors.** Each update must find its row's file and position, and compaction conflicts with
   writers. With keys, a later commit simply hides a row, and upkeep takes no version.
-- **Dictionary pages.** A probe would need a second page of each column. Text is stored plain under zstd, cached as bytes, and
-  a page with few distinct values shares its strings at its first scan.
+- **Dictionary pages.** A probe would need a second page of each column. Text is stored plain under zstd, and a page with few
+  distinct values gets a dictionary in the cache.
 - **A local spill for sorting.** It would save replicating temporary runs, but needs a second reader. Loads usually come in order.
 
 ## Wrong guesses
