@@ -150,6 +150,11 @@ The first samples of the 60 other shapes, in the warm-up, borrowed 0.2 s more. T
 
 ## False alarms
 
-One hour of Ledgerline traffic (10,000 tables, 500 statements/s, 1,808,902 statements) ran on engine B on an 8-core machine.
-For 52 minutes of it, pgbench also sent 30 statements a second with ties, unordered limits, float sums, `now()` and `random()`.
-No drift report was made. That was bf2d975, before the witness tables grew, so it has to be repeated.
+Ledgerline (2,000 tables, 300 statements/s, 1,115,342 statements) ran on engine B for 61 minutes, on the code of 4df6164 and a shared
+machine. For an hour of it pgbench also sent 108,645 statements of 15 kinds, reads and writes, with ties, unordered limits, float sums,
+`now()` and `random()`. Half of those went to a verified table, where each that can be repeated is compared. No drift report was made.
+
+- Samples took 1.0% of the statements' processor time: the mean of 590 readings of `turntable.traffic` over the last 50 minutes.
+- Witness checks took 6.3 s against the statements' 374 s, and 5.9 s of that in the first ten minutes.
+- That budget bought 0.4 samples a second. So among a thousand shapes, one would wait most of an hour for its *second* sample at this rate of
+  traffic. A fault that both the witness tables and the first sample miss is not found within a minute.

@@ -9,7 +9,7 @@ themselves are 46 log entries.
 | --- | --- |
 | Load every wave, as on the way to B | 11.5 s, on a quiet 32-core machine |
 | One flip for all | Not tried again: it holds up the catalog for 40 to 100 ms, and cannot be paused. |
-| Keep the waves, and load nothing | 0.8 s from the request to the last wave, and 3.5 s for the whole command. That was 40,000 small tables at 400 statements/s on a busy shared machine. |
+| Keep the waves, and load nothing | 0.8 s from the request to the last wave, and 3.5 s for the whole command. That was 40,000 small tables at 400 statements/s on a busy shared machine. Ledgerline itself went back in 0.5 s under 15,000 statements/s on the quiet one (a3263ea, one run). |
 
 Engine A served those tables until lately, so it has most of them cached. If it has restarted, each table's first statement pays for the load.
 
