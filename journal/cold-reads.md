@@ -16,11 +16,14 @@ The first two follow a measured request time, so blob nodes on a fast network ar
 at once and rises slowly, since a busy node must not answer its own slowness by fetching more.
 
 With the first two changes, one row of a 4-million-row table took 89 ms, and the median over 76 tables 81 ms, on a shared machine.
-A table of more than 2,048 files needs three requests, which leaves 10 ms for all the work. A range over more than three files of a run
+A table of more than 2,048 files needs three requests, which leaves 10 ms for all the work: the largest of 50 GB took 98 ms
+for a row, and 119 ms for 100,000. A range over more than three files of a run
 needs more.
 
 **Pruning by a scattered column** must look at every entry. Decoding each entry's bounds took 5.5 ms for 20,000 files. A cached
-manifest now keeps a column's bounds as two arrays, and 200,000 take 4.1 ms.
+manifest now keeps a column's bounds as two arrays, and 200,000 take 4.1 ms on the same shared machine.
 
-**A restart** reads no manifest, so its time does not depend on the number of files. It is the start of the JVMs and the catalog's
-replay. We have not tried to shorten it.
+**A restart** misses its goal of 5 s: it took 24 s on four cores. It reads only the manifests that the first statement needs, and the
+limit is starting ten JVMs. An empty cluster already takes 41 s of processor time to come up, 3 to 5 s for each node, and took 6 to 7 s
+on 20 shared cores. Without the optimising compiler that was 26 s of processor time, and without bytecode verification 31 s. We kept
+neither: one slows all later work, and the other drops a safety check. An archive of loaded classes is untried.
