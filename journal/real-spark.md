@@ -1,0 +1,42 @@
+# Real Spark as engine B
+
+The problem: tables must move to an engine that we did not write, and keep every promise. That engine must read exactly the
+read point's versions with a session's staged changes, and must not commit when it is stale.
+
+All figures are from a 20-core share of a machine whose load average was 60 to 110, so processor times mean more than waits.
+
+## Where to cut
+
+| Option | Outcome |
+| --- | --- |
+| Spark reads and commits Iceberg snapshots | Not built. Staged changes and the writer's re-checks are in no snapshot, and locks and the fence would need a second implementation. |
+| A Spark cluster elsewhere, with the table module on its executors | Not built. Each task would need the cluster's secret, the log's tail and the staged parts. It is the way to queries larger than one machine. |
+| Spark inside the node, given text and each slot's rows | Chosen. Writes were already queries, so the writer did not change, and the stand-ins pay one interface call. |
+
+Spark's libraries clash with ours (Jackson, Parquet), so it has its own class loader.
+
+## Making short statements bearable
+
+The first version could not hold 10 statements/s through a move. Each shape's witness check is up to 31 Spark jobs, and the
+scheduler's one thread spent most of its time serializing plans. Processor time for one query on tables of about ten rows,
+100 runs after 200 to warm up, each with a new parameter value:
+
+| | Look-up by key | Join, group and sort |
+| --- | --- | --- |
+| Interpreted, through the scheduler | 23.5 ms | 42.5 ms |
+| Generated expressions, run in place | 17.9 ms | 40.3 ms |
+| Interpreted, run in place (chosen) | 9.6 ms | 27.7 ms |
+
+Generated code holds the parameters' values, so each run compiles its own. What is left is mostly Spark's analyser and optimizer,
+which need those values too. Running in place uses Spark's internal task classes, which ties the adapter to Spark 4.1.
+
+## What went wrong
+
+- **The interpreter gave wrong values.** It does not copy a collated string that an aggregate keeps, so `min` of a packed value
+  pointed into a reused row. Switching such queries to generated code by a thread's property fixed most cases, but not a recursive
+  query. A rule that copies the operand fixed all.
+- **Parameters broke correlated subqueries,** with internal errors and once with no rows. The earlier comparison had used
+  constants, and so missed it. Binding them before analysis fixed it. The comparison now goes through a whole cluster.
+- **A correlated `ORDER BY ... LIMIT` lost its order.** The witness check found this on the first run, and kept the shape on A.
+- **The parser's cache had no bound,** and reached about 600 MB after 7,000 distinct statements.
+- **A cancelled cross join ran on,** because Spark looks for a cancel only when it scans a row.
