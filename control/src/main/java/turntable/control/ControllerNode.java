@@ -1,7 +1,6 @@
 package turntable.control;
 
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -74,7 +73,7 @@ public final class ControllerNode implements AutoCloseable {
       every(StorageChores.REPAIR_PAUSE, "blob repair", storage::repair);
       every(StorageChores.SCRUB_PAUSE, "scrubbing", storage::scrub);
     }
-    every(StorageChores.CLEAN_UP_PAUSE, "clean-up", () -> storage.cleanUp(Instant.now()));
+    every(StorageChores.CLEAN_UP_PAUSE, "clean-up", storage::cleanUp);
   }
 
   /**

@@ -2,6 +2,7 @@ package turntable.control;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.slf4j.Logger;
@@ -30,6 +31,7 @@ final class StorageChores implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(StorageChores.class);
 
+  private final InstantSource clock = new SteadyClock(InstantSource.system(), System::nanoTime);
   private final Catalog catalog;
   private final TailFlusher flusher;
   private final BlobRepair repair;
@@ -67,7 +69,7 @@ final class StorageChores implements AutoCloseable {
       nodesDown = report.nodesDown();
       LOG.info("Blob nodes down: {}", nodesDown);
     }
-    lost.among(nodesDown, report.nodes(), Instant.now()).forEach(repair::remove);
+    lost.among(nodesDown, report.nodes(), clock.instant()).forEach(repair::remove);
     return report;
   }
 
@@ -80,6 +82,10 @@ final class StorageChores implements AutoCloseable {
           nextGroup);
     }
     nextGroup = (nextGroup + 1) % BlobRepair.GROUPS;
+  }
+
+  void cleanUp() {
+    cleanUp(clock.instant());
   }
 
   void cleanUp(Instant now) {
