@@ -13,6 +13,9 @@ import turntable.sql.type.SqlType;
  * not be exact. Float arithmetic never is: Spark overflows to infinity where PostgreSQL fails.
  */
 record Numbers(Context context) {
+  /** Spark rounds a decimal to this many digits when it changes its sign. */
+  private static final int MAX_NEGATED_DIGITS = 34;
+
   @Nullable Sql compute(Expr.Call call, List<Sql> arguments) {
     String name = call.function().name();
     SparkType result = SparkType.computed(call.type());
@@ -37,7 +40,7 @@ record Numbers(Context context) {
           : null;
     }
     if (arguments.size() == 1) {
-      return unary(name, first);
+      return left.precision() <= MAX_NEGATED_DIGITS ? unary(name, first) : null;
     }
     Decimal type =
         arguments.size() == 2 && arguments.get(1).type() instanceof Decimal right

@@ -66,7 +66,12 @@ class GeneratedOnSparkTest {
           cluster,
           ways -> {
             for (int i = next.getAndIncrement(); i < STATEMENTS; i = next.getAndIncrement()) {
-              Outcome outcome = judge(ways, GeneratedStatement.in(ways, grammar, SEED, i).node());
+              Grammar.Node statement = GeneratedStatement.in(ways, grammar, SEED, i).node();
+              ThreeWays.Result result = ways.attempt(statement.text());
+              Outcome outcome = judge(ways, statement, result);
+              if (outcome == Outcome.WRONG) {
+                System.out.println("before shrinking: " + result.report());
+              }
               counts.computeIfAbsent(outcome, _ -> new LongAdder()).increment();
               if (outcome != Outcome.SAME && outcome != Outcome.OTHER_LEGAL_ORDER) {
                 toExplain.add(i);
@@ -92,7 +97,10 @@ class GeneratedOnSparkTest {
   }
 
   private static Outcome judge(ThreeWays ways, Grammar.Node statement) {
-    ThreeWays.Result both = ways.attempt(statement.text());
+    return judge(ways, statement, ways.attempt(statement.text()));
+  }
+
+  private static Outcome judge(ThreeWays ways, Grammar.Node statement, ThreeWays.Result both) {
     Answer spark = both.ours().getLast();
     return switch (new ThreeWays.Result(both.sql(), both.expected(), List.of(spark)).verdict()) {
       case SAME -> Outcome.SAME;
