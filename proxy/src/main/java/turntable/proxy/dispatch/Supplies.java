@@ -4,6 +4,7 @@ import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Values;
+import turntable.net.RpcException;
 
 /** The rows that a client streams into one statement. Only the first chunk can be sent twice. */
 final class Supplies {
@@ -41,7 +42,9 @@ final class Supplies {
       return read();
     } catch (RuntimeException badInput) {
       failure = badInput;
-      throw badInput;
+      // Its message may quote the client's data, which must stay out of the logs.
+      throw new RpcException(
+          RpcException.Reason.HANDLER_FAILED, "the client's rows could not be read");
     }
   }
 
