@@ -37,6 +37,26 @@ machine, short p99 was 12.1 ms with no job and 11.3 ms with the job and the flip
 
 Over the whole job short p99 was 72 ms and the worst 689 ms, because other experiments used the same four cores for most of it.
 
+**Again, with jobs that compute.** `benchmarks/long-jobs.sh 2400 2000000 450` on e4a13ea, with the whole cluster on two cores of a machine that
+others had loaded to between 40 and 145. Both jobs raised each row's rate to a power, to 450 places, for 40 minutes; rows left after that, and the
+write's catching up, skipped the arithmetic.
+
+| | |
+| --- | --- |
+| The read | 2,414 s, and right |
+| The write | 2,471 s, started once, computed under epoch 3 on A and committed under epoch 6 on B; every row changed once |
+| The flips | 54, 135 and 96 ms |
+| Short writes | 700,005, each there once; 1.00003 attempts each; 492 files cleaned up meanwhile |
+| Short p99 | 47.8 ms, against 46.7 ms before the jobs |
+| Short worst | 1.7 s as the write committed, and **10.0 and 12.5 s** in the first 130 s |
+
+The two long stalls are not explained. The likely cause of the first is that work gives way only between batches, which took seconds here, so each
+job held one of the node's two threads for its whole first batch.
+
+Sleeping jobs had hidden a worse fault. The first short trial stalled short writes for 54 s, until the jobs ended: a carrier of the JDK's pool takes
+a thread that yields straight back, so two busy jobs starved a node with two carriers. Work now moves to threads of its own after 50 ms. The same
+trial then gave 245 ms, with the write catching up at full cost.
+
 **What did not work.**
 
 - Re-checking by simply running the statement again on the changed rows repeats its subqueries. A job whose time goes into one
