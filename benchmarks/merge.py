@@ -48,7 +48,7 @@ def main(start, step, *names):
         rate = sum(waits[kind].total() for kind in KINDS if kind != "flip") / (end - first)
         cells = [f"{percentile(waits[kind], 0.5):.1f}/{percentile(waits[kind], 0.99):.1f}" for kind in KINDS]
         worst = percentile(waits["read"] + waits["write"], 1)
-        print(f"{first:>4}-{end:<4}{rate:>8.0f}" + "".join(f"{cell:>14}" for cell in cells) + f"{worst:>14.0f}")
+        print(f"{first:>4}-{end:<4}{rate:>8.0f}" + "".join(f" {cell:>13}" for cell in cells) + f"{worst:>14.0f}")
 
 
 if __name__ == "__main__":

@@ -7,10 +7,13 @@ import java.sql.Statement;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.LongStream;
+import turntable.bench.client.Endpoint;
 import turntable.bench.data.LedgerTable;
 
 /** Reads a whole table at rest: every changed row, and the count and balance of all the others. */
 public final class Audit {
+  private static final int ATTEMPTS = 20;
+
   private Audit() {}
 
   /** Throws WrongAnswer if a write was lost or doubled. */
@@ -31,8 +34,8 @@ public final class Audit {
               0,
               LongStream.rangeClosed(1, table.rows()).map(table::openingBalance).sum());
       try (ResultSet totals =
-          statement.executeQuery(
-              "SELECT count(*), sum(rev), sum(balance) FROM " + table.qualifiedName())) {
+          query(
+              statement, "SELECT count(*), sum(rev), sum(balance) FROM " + table.qualifiedName())) {
         totals.next();
         WrongAnswer.expect(
             changed.values().stream().reduce(opening, Effect::plus),
@@ -48,11 +51,24 @@ public final class Audit {
       changedRows(statement, books.table())
           .forEach((id, effect) -> books.write(id, effect).acknowledged());
       try (ResultSet sweeps =
-          statement.executeQuery(
-              "SELECT swept FROM " + books.table().qualifiedName() + " WHERE id = 1")) {
+          query(
+              statement, "SELECT swept FROM " + books.table().qualifiedName() + " WHERE id = 1")) {
         sweeps.next();
         books.sweepsSent(sweeps.getLong(1));
         books.sweepsSeen(sweeps.getLong(1));
+      }
+    }
+  }
+
+  /** One refusal, in a cluster that has a fault somewhere, must not cost the whole run's result. */
+  private static ResultSet query(Statement statement, String sql) throws SQLException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return statement.executeQuery(sql);
+      } catch (SQLException e) {
+        if (!Endpoint.isRefusal(e) || attempt == ATTEMPTS) {
+          throw e;
+        }
       }
     }
   }
@@ -61,7 +77,8 @@ public final class Audit {
       throws SQLException {
     Map<Long, Effect> changed = new HashMap<>();
     try (ResultSet rows =
-        statement.executeQuery(
+        query(
+            statement,
             "SELECT id, rev, balance FROM "
                 + table.qualifiedName()
                 + " WHERE rev > 0 OR id > "

@@ -100,7 +100,10 @@ final class Reading {
                 attempts.get(0).exchange().reply(), attempts.get(1).exchange().reply());
     if (!Futures.awaitFor(any, Exchange.SLICE_NANOS)) {
       attempts.forEach(attempt -> attempt.exchange().tend(patience));
+      // With many nodes there is always another to ask, so only the deadline ends a run of silent
+      // ones.
       if (attempts.size() == 1
+          && !patience.deadline().passed()
           && attempts.getFirst().exchange().silentNanos() >= HEDGE_AFTER_NANOS) {
         links.nodes().noteLagging(attempts.getFirst().exchange().node());
         startAttempt(owner);

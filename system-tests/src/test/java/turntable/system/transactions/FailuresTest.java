@@ -8,8 +8,11 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,10 +25,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import turntable.catalog.CatalogClient;
+import turntable.catalog.api.Member;
 import turntable.catalog.api.Outcome;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
+import turntable.net.Address;
 import turntable.net.Deadline;
 import turntable.net.Network;
 import turntable.system.EmbeddedCluster;
@@ -97,6 +102,41 @@ class FailuresTest {
     assertThat(flip).succeedsWithin(Duration.ofSeconds(30));
     assertThat(history()).contains("route");
     silent.open();
+  }
+
+  @Test
+  void aReadIsRefusedBeforeItHasTriedEveryOneOfManySilentNodes() throws IOException {
+    int nodes = 50;
+    Set<Integer> asked = ConcurrentHashMap.newKeySet();
+    Deque<Runnable> closers = new ArrayDeque<>();
+    ENGINE_A.forEach(cluster::stop);
+    try {
+      for (int i = 0; i < nodes; i++) {
+        int number = i;
+        Network network =
+            new Network(new Address("127.0.0.1", 0), cluster.directory().credentials());
+        closers.push(network::close);
+        network.serve(
+            EngineProtocol.RUN,
+            _ -> {
+              asked.add(number);
+              return new CompletableFuture<>();
+            });
+        network.serve(EngineProtocol.PROBE, _ -> new CompletableFuture<>());
+        CatalogClient catalog =
+            CatalogClient.connect(network, cluster.description().catalogAddresses());
+        closers.push(catalog::close);
+        catalog.join(
+            new Member("silent-" + number, Member.Role.ENGINE_A, network.address(), "zone", 1),
+            () -> Long.MAX_VALUE);
+      }
+      one.must("SET turntable.engine = 'a'");
+      assertThat(one.start("SELECT v FROM t WHERE id = 1").join()).contains("40001");
+      assertThat(asked).hasSizeBetween(2, nodes - 10);
+    } finally {
+      closers.forEach(Runnable::run);
+      ENGINE_A.forEach(cluster::start);
+    }
   }
 
   @Test
