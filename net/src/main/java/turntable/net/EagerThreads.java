@@ -40,12 +40,11 @@ public final class EagerThreads {
    * Strictly in order of arrival. The JDK's own pool takes a thread that gave way straight back.
    */
   private static final Executor POOL =
-      pool(
-          "work-",
-          Integer.getInteger("jdk.virtualThreadScheduler.parallelism", PROCESSORS),
-          Thread.NORM_PRIORITY);
+      pool("work-", Integer.getInteger("jdk.virtualThreadScheduler.parallelism", PROCESSORS));
 
-  private static final Executor LONG_WORK = pool("long-work-", PROCESSORS, Thread.MIN_PRIORITY);
+  /** Not at a low priority, since a long write ends by holding locks that short ones wait for. */
+  private static final Executor LONG_WORK = pool("long-work-", PROCESSORS);
+
   private static final ScopedValue<Scheduler> OWN = ScopedValue.newInstance();
   private static final Constructor<?> BUILDER;
   private static final FastThreadLocal<Host> HOSTS =
@@ -106,8 +105,7 @@ public final class EagerThreads {
     }
   }
 
-  @SuppressWarnings("ThreadPriorityCheck") // Priorities affect only how long requests wait.
-  private static Executor pool(String name, int wanted, int priority) {
+  private static Executor pool(String name, int wanted) {
     int threads = Math.max(2, wanted);
     ThreadPoolExecutor pool =
         new ThreadPoolExecutor(
@@ -116,7 +114,7 @@ public final class EagerThreads {
             1,
             TimeUnit.MINUTES,
             new LinkedTransferQueue<>(),
-            Thread.ofPlatform().daemon().name(name, 0).priority(priority).factory());
+            Thread.ofPlatform().daemon().name(name, 0).factory());
     pool.allowCoreThreadTimeOut(true);
     return pool;
   }

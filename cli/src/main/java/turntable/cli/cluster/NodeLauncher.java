@@ -40,7 +40,8 @@ public final class NodeLauncher {
           "-XX:+UseCompactObjectHeaders",
           "-XX:+ExitOnOutOfMemoryError",
           "-XX:-UsePerfData",
-          // Long jobs, upkeep and the compilers yield the processors to short statements.
+          // Scans' extra threads, upkeep and the compilers yield the processors to short
+          // statements.
           "-XX:ThreadPriorityPolicy=1",
           "-XX:JavaPriority1_To_OSPriority=10",
           "-XX:CompilerThreadPriority=5",
