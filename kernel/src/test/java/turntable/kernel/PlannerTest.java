@@ -179,6 +179,13 @@ class PlannerTest {
     }
   }
 
+  @Test
+  void aBatchOfCallsCanBeCancelledPartWay() {
+    checksUntilCancelled.set(15);
+    assertFails(
+        "SELECT max(power(id + 0.5, 2.5)) FROM huge WHERE id <= 900", SqlState.QUERY_CANCELED);
+  }
+
   private void assertFails(String sql, SqlState state) {
     assertThatThrownBy(() -> value(sql))
         .isInstanceOfSatisfying(SqlException.class, e -> assertThat(e.state()).isEqualTo(state));

@@ -30,6 +30,12 @@ final class BoxedCall implements Evaluator {
   private static final int SAMPLE_ROWS = 64;
   private static final int MIN_ROWS_FOR_LOOP = 4;
 
+  /**
+   * A call may take milliseconds, so a whole batch is too long to keep a thread or put off a
+   * cancel.
+   */
+  private static final int ROWS_BETWEEN_PAUSES = 32;
+
   private final ScalarFunction function;
   private final List<Evaluator> arguments;
   private final Form form;
@@ -136,6 +142,9 @@ final class BoxedCall implements Evaluator {
     long bytes = 0;
     @Nullable Object[] values = new Object[vectors.length];
     for (int row = 0; row < size; row++) {
+      if ((row + 1) % ROWS_BETWEEN_PAUSES == 0) {
+        environment.checkCancelled();
+      }
       boolean anyNull = false;
       for (int i = 0; i < values.length; i++) {
         values[i] = vectors[i].get(row);
