@@ -1,16 +1,14 @@
 package turntable.table;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.Queue;
-import java.util.concurrent.Semaphore;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Gatherers;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import turntable.blob.BlobException;
@@ -84,34 +82,50 @@ public final class TailFlusher implements AutoCloseable {
     }
     long position = history.position();
     Semaphore places = new Semaphore(atOnce);
-AtomicInteger flushed = new AtomicInteger();
-Queue<RuntimeException> failures = new ConcurrentLinkedQueue<>();
-try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-for (long tableId : tableIds) {
-places.acquireUninterruptibly();
-// Files go to different nodes, so a few failures do not show that the store is down.
-if (failures.size() >= atOnce + flushed.get() || Thread.currentThread().isInterrupted()) { break; }
-threads.execute(() -> {
-try { flushed.addAndGet(flush(tableId, position) ? 1 : 0); } catch (RuntimeException e) { failures.add(e); } finally { places.release(); }
-});
-}
-}
-if (!failures.isEmpty() && flushed.get() == 0) { throw failures.remove(); }
-if (!failures.isEmpty()) { LOG.warn("Could not flush {} tables: {}", failures.size(), failures.element().toString()); }
-return flushed.get();
-}
+    AtomicInteger flushed = new AtomicInteger();
+    Queue<RuntimeException> failures = new ConcurrentLinkedQueue<>();
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (long tableId : tableIds) {
+        places.acquireUninterruptibly();
+        // Files go to different nodes, so a few failures do not show that the store is down.
+        if (failures.size() >= atOnce + flushed.get() || Thread.currentThread().isInterrupted()) {
+          break;
+        }
+        threads.execute(() -> {
+          try {
+            flushed.addAndGet(flush(tableId, position) ? 1 : 0);
+          } catch (RuntimeException e) {
+            failures.add(e);
+          } finally {
+            places.release();
+          }
+        });
+      }
+    }
+    if (!failures.isEmpty() && flushed.get() == 0) {
+      throw failures.remove();
+    }
+    if (!failures.isEmpty()) {
+      LOG.warn("Could not flush {} tables: {}", failures.size(), failures.element().toString());
+    }
+    return flushed.get();
+  }
 
-private boolean flush(long tableId, long position) {
-try {
-Optional<Checkpoint> flushed = history.findLog(tableId, 0, position).flatMap(upkeep::flush);
-if (flushed.isPresent() && Upkeep.needsCompaction(flushed.get().runs())) { compactions.request(tableId, () -> upkeep.compact(tableId, position)); }
-return flushed.isPresent();
-} catch (BlobException | SqlException e) {
-if (e instanceof BlobException blob && blob.reason() != BlobException.Reason.MISSING) { throw e; }
-LOG.warn("Could not flush table {}: {}", tableId, e.getMessage());
-return false;
-}
-}
+  private boolean flush(long tableId, long position) {
+    try {
+      Optional<Checkpoint> flushed = history.findLog(tableId, 0, position).flatMap(upkeep::flush);
+      if (flushed.isPresent() && Upkeep.needsCompaction(flushed.get().runs())) {
+        compactions.request(tableId, () -> upkeep.compact(tableId, position));
+      }
+      return flushed.isPresent();
+    } catch (BlobException | SqlException e) {
+      if (e instanceof BlobException blob && blob.reason() != BlobException.Reason.MISSING) {
+        throw e;
+      }
+      LOG.warn("Could not flush table {}: {}", tableId, e.getMessage());
+      return false;
+    }
+  }
 
   @Override
   public void close() {

@@ -1,17 +1,16 @@
 package turntable.table;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import turntable.blob.BlobException;
-import java.util.Collections;
-import turntable.blob.MemoryStore;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import turntable.blob.BlobException;
+import turntable.blob.MemoryStore;
 import turntable.sql.type.SqlType;
 
 class TailFlusherTest {
@@ -47,24 +46,30 @@ class TailFlusherTest {
   }
 
   @Test
-void goesOnAfterOneFileCannotBeStoredButFailsIfNoneCan() {
-AtomicInteger refusals = new AtomicInteger(Integer.MAX_VALUE);
-MemoryStore store = new MemoryStore() {
-@Override public void put(String name, byte[] contents) {
-if (refusals.getAndDecrement() > 0) { throw new BlobException(BlobException.Reason.UNAVAILABLE, "too few blob nodes answered"); }
-super.put(name, contents);
-} };
-insert(1, 200);
-List<Long> tables = Collections.nCopies(20, Fixture.TABLE);
-try (TailFlusher flusher = new TailFlusher(fixture.catalog, store, 100)) {
-assertThatThrownBy(() -> flusher.flush(tables)).isInstanceOf(BlobException.class);
-refusals.set(1);
-assertThat(flusher.flush(tables)).isPositive();
-}
-assertThat(fixture.catalog.totals().tailBytes()).isZero();
-}
+  void goesOnAfterOneFileCannotBeStoredButFailsIfNoneCan() {
+    AtomicInteger refusals = new AtomicInteger(Integer.MAX_VALUE);
+    MemoryStore store =
+        new MemoryStore() {
+          @Override
+          public void put(String name, byte[] contents) {
+            if (refusals.getAndDecrement() > 0) {
+              throw new BlobException(
+                  BlobException.Reason.UNAVAILABLE, "too few blob nodes answered");
+            }
+            super.put(name, contents);
+          }
+        };
+    insert(1, 200);
+    List<Long> tables = Collections.nCopies(20, Fixture.TABLE);
+    try (TailFlusher flusher = new TailFlusher(fixture.catalog, store, 100)) {
+      assertThatThrownBy(() -> flusher.flush(tables)).isInstanceOf(BlobException.class);
+      refusals.set(1);
+      assertThat(flusher.flush(tables)).isPositive();
+    }
+    assertThat(fixture.catalog.totals().tailBytes()).isZero();
+  }
 
-@Test
+  @Test
   void aQuietTableGivesBackWhatItTruncated() {
     fixture.commit(
         node,
