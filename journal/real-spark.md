@@ -40,3 +40,21 @@ which need those values too. Running in place uses Spark's internal task classes
 - **A correlated `ORDER BY ... LIMIT` lost its order.** The witness check found this on the first run, and kept the shape on A.
 - **The parser's cache had no bound,** and reached about 600 MB after 7,000 distinct statements.
 - **A cancelled cross join ran on,** because Spark looks for a cancel only when it scans a row.
+- **An inferred filter raised errors.** From `a.id = b.k AND 10 / a.id > 1`, Spark also divided by `b.k`. With the rule off, a join
+  would seek its key on one side only, so a wrapper keeps the inferences that cannot fail.
+
+## A disagreement that did not come back
+
+In one comparison, at a load average of about 150, statement 6 of seed 2027 was judged wrong and then agreed when run again.
+It is a recursive `UNION`. The test had not kept Spark's first answer, and it counted a timeout as wrong. We suspected a race at start-up.
+
+| Experiment | Statement 6 took | Disagreements |
+| --- | --- | --- |
+| 20 new clusters, the first 9 statements on 3 threads | 3 to 10 s | None |
+| 300 runs among other recursive and failing statements, on 4 threads, with no result cache | About 3.5 s once warm | None |
+| 2 new clusters on one core, the first 12 statements | 14 and 16 s | None |
+| A new cluster, then two cores shared with 12 busy loops | 29 s | None |
+| The same with 36 busy loops | Cancelled at the test's limit of 60 s | Statement 6 alone, with `57014` |
+
+The last row has the first run's symptom, and no experiment gave other rows. So a timeout is the likely cause, but the lost answer
+cannot confirm it. The test now prints each first answer, and fails on a timeout under a name of its own.

@@ -196,3 +196,4 @@ SELECT m.id, ((SELECT min(p.id) FROM payments p WHERE p.merchant_id = m.id), m.i
 SELECT m.id, p.id, l.id FROM merchants m, LATERAL (SELECT * FROM payments WHERE merchant_id = m.id) p RIGHT JOIN limits l ON l.id = p.id
 SELECT id, avg(6 / (id - 2)) FILTER (WHERE id <> 2) OVER (ORDER BY id) FROM merchants
 SELECT -x, abs(x), -amount FROM (SELECT amount, (wide * 0 - 1234567890123456789012345678.1234567891)::numeric(38,10) AS x FROM payments) p
+SELECT m.id FROM merchants m JOIN payments p ON p.id = m.id WHERE 10 / (m.id - 7) < 0

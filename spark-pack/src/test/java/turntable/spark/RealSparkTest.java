@@ -6,12 +6,21 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,7 +29,10 @@ import turntable.dialectb.DialectB;
 import turntable.engine.run.PlannedQuery;
 import turntable.engineapi.PlanHash;
 import turntable.engineapi.StatementText;
+import turntable.kernel.DataSource;
 import turntable.kernel.MemorySource;
+import turntable.kernel.Restriction;
+import turntable.kernel.vector.BatchStream;
 import turntable.kernel.vector.Batches;
 import turntable.rewrite.Case;
 import turntable.rewrite.RandomQueries;
@@ -99,6 +111,61 @@ class RealSparkTest {
         .containsExactlyElementsOf(onSpark(warehouse, table, rewritten, 0, List.of()));
   }
 
+  /** A key that is given for one side of a join is sought on the other side too. */
+  @Test
+  void joinSeeksOnBothSides() {
+    Warehouse warehouse = Warehouse.standard();
+    Case test =
+        new Case(
+            warehouse,
+            "SELECT p.qty FROM merchants m JOIN payments p ON p.id = m.id WHERE m.id = 2",
+            Case.ZONES.getFirst());
+    Set<Integer> seeking = ConcurrentHashMap.newKeySet();
+    IntFunction<DataSource> watched =
+        slot ->
+            new DataSource() {
+              @Override
+              public long estimatedRows() {
+                return 1;
+              }
+
+              @Override
+              public List<BatchStream> scan(
+                  int[] fields, List<Restriction> restrictions, int maxStreams) {
+                if (restrictions.stream().anyMatch(Restriction.OneOf.class::isInstance)) {
+                  seeking.add(slot);
+                }
+                return rows(warehouse, test.statement(), slot)
+                    .scan(fields, restrictions, maxStreams);
+              }
+            };
+    assertThat(onSpark(watched, test.rewritten(), 0, test.parameters())).hasSize(1);
+    assertThat(seeking).containsExactlyInAnyOrder(0, 1);
+  }
+
+  /**
+   * Each round of a recursion is several jobs of Spark's scheduler, which all queries share. Some
+   * of the queries fail, and so cancel their jobs.
+   */
+  @Test
+  void recursionsSideBySide() throws Exception {
+    List<Callable<Object>> checks = new ArrayList<>();
+    for (int rounds = 1; rounds <= 3; rounds++) {
+      for (String step : List.of("r.j + 1", "r.j + 1 / (1 - r.j)")) {
+        String sql =
+            "WITH RECURSIVE r(i, j) AS (SELECT id, 0 FROM merchants UNION SELECT m.id, %s FROM r JOIN merchants m ON m.parent_id = r.i OR m.id = r.i WHERE r.j < %d) SELECT * FROM r ORDER BY 1, 2"
+                .formatted(step, rounds);
+        checks.add(
+            Executors.callable(() -> check(Warehouse.standard(), sql, Case.ZONES.getFirst())));
+      }
+    }
+    try (ExecutorService threads = Executors.newFixedThreadPool(checks.size())) {
+      for (Future<Object> done : threads.invokeAll(checks)) {
+        done.get();
+      }
+    }
+  }
+
   private static void check(Warehouse warehouse, String sql, ZoneId zone) {
     Case test = new Case(warehouse, sql, zone);
     Rewritten rewritten = test.rewritten();
@@ -117,6 +184,19 @@ class RealSparkTest {
       Rewritten rewritten,
       int query,
       List<Expr.Constant> parameters) {
+    return onSpark(slot -> rows(warehouse, statement, slot), rewritten, query, parameters);
+  }
+
+  private static DataSource rows(Warehouse warehouse, BoundStatement statement, int slot) {
+    return MemorySource.ofRows(
+        statement.sources().get(slot).types(), warehouse.rows(statement, slot));
+  }
+
+  private static List<Object[]> onSpark(
+      IntFunction<DataSource> slots,
+      Rewritten rewritten,
+      int query,
+      List<Expr.Constant> parameters) {
     PlannedQuery planned =
         spark
             .compile(PlanHash.of(rewritten), new StatementText.Spark(rewritten))
@@ -125,10 +205,6 @@ class RealSparkTest {
             .get(query);
     return Batches.rows(
         planned.open(
-            slot ->
-                MemorySource.ofRows(
-                    statement.sources().get(slot).types(), warehouse.rows(statement, slot)),
-            parameters.stream().map(Expr.Constant::value).toList(),
-            Warehouse.CLOCK));
+            slots, parameters.stream().map(Expr.Constant::value).toList(), Warehouse.CLOCK));
   }
 }

@@ -28,6 +28,8 @@ final class Sessions {
           "CombineUnions",
           // Calls a set-returning function for rows that the WHERE clause drops.
           "InferFiltersFromGenerate",
+          // InferHarmlessFilters takes its place.
+          "InferFiltersFromConstraints",
           // Overflows on an infinite date.
           "UnwrapCastInBinaryComparison");
 
@@ -46,6 +48,7 @@ final class Sessions {
             .config(bounds())
             .withExtensions(hooks -> {
               hooks.injectColumnar(_ -> new Interruptible.Hook());
+              hooks.injectPreCBORule(_ -> new InferHarmlessFilters());
               return BoxedUnit.UNIT;
             })
             .create();

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -35,6 +36,7 @@ class GeneratedOnSparkTest {
   private static final int STATEMENTS = Integer.getInteger("turntable.spark.statements", 0);
   private static final int THREADS = Integer.getInteger("turntable.spark.threads", 2);
   private static final long SEED = Long.getLong("turntable.spark.seed", 1);
+  private static final Set<String> NO_ANSWER = Set.of("57014", "40001");
 
   /** Spark's answer beside PostgreSQL's. */
   private enum Outcome {
@@ -42,6 +44,8 @@ class GeneratedOnSparkTest {
     OTHER_LEGAL_ORDER,
     UNPROVEN_ORDER,
     BLOCKED,
+    /** Timed out, or refused with 40001. It fails the test too. */
+    UNANSWERED,
     WRONG
   }
 
@@ -69,11 +73,9 @@ class GeneratedOnSparkTest {
               Grammar.Node statement = GeneratedStatement.in(ways, grammar, SEED, i).node();
               ThreeWays.Result result = ways.attempt(statement.text());
               Outcome outcome = judge(ways, statement, result);
-              if (outcome == Outcome.WRONG) {
-                System.out.println("before shrinking: " + result.report());
-              }
               counts.computeIfAbsent(outcome, _ -> new LongAdder()).increment();
               if (outcome != Outcome.SAME && outcome != Outcome.OTHER_LEGAL_ORDER) {
+                System.out.println(outcome + " " + i + " as first seen: " + result.report());
                 toExplain.add(i);
               }
             }
@@ -87,13 +89,17 @@ class GeneratedOnSparkTest {
             for (Integer i = toExplain.poll(); i != null; i = toExplain.poll()) {
               Grammar.Node statement = GeneratedStatement.in(ways, grammar, SEED, i).node();
               Outcome outcome = judge(ways, statement);
+              if (outcome == Outcome.SAME) {
+                System.out.println(i + " agreed when it was run again");
+                continue;
+              }
               Grammar.Node small =
                   grammar.shrink(statement, variant -> judge(ways, variant) == outcome);
               System.out.println(outcome + " " + i + ": " + ways.attempt(small.text()).report());
             }
           });
     }
-    assertThat(counts).doesNotContainKey(Outcome.WRONG);
+    assertThat(counts).doesNotContainKeys(Outcome.WRONG, Outcome.UNANSWERED);
   }
 
   private static Outcome judge(ThreeWays ways, Grammar.Node statement) {
@@ -105,7 +111,7 @@ class GeneratedOnSparkTest {
     return switch (new ThreeWays.Result(both.sql(), both.expected(), List.of(spark)).verdict()) {
       case SAME -> Outcome.SAME;
       case REFUSED -> Outcome.BLOCKED;
-      case WRONG -> Outcome.WRONG;
+      case WRONG -> NO_ANSWER.contains(spark.state()) ? Outcome.UNANSWERED : Outcome.WRONG;
       case EVALUATION_ORDER, ENGINES_DIFFER -> {
         if (statement.symbol().equals("single")) {
           yield Outcome.WRONG;
