@@ -50,8 +50,10 @@ write's catching up, skipped the arithmetic.
 | Short p99 | 47.8 ms, against 46.7 ms before the jobs |
 | Short worst | 1.7 s as the write committed, and **10.0 and 12.5 s** in the first 130 s |
 
-The two long stalls are not explained. The likely cause of the first is that work gives way only between batches, which took seconds here, so each
-job held one of the node's two threads for its whole first batch.
+The cause of the two long stalls was not traced. Two likely ones were mended: work gave way only between batches, which took seconds
+here, and long jobs ran at a low priority even while they held locks. A four-minute run after that (`long-jobs.sh 240 1000000 600`,
+eeefd47, four shared cores) had a worst short write of 182 ms, a p99 of 22.5 ms against 14.1 before the jobs, and 1.0001 attempts each.
+The 40 minutes were not repeated.
 
 Sleeping jobs had hidden a worse fault. The first short trial stalled short writes for 54 s, until the jobs ended: a carrier of the JDK's pool takes
 a thread that yields straight back, so two busy jobs starved a node with two carriers. Work now moves to threads of its own after 50 ms. The same
