@@ -45,4 +45,13 @@ collections take 100 to 280 ms. Three things now happen while B has no clients:
 - Before the first wave, proxies repeat live statements on B for about 30 s.
 - Meanwhile B loads as many of the tables as its caches hold.
 
-That makes a move longer, and puts work beside the traffic at its start, which is the likeliest reason that the ratio stays above its goal of 1.1.
+That puts work beside the traffic, and it shows once the time before the move is fully warm, as in the demo. So the loading now
+rests half of the time, and waves come a second apart. One demo each, on 32 cores that a fault check also used:
+
+| | Short p99 before / during | Near flips | The move |
+| --- | --- | --- | --- |
+| At full speed (0fac8c4) | 3.2 / 9.4 ms | 17.5 ms | 34 s |
+| Paced | 2.8 / 7.6 ms | 7.6 ms | 86 s |
+
+Both miss the ratio of 1.5. The p99 of each second is highest while B loads and compiles, and stays near 5 ms through the waves.
+It was not profiled further.

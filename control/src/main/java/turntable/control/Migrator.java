@@ -1,5 +1,6 @@
 package turntable.control;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -10,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -40,6 +42,9 @@ import turntable.sql.schema.Relation;
 final class Migrator {
   private static final Logger LOG = LoggerFactory.getLogger(Migrator.class);
   private static final TablePattern ALL = new TablePattern("*");
+
+  /** In a large move under traffic, so that harm shows before most tables have gone. */
+  private static final Duration BETWEEN_WAVES = Duration.ofSeconds(1);
 
   private final Catalog catalog;
   private final EntryCache entries;
@@ -123,6 +128,9 @@ final class Migrator {
         return;
       }
       moved += wave.size();
+      if (rehearsed > 0) {
+        LockSupport.parkNanos(BETWEEN_WAVES.toNanos());
+      }
     }
     if (!haltedForHarm(migration, before, startedAt)) {
       long total = moved;

@@ -67,7 +67,11 @@ final class Stage {
     try {
       int step = TABLES_PER_NODE_AT_ONCE * nodes;
       for (int from = 0; from < tables.size() && !loaded.passed(); from += step) {
+        long began = System.nanoTime();
         load.accept(tables.subList(from, Math.min(tables.size(), from + step)));
+        // At full speed the loading slows the clients' statements, which share the catalog and the
+        // blob nodes.
+        LockSupport.parkNanos(System.nanoTime() - began);
       }
       while (rehearsed.get() < ENOUGH_STATEMENTS_PER_NODE * nodes && !end.passed()) {
         LockSupport.parkNanos(POLL_NANOS);
