@@ -89,6 +89,6 @@ library() {
   "$benchmarks/../turntable" --version >/dev/null
   [ -d "$jars" ] || "$benchmarks/../mvnw" -B -q -f "$benchmarks/libraries/pom.xml" dependency:copy-dependencies >&2
   java=${JAVA_HOME:+$JAVA_HOME/bin/}java
-  "$java" -XX:+UseParallelGC --sun-misc-unsafe-memory-access=allow -Dorg.slf4j.simpleLogger.log.org.apache=error \
+  "$java" -XX:+UseParallelGC --sun-misc-unsafe-memory-access=allow \
     -cp "$product/*:$jars/*" "$benchmarks/libraries/$1.java" "${@:2}"
 }

@@ -109,7 +109,7 @@ bulk() {
 
 iceberg() {
   use postgres
-  library IcebergCommits "jdbc:postgresql://$PGHOST:$PGPORT/postgres?user=postgres" "$WORK/iceberg"
+  library IcebergCommits "jdbc:postgresql://$PGHOST:$PGPORT/postgres?user=postgres" "$WORK/iceberg" 2>"$WORK/iceberg.log"
   rm -r "$WORK/iceberg"
 }
 

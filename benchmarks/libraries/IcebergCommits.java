@@ -1,4 +1,7 @@
+import com.google.common.util.concurrent.MoreExecutors;
+import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.ExpireSnapshots.CleanupLevel;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
@@ -12,6 +15,8 @@ import org.apache.iceberg.types.Types;
 
 static final Duration WARM_UP = Duration.ofSeconds(4);
 static final Duration TIMED = Duration.ofSeconds(8);
+// The library polls its worker threads every 10 ms, which is most of a small commit's time.
+static final ExecutorService IN_PLACE = MoreExecutors.newDirectExecutorService();
 static final int COMMITS_BETWEEN_EXPIRIES = 20;
 static final Map<String, String> TUNED =
     Map.of(
@@ -67,7 +72,7 @@ void measure(JdbcCatalog catalog, String name, Map<String, String> settings, int
     for (int commit = 1; System.nanoTime() < until; commit++) {
       long start = System.nanoTime();
       try {
-        append(table);
+        append(table, !settings.isEmpty());
         if (System.nanoTime() > from) {
           waits.add(System.nanoTime() - start);
         }
@@ -75,7 +80,7 @@ void measure(JdbcCatalog catalog, String name, Map<String, String> settings, int
         failed.add(System.nanoTime() > from ? 1 : 0);
       }
       if (!settings.isEmpty() && commit % COMMITS_BETWEEN_EXPIRIES == 0) {
-        table.expireSnapshots().expireOlderThan(System.currentTimeMillis()).cleanExpiredFiles(false).commit();
+        table.expireSnapshots().expireOlderThan(System.currentTimeMillis()).cleanupLevel(CleanupLevel.NONE).commit();
       }
     }
     return null;
@@ -92,8 +97,12 @@ void measure(JdbcCatalog catalog, String name, Map<String, String> settings, int
               name, writers, sorted.size() / TIMED.toSeconds(), sorted.get(sorted.size() * 99 / 100) / 1e6, failed.sum()));
 }
 
-void append(Table table) {
-  table.newAppend()
+void append(Table table, boolean tuned) {
+  AppendFiles append = table.newAppend();
+  if (tuned) {
+    append.scanManifestsWith(IN_PLACE).writeManifestsWith(IN_PLACE, 1);
+  }
+  append
       .appendFile(
           DataFiles.builder(table.spec())
               .withPath(table.location() + "/" + UUID.randomUUID() + ".parquet")
