@@ -8,25 +8,28 @@
   <description>One PostgreSQL endpoint in front of two engines that share versioned table storage</description>
 
   <modules>
-    <module>net</module>
-    <module>sql</module>
-    <module>parquet</module>
-    <module>catalog</module>
-    <module>blob</module>
-    <module>s3</module>
-    <module>kernel</module>
-    <module>table</module>
-    <module>dialect-b</module>
-    <module>rewrite</module>
-    <module>engine-api</module>
-    <module>control-api</module>
-    <module>engine</module>
-    <module>proxy</module>
-    <module>control</module>
-    <module>iceberg</module>
-    <module>bench</module>
-    <module>cli</module>
-    <module>system-tests</module>
+    <module>lib/net</module>
+    <module>lib/sql</module>
+    <module>lib/parquet</module>
+    <module>lib/kernel</module>
+    <module>lib/client</module>
+    <module>storage/catalog</module>
+    <module>storage/blob</module>
+    <module>storage/s3</module>
+    <module>storage/table</module>
+    <module>spark/dialect-b</module>
+    <module>spark/rewrite</module>
+    <module>server/engine-api</module>
+    <module>server/control-api</module>
+    <module>server/metadata</module>
+    <module>server/engine</module>
+    <module>server/proxy</module>
+    <module>server/control</module>
+    <module>server/iceberg</module>
+    <module>server/cli</module>
+    <module>testing/bench</module>
+    <module>testing/demo</module>
+    <module>testing/system-tests</module>
   </modules>
 
   <properties>
@@ -194,8 +197,8 @@
       <!-- Real Spark as engine B, and its tests. -->
       <id>spark</id>
       <modules>
-        <module>spark-pack</module>
-        <module>spark-reader</module>
+        <module>spark/spark-pack</module>
+        <module>testing/spark-reader</module>
       </modules>
       <properties>
         <spark.test.options>-Xmx3g -Xss16m --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow

@@ -1,0 +1,90 @@
+package turntable.client;
+
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+
+/** Moves a schema's tables with the SQL that an administrator would use. */
+public final class Move {
+  private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** One row of turntable.migrations. */
+  public record Status(
+      long id, String state, long moved, long total, double secondsLeft, String note) {
+    public boolean running() {
+      return state.equals("running");
+    }
+  }
+
+  private Move() {}
+
+  /** Starts a migration and follows it until it is no longer running. */
+  public static Status run(
+      Connection connection, String engine, String pattern, Consumer<Status> progress)
+      throws SQLException {
+    try (PreparedStatement call = connection.prepareStatement("CALL turntable.migrate(?, ?)")) {
+      call.setString(1, engine);
+      call.setString(2, pattern);
+      call.execute();
+    }
+    return follow(connection, progress);
+  }
+
+  /** Follows the newest migration. */
+  public static Status follow(Connection connection, Consumer<Status> progress)
+      throws SQLException {
+    try (PreparedStatement query =
+        connection.prepareStatement(
+            "SELECT id, state, moved, total, seconds_left, note FROM turntable.migrations ORDER BY id DESC LIMIT 1")) {
+      while (true) {
+        try (ResultSet row = query.executeQuery()) {
+          if (!row.next()) {
+            throw new IllegalArgumentException("there has been no migration");
+          }
+          Status status =
+              new Status(
+                  row.getLong(1),
+                  row.getString(2),
+                  row.getLong(3),
+                  row.getLong(4),
+                  row.getDouble(5),
+                  row.getString(6));
+          progress.accept(status);
+          if (!status.running()) {
+            return status;
+          }
+        } catch (SQLException e) {
+          if (!Endpoint.isRefusal(e)) {
+            throw e;
+          }
+        }
+        LockSupport.parkNanos(POLL_NANOS);
+      }
+    }
+  }
+
+  /** When each table of the schema flipped, in microseconds, by its name. */
+  public static Map<String, List<Long>> flipTimes(Connection connection, String schema)
+      throws SQLException {
+    Map<String, List<Long>> times = new HashMap<>();
+    try (PreparedStatement query =
+        connection.prepareStatement(
+            "SELECT table_name, (extract(epoch FROM moved_at) * 1000000)::bigint FROM turntable.moves WHERE table_schema = ?")) {
+      query.setString(1, schema);
+      try (ResultSet rows = query.executeQuery()) {
+        while (rows.next()) {
+          times.computeIfAbsent(rows.getString(1), _ -> new ArrayList<>()).add(rows.getLong(2));
+        }
+      }
+    }
+    return times;
+  }
+}

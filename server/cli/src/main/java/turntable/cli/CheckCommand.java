@@ -1,0 +1,72 @@
+package turntable.cli;
+
+import java.io.IOException;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import turntable.blob.BlobRepair;
+import turntable.blob.BlobStore;
+import turntable.catalog.api.Catalog;
+import turntable.net.Transport;
+import turntable.table.upkeep.TableCheck;
+
+@Command(
+    name = "check",
+    description =
+        "Read every copy of every stored object, replace damaged ones, and verify every table's retained versions.")
+final class CheckCommand implements Callable<Integer> {
+  @Mixin private DirectoryOption where = new DirectoryOption();
+
+  @Override
+  public Integer call() throws IOException {
+    boolean replicated = where.directory().description().s3() == null;
+    return where
+        .cluster()
+        .withCatalog((transport, catalog) -> {
+          try (BlobStore store = where.directory().openStore(transport, catalog)) {
+            boolean copiesSound = !replicated || checkCopies(transport, catalog);
+            boolean sound = checkTables(catalog, store) && copiesSound;
+            System.out.println(sound ? "All is sound." : "The check failed.");
+            return sound ? 0 : 1;
+          }
+        });
+  }
+
+  private static boolean checkCopies(Transport transport, Catalog catalog) {
+    BlobRepair repair = new BlobRepair(transport, catalog);
+    int damaged = repair.scrubAll();
+    BlobRepair.Report copies = repair.repair();
+    long copied = copies.copied();
+    while (copies.unfinished()) {
+      copies = repair.repair();
+      copied += copies.copied();
+    }
+    System.out.printf(
+        Locale.ROOT,
+        "Blobs: %,d objects, %,d damaged copies found, %,d copies made.%n",
+        copies.objects(),
+        damaged,
+        copied);
+    if (copies.shortGroups() > 0) {
+      System.out.printf(
+          Locale.ROOT,
+          "Problem: %d groups have too few copies. Start the nodes that are down %s, or make room on full ones.%n",
+          copies.shortGroups(),
+          copies.nodesDown());
+    }
+    return copies.shortGroups() == 0;
+  }
+
+  private static boolean checkTables(Catalog catalog, BlobStore store) {
+    TableCheck.Report tables = new TableCheck(catalog, store).checkAll();
+    System.out.printf(
+        Locale.ROOT,
+        "Tables: %,d, with %,d files and %,d stored rows.%n",
+        tables.tables(),
+        tables.files(),
+        tables.rows());
+    tables.problems().forEach(problem -> System.out.println("Problem: " + problem));
+    return tables.problems().isEmpty();
+  }
+}

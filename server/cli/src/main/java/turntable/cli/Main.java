@@ -1,0 +1,69 @@
+package turntable.cli;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.sql.SQLException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+import turntable.blob.BlobException;
+import turntable.net.RpcException;
+
+/** The entry point. */
+@Command(
+    name = "turntable",
+    mixinStandardHelpOptions = true,
+    scope = ScopeType.INHERIT,
+    version = "Turntable 0.1.0",
+    description = "One PostgreSQL endpoint in front of two engines.",
+    subcommands = {
+      UpCommand.class,
+      StatusCommand.class,
+      MigrateCommand.class,
+      NodeCommand.class,
+      CatalogCommand.class,
+      BlobCommand.class,
+      CheckCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
+      DownCommand.class,
+      DeployCommand.class
+    })
+public final class Main {
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    run(arguments);
+  }
+
+  /** Runs one command, chosen from the product's own and {@code more}, and exits. */
+  public static void run(String[] arguments, Class<?>... more) {
+    CommandLine commands = new CommandLine(new Main());
+    for (Class<?> command : more) {
+      commands.addSubcommand(command);
+    }
+    System.exit(
+        commands
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .setExpandAtFiles(false)
+            .setExecutionExceptionHandler(Main::explain)
+            .execute(arguments));
+  }
+
+  /** Bad input and a cluster that is down get one line; only our own bugs get a stack trace. */
+  private static int explain(Exception failure, CommandLine command, CommandLine.ParseResult parsed)
+      throws Exception {
+    if (failure instanceof IllegalArgumentException
+        || failure instanceof IllegalStateException
+        || failure instanceof SQLException
+        || failure instanceof BlobException
+        || failure instanceof RpcException) {
+      command.getErr().println("turntable: " + failure.getMessage());
+    } else if (failure instanceof IOException || failure instanceof UncheckedIOException) {
+      command.getErr().println("turntable: " + failure);
+    } else {
+      throw failure;
+    }
+    return 1;
+  }
+}

@@ -1,0 +1,294 @@
+package turntable.cli.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import turntable.blob.BlobNode;
+import turntable.blob.BlobStore;
+import turntable.catalog.CatalogClient;
+import turntable.catalog.CatalogNode;
+import turntable.catalog.api.Catalog;
+import turntable.catalog.api.Member;
+import turntable.cli.monitor.Metrics;
+import turntable.cli.monitor.Monitor;
+import turntable.client.Endpoint;
+import turntable.control.ControllerNode;
+import turntable.control.console.Console;
+import turntable.engine.EngineNode;
+import turntable.engine.run.QueryEngine;
+import turntable.engine.standin.StandInA;
+import turntable.engine.standin.StandInB;
+import turntable.iceberg.IcebergNode;
+import turntable.kernel.Resources;
+import turntable.net.Cores;
+import turntable.net.Deadline;
+import turntable.net.Method;
+import turntable.net.Network;
+import turntable.net.RpcException;
+import turntable.net.Transport;
+import turntable.proxy.ProxyNode;
+import turntable.proxy.ProxySettings;
+import turntable.table.StoredTables;
+
+/**
+ * One node, running in this process. This is the only place where a role's parts are wired
+ * together.
+ */
+public final class Node implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+  /** The rest of the heap is for running queries, and is the collector's room to work. */
+  private static final double TABLE_CACHE_SHARE = 0.4;
+
+  private static final Duration MAX_FLEET_WAIT = Duration.ofSeconds(5);
+  private static final Duration FLEET_POLL = Duration.ofMillis(10);
+
+  private final ClusterDirectory directory;
+  private final ClusterDescription cluster;
+  private final NodeDescription self;
+  private final Network network;
+  private final Transport transport;
+  private final Monitor monitor = new Monitor();
+  private final Deque<AutoCloseable> parts = new ConcurrentLinkedDeque<>();
+  private final CompletableFuture<Method.Nothing> stopped = new CompletableFuture<>();
+
+  /** Starts listening. {@code wrapper} lets a test stand between the node and the network. */
+  public Node(ClusterDirectory directory, String name, UnaryOperator<Transport> wrapper)
+      throws IOException {
+    this.directory = directory;
+    cluster = directory.description();
+    self = cluster.node(name);
+    network = own(new Network(self.listenAddress(), directory.credentials(), networkThreads()));
+    transport = wrapper.apply(network);
+  }
+
+  /**
+   * A proxy reads and writes a socket for every statement, which one thread does 10,000 times a
+   * second. Other nodes get theirs in batches.
+   */
+  private int networkThreads() {
+    double cores = Cores.ofThisNode();
+    return (int)
+        Math.max(
+            1,
+            self.memberRole() == Member.Role.PROXY
+                ? Math.min(1.25 * cores, 2 + cores / 2)
+                : cores / 4);
+  }
+
+  private <T extends AutoCloseable> T own(T part) {
+    parts.push(part);
+    return part;
+  }
+
+  /** Returns once the node serves, which it cannot before the catalog does. */
+  public void start() throws IOException {
+    Path data = Files.createDirectories(directory.dataDirectory(self));
+    Member member = self.member(new SecureRandom().nextLong(1, Long.MAX_VALUE));
+    monitor.add(page -> Metrics.ofProcess(page, data));
+    if (self.httpPort() != null) {
+      own(monitor).listen(self.host(), self.httpPort());
+    }
+    if (member.role() == Member.Role.CATALOG) {
+      startCatalog(member, data);
+    }
+    CatalogClient catalog = awaitCatalog();
+    switch (member.role()) {
+      case CATALOG -> {
+        catalog.join(member, () -> Long.MAX_VALUE);
+        monitor.add(page -> Metrics.ofCatalog(page, catalog, member.address()));
+      }
+      case BLOB -> {
+        own(
+            new BlobNode(
+                transport,
+                catalog,
+                new BlobNode.Settings(data, cluster.withRole(Member.Role.BLOB).size())));
+        catalog.join(member, () -> Long.MAX_VALUE);
+      }
+      case ENGINE_A, ENGINE_B -> {
+        if (self.engine() == null) {
+          Supplier<QueryEngine> scratch = () -> standIn(Resources.serial());
+          // Where no peer serves meanwhile, joining at once is the shorter stall.
+          if (hasPeer(catalog, member)) {
+            WarmUp.load(member, scratch);
+          }
+          WarmUp.start(member, scratch);
+        }
+        EngineNode engine =
+            own(
+                new EngineNode(
+                    transport,
+                    catalog,
+                    tables(catalog, own(directory.openStore(transport, catalog))),
+                    queryEngine(data),
+                    EngineNode.Settings.defaults(member)));
+        monitor.add(page -> Metrics.ofEngine(page, engine));
+      }
+      case PROXY -> {
+        ProxyNode proxy =
+            own(
+                new ProxyNode(
+                    transport,
+                    network.loops(),
+                    catalog,
+                    new ProxySettings(
+                        member,
+                        self.host(),
+                        cluster.endpointHost() == null ? cluster.endpointPort() : 0,
+                        self.sqlPort(),
+                        cluster.database(),
+                        cluster.administrator(),
+                        directory.firstPassword(),
+                        ProxySettings.DEFAULT_MAX_CONNECTIONS,
+                        cluster.needsTls()
+                            ? new ProxySettings.Tls(
+                                directory.certificate(), directory.privateKey(), true)
+                            : null)));
+        monitor.add(page -> Metrics.ofProxy(page, proxy));
+      }
+      case CONTROLLER -> {
+        BlobStore store = own(directory.openStore(transport, catalog));
+        own(new ControllerNode(transport, catalog, store, member));
+        if (cluster.icebergPort() != null) {
+          own(
+              new IcebergNode(
+                  catalog,
+                  store,
+                  new IcebergNode.Settings(
+                      self.host(),
+                      cluster.icebergPort(),
+                      directory.read(ClusterDirectory.SECRET).getBytes(UTF_8),
+                      cluster.needsTls() ? directory.serverContext() : null)));
+        }
+        List<String> proxies =
+            cluster.withRole(Member.Role.PROXY).stream()
+                .map(proxy -> proxy.address().host() + ":" + proxy.sqlPort())
+                .toList();
+        own(
+            new Console(
+                cluster.consolePort(),
+                (user, password) ->
+                    Endpoint.fromEnvironment(directory.environment(cluster, user, password))
+                        .at(proxies)
+                        .connect()));
+      }
+      case RELAY -> catalog.join(member, () -> Long.MAX_VALUE);
+    }
+    awaitFleet(catalog, member);
+    monitor.serving(catalog, member);
+  }
+
+  /**
+   * Work goes only to the fleet, so until then a rolling restart must not stop this node's peer.
+   */
+  private void awaitFleet(Catalog catalog, Member member) {
+    Deadline patience = Deadline.after(MAX_FLEET_WAIT);
+    while (!catalog.fleet().members().contains(member) && !patience.passed() && !stopped.isDone()) {
+      LockSupport.parkNanos(FLEET_POLL.toNanos());
+    }
+  }
+
+  private static boolean hasPeer(Catalog catalog, Member member) {
+    Deadline patience = Deadline.after(MAX_FLEET_WAIT);
+    while (catalog.fleet().version() == 0 && !patience.passed()) {
+      LockSupport.parkNanos(FLEET_POLL.toNanos());
+    }
+    return catalog.fleet().withRole(member.role()).stream()
+        .anyMatch(other -> !other.name().equals(member.name()));
+  }
+
+  private void startCatalog(Member member, Path data) {
+    CatalogNode node =
+        own(
+            CatalogNode.start(
+                transport,
+                new CatalogNode.Settings(member.address(), cluster.catalogAddresses(), data)));
+    var _ =
+        node.stopped()
+            .whenComplete((nothing, failure) -> {
+              if (failure == null) {
+                stopped.complete(nothing);
+              } else {
+                stopped.completeExceptionally(failure);
+              }
+            });
+    Transport.await(CompletableFuture.anyOf(node.ready(), stopped));
+  }
+
+  private CatalogClient awaitCatalog() {
+    CatalogClient catalog =
+        own(CatalogClient.connect(transport, cluster.catalogAddresses(), cluster.relaysOf(self)));
+    if (self.reachesCatalogItself()) {
+      catalog.serveAsRelay();
+    }
+    while (true) {
+      try {
+        Transport.await(catalog.readPoint(new long[0], Deadline.after(Duration.ofSeconds(10))));
+        return catalog;
+      } catch (RpcException e) {
+        if (stopped.isDone()) {
+          throw e;
+        }
+        LOG.info("waiting for the catalog: {}", e.getMessage());
+      }
+    }
+  }
+
+  private QueryEngine queryEngine(Path scratch) throws IOException {
+    if (self.engine() != null) {
+      return InstalledEngines.start(self.engine(), scratch);
+    }
+    return standIn(Resources.ofMachine(scratch));
+  }
+
+  private QueryEngine standIn(Resources resources) {
+    return self.memberRole() == Member.Role.ENGINE_A
+        ? new StandInA(resources)
+        : new StandInB(resources);
+  }
+
+  private StoredTables tables(Catalog catalog, BlobStore store) {
+    return own(
+        new StoredTables(
+            catalog,
+            store,
+            StoredTables.Settings.defaults(
+                (long) (((long) self.memoryMb() << 20) * TABLE_CACHE_SHARE))));
+  }
+
+  /** Waits until the node is closed, or has stopped itself, as on a full disk. */
+  public void awaitStop() {
+    Transport.await(stopped);
+  }
+
+  /**
+   * A second caller waits. Closing side by side would take the catalog from a proxy that is still
+   * draining.
+   */
+  @Override
+  public synchronized void close() {
+    monitor.stopping();
+    stopped.complete(Method.NOTHING);
+    for (AutoCloseable part = parts.poll(); part != null; part = parts.poll()) {
+      try {
+        part.close();
+      } catch (Exception e) {
+        LOG.warn("could not close {}", part, e);
+      }
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package turntable.cli.cluster;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Scanner;
+import java.util.Set;
+import java.util.stream.Stream;
+import turntable.catalog.api.Member;
+import turntable.net.Cores;
+
+/** The command line of a node's process. */
+public final class NodeLauncher {
+  /**
+   * With a large young generation, pauses are rare enough to stay under a hundredth of the time.
+   */
+  private static final int MAX_YOUNG_MB = 1_024;
+
+  /**
+   * Where many nodes share a core, their optimising compilers and concurrent collectors would take
+   * all of it.
+   */
+  private static final List<String> FRUGAL =
+      List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:ReservedCodeCacheSize=128m");
+
+  private static final int CROWDED_NODES_PER_CORE = 3;
+  private static final long THREADS_PER_CORE = 3;
+
+  /** The roles that a short statement passes through. */
+  private static final Set<Member.Role> ON_THE_PATH =
+      Set.of(
+          Member.Role.PROXY,
+          Member.Role.ENGINE_A,
+          Member.Role.ENGINE_B,
+          Member.Role.CATALOG,
+          Member.Role.RELAY);
+
+  private static final List<String> JVM_OPTIONS =
+      List.of(
+          "-XX:+UseCompactObjectHeaders",
+          "-XX:+ExitOnOutOfMemoryError",
+          "-XX:-UsePerfData",
+          // Scans' extra threads, upkeep and the compilers yield the processors to short
+          // statements.
+          "-XX:ThreadPriorityPolicy=1",
+          "-XX:JavaPriority1_To_OSPriority=10",
+          "-XX:CompilerThreadPriority=5",
+          // The rewrite of a statement at the limit of nesting is up to three times as deep. A
+          // stack takes memory only as it is used.
+          "-Xss8m",
+          "--enable-native-access=ALL-UNNAMED",
+          "--add-opens=java.base/java.lang=ALL-UNNAMED",
+          // Idle or slow HTTP clients must not use up a node's sockets.
+          "-Djdk.httpserver.maxConnections=1024",
+          "-Dsun.net.httpserver.nodelay=true",
+          "-Dsun.net.httpserver.maxReqTime=10",
+          "-Dio.netty.leakDetection.level=disabled");
+
+  /** Spark reaches into the JDK and the layout of arrays, and its tasks recurse over deep plans. */
+  private static final List<String> INSTALLED_ENGINE =
+      List.of(
+          "-XX:-UseCompactObjectHeaders",
+          "-Xss16m",
+          "--sun-misc-unsafe-memory-access=allow",
+          "--add-opens=java.base/java.nio=ALL-UNNAMED",
+          "--add-opens=java.base/sun.nio.ch=ALL-UNNAMED",
+          "--add-opens=java.base/java.lang.invoke=ALL-UNNAMED",
+          "--add-opens=java.base/sun.util.calendar=ALL-UNNAMED");
+
+  private NodeLauncher() {}
+
+  private static List<String> jvmOptions(NodeDescription node, int nodesHere, boolean crowded) {
+    return Stream.of(
+            List.of(
+                "-Xmx" + node.memoryMb() + "m",
+                "-D" + Cores.NODES_HERE + "=" + nodesHere,
+                "-Dturntable.polling=" + ON_THE_PATH.contains(node.memberRole())),
+            node.engine() != null ? List.of("-XX:+UseG1GC") : crowded ? FRUGAL : rarePauses(node),
+            JVM_OPTIONS,
+            node.engine() == null ? List.<String>of() : INSTALLED_ENGINE)
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  /**
+   * In a virtual machine huge pages save about a quarter of the time, and ZGC cannot have them by
+   * default.
+   */
+  private static List<String> rarePauses(NodeDescription node) {
+    return List.of(
+        "-XX:+UseG1GC",
+        "-XX:+UseTransparentHugePages",
+        "-Xmn" + Math.min(MAX_YOUNG_MB, node.memoryMb() / 4) + "m",
+        "-XX:MaxGCPauseMillis=20",
+        // What outlives two collections is in a cache.
+        "-XX:MaxTenuringThreshold=1");
+  }
+
+  public static List<String> command(
+      ClusterDirectory directory, NodeDescription node, int nodesHere) {
+    List<String> command =
+        new ArrayList<>(
+            List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
+    int cores = Runtime.getRuntime().availableProcessors();
+    command.addAll(jvmOptions(node, nodesHere, nodesHere >= CROWDED_NODES_PER_CORE * cores));
+    // With a thread for every core, idle ones wake each other, and one node's collector stops its
+    // neighbours.
+    int threads = Math.clamp(THREADS_PER_CORE * cores / nodesHere, Math.min(2, cores), cores);
+    command.add("-Djdk.virtualThreadScheduler.parallelism=" + threads);
+    command.add("-XX:ParallelGCThreads=" + threads);
+    command.addAll(
+        new Scanner(System.getenv().getOrDefault("TURNTABLE_JAVA_OPTIONS", "")).tokens().toList());
+    command.addAll(
+        List.of(
+            "-cp",
+            System.getProperty("turntable.product.path", System.getProperty("java.class.path")),
+            "turntable.cli.Main",
+            "node",
+            "run",
+            node.name(),
+            "--dir",
+            directory.root().toString()));
+    return command;
+  }
+}

@@ -1,0 +1,24 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>turntable</groupId>
+    <artifactId>turntable</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>control-api</artifactId>
+  <description>The records by which proxies and the controller share migrations and drift</description>
+  <dependencies>
+    <dependency>
+      <groupId>turntable</groupId>
+      <artifactId>catalog</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>turntable</groupId>
+      <artifactId>sql</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

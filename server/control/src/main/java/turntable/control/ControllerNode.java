@@ -1,0 +1,153 @@
+package turntable.control;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import turntable.blob.BlobException;
+import turntable.blob.BlobStore;
+import turntable.blob.ReplicatedStore;
+import turntable.catalog.api.Catalog;
+import turntable.catalog.api.Engine;
+import turntable.catalog.api.EntryChange;
+import turntable.catalog.api.IdSource;
+import turntable.catalog.api.Member;
+import turntable.controlapi.ControlProtocol;
+import turntable.controlapi.ControlProtocol.*;
+import turntable.controlapi.Quarantine;
+import turntable.controlapi.RecordWriter;
+import turntable.controlapi.TablePattern;
+import turntable.net.Deadline;
+import turntable.net.RpcException;
+import turntable.net.Transport;
+import turntable.sql.SqlException;
+
+/** The controller. It works from when its constructor returns until it is closed. */
+public final class ControllerNode implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ControllerNode.class);
+
+  private final Transport transport;
+  private final Catalog catalog;
+  private final EntryCache entries;
+  private final ShapeRegistry registry = new ShapeRegistry();
+  private final ShapeArchive archive;
+  private final StorageChores storage;
+  private final List<Thread> chores = new ArrayList<>();
+
+  public ControllerNode(Transport transport, Catalog catalog, BlobStore store, Member self) {
+    this.transport = transport;
+    this.catalog = catalog;
+    entries = new EntryCache(catalog);
+    archive = new ShapeArchive(store, registry, entries::refresh);
+    TrafficWindow traffic = new TrafficWindow();
+    WarmUpPhase stage = new WarmUpPhase(traffic);
+    transport.serveBlocking(
+        ControlProtocol.OBSERVE,
+        seen -> {
+          traffic.add(seen.traffic());
+          return registry.observe(seen, stage.report(seen.rehearsed()));
+        });
+    transport.serveBlocking(ControlProtocol.TRAFFIC, _ -> traffic.recent());
+    transport.serveBlocking(ControlProtocol.READINESS, this::readiness);
+    catalog.join(self, () -> Long.MAX_VALUE);
+    RecordWriter records = new RecordWriter(catalog, new IdSource(catalog));
+    Migrator migrator =
+        new Migrator(
+            catalog,
+            entries,
+            records,
+            new Warmer(transport, catalog),
+            traffic,
+            stage,
+            this::survey);
+    every(Duration.ofMillis(100), "migration", migrator::runIfAsked);
+    every(Duration.ofMinutes(10), "pruning records", () -> prune(records));
+    every(Duration.ofSeconds(30), "saving shapes", archive::saveIfChanged);
+    storage = new StorageChores(transport, catalog, store);
+    every(StorageChores.FLUSH_PAUSE, "flushing tails", storage::flush);
+    // Any other store looks after its own copies.
+    if (store instanceof ReplicatedStore) {
+      every(StorageChores.REPAIR_PAUSE, "blob repair", storage::repair);
+      every(StorageChores.SCRUB_PAUSE, "scrubbing", storage::scrub);
+    }
+    every(StorageChores.CLEAN_UP_PAUSE, "clean-up", storage::cleanUp);
+  }
+
+  /**
+   * Repeats a chore with a pause between runs. A failed run is tried again, as the cluster may be
+   * in the middle of a fault.
+   */
+  private void every(Duration pause, String name, Runnable chore) {
+    chores.add(
+        Thread.ofPlatform()
+            .daemon()
+            .name(name)
+            .start(() -> {
+              try {
+                while (true) {
+                  try {
+                    chore.run();
+                  } catch (RpcException | BlobException | SqlException e) {
+                    LOG.info("{} will be tried again: {}", name, e.getMessage());
+                  } catch (RuntimeException e) {
+                    LOG.error("{} failed", name, e);
+                  }
+                  Thread.sleep(pause);
+                }
+              } catch (InterruptedException _) {
+                // Closed.
+              }
+            }));
+  }
+
+  private void prune(RecordWriter records) {
+    entries.refresh();
+    List<EntryChange> drops = Pruning.DEFAULT.drops(entries.records().toList());
+    if (!drops.isEmpty()) {
+      records.commit(drops.toArray(EntryChange[]::new));
+    }
+  }
+
+  private Survey survey(Set<Long> tables) {
+    archive.restore();
+    return Survey.take(
+        tables,
+        registry,
+        Quarantine.TYPE.readAll(entries.records()).stream()
+            .anyMatch(quarantine -> !quarantine.bans().isEmpty()),
+        shape -> {
+          List<Member> proxies = catalog.fleet().withRole(Member.Role.PROXY);
+          if (proxies.isEmpty()) {
+            throw new RpcException(RpcException.Reason.NOT_SENT, "no proxy is running");
+          }
+          return Transport.await(
+              transport.call(
+                  proxies.get(Math.floorMod(shape.key(), proxies.size())).address(),
+                  ControlProtocol.CHECK,
+                  shape,
+                  Deadline.after(Survey.LONGEST_CHECK)));
+        });
+  }
+
+  private Readiness readiness(String pattern) {
+    entries.refresh();
+    Set<Long> tables = Set.copyOf(entries.tables(new TablePattern(pattern)));
+    Survey survey = survey(tables);
+    long onB = Collections.frequency(entries.owners(List.copyOf(tables)).values(), Engine.B);
+    return new Readiness(tables.size(), onB, survey.shapes(), survey.obstacles());
+  }
+
+  /** The objects that the controller keeps in the blob store. */
+  public static List<String> savedObjects(BlobStore store) {
+    return ShapeArchive.saved(store);
+  }
+
+  @Override
+  public void close() {
+    chores.forEach(Thread::interrupt);
+    storage.close();
+  }
+}

@@ -1,0 +1,285 @@
+package turntable.control;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import turntable.catalog.api.Catalog;
+import turntable.catalog.api.Engine;
+import turntable.catalog.api.Entry;
+import turntable.catalog.api.EntryChange;
+import turntable.catalog.api.Member;
+import turntable.catalog.api.TableHead;
+import turntable.controlapi.ControlProtocol;
+import turntable.controlapi.DriftReport;
+import turntable.controlapi.EngineTraffic;
+import turntable.controlapi.Migration;
+import turntable.controlapi.Migration.State;
+import turntable.controlapi.RecordWriter;
+import turntable.controlapi.TablePattern;
+import turntable.controlapi.Wave;
+import turntable.sql.schema.Relation;
+
+/**
+ * Runs the newest migration. What is left to move is always worked out from the catalog's routes,
+ * and every step is tied to the migration's record by compare-and-swap, so any step may be repeated
+ * and a pause takes hold at the next wave.
+ */
+final class Migrator {
+  private static final Logger LOG = LoggerFactory.getLogger(Migrator.class);
+  private static final TablePattern ALL = new TablePattern("*");
+
+  /** In a large move under traffic, so that harm shows before most tables have gone. */
+  private static final Duration BETWEEN_WAVES = Duration.ofSeconds(1);
+
+  private final Catalog catalog;
+  private final EntryCache entries;
+  private final RecordWriter writer;
+  private final Warmer warmer;
+  private final TrafficWindow traffic;
+  private final WarmUpPhase stage;
+  private final Function<Set<Long>, Survey> surveyor;
+
+  Migrator(
+      Catalog catalog,
+      EntryCache entries,
+      RecordWriter writer,
+      Warmer warmer,
+      TrafficWindow traffic,
+      WarmUpPhase stage,
+      Function<Set<Long>, Survey> surveyor) {
+    this.catalog = catalog;
+    this.entries = entries;
+    this.writer = writer;
+    this.warmer = warmer;
+    this.traffic = traffic;
+    this.stage = stage;
+    this.surveyor = surveyor;
+  }
+
+  void runIfAsked() {
+    entries.refresh();
+    Migration.newest(entries.records())
+        .map(Migration.TYPE::read)
+        .filter(migration -> migration.state() == State.RUNNING)
+        .ifPresent(this::run);
+  }
+
+  private void run(Migration migration) {
+    Engine to = migration.to();
+    if (catalog.fleet().writer(to, 0) == null) {
+      end(migration, State.HALTED, "no engine " + to + " node is running");
+      return;
+    }
+    List<Long> named =
+        migration.undoes() == 0
+            ? entries.tables(new TablePattern(migration.pattern()))
+            : movedBy(migration.undoes()).toList();
+    Map<Long, Engine> owners = entries.owners(named);
+    List<Long> chosen = named.stream().filter(owners::containsKey).toList();
+    List<Long> elsewhere = chosen.stream().filter(table -> owners.get(table) != to).toList();
+    Survey survey = to == Engine.B ? surveyor.apply(Set.copyOf(elsewhere)) : Survey.EMPTY;
+    Set<Long> held = survey.held();
+    Map<Long, Long> warmedAt = new ConcurrentHashMap<>();
+    long rehearsed =
+        to == Engine.B
+            ? stage.rehearse(
+                elsewhere,
+                catalog.fleet().withRole(Member.Role.ENGINE_B).size(),
+                tables -> warm(tables, warmedAt))
+            : 0;
+    String evidence =
+        to == Engine.B
+            ? survey.shapes()
+                + " known shapes checked; "
+                + rehearsed
+                + " statements tried on B; "
+                + held.size()
+                + " tables held back"
+            : "engine A runs every statement";
+    EngineTraffic before = traffic.recent().a();
+    long startedAt = System.currentTimeMillis();
+    long moved = (long) chosen.size() - elsewhere.size();
+    for (List<Long> wave :
+        Waves.plan(
+            elsewhere.stream().filter(table -> !held.contains(table)).toList(),
+            survey.usedTogether())) {
+      // A way back is wanted in a hurry, and engine A has the tables cached or loads them as they
+      // are used.
+      if (to == Engine.B) {
+        warm(wave, warmedAt);
+      }
+      if (haltedForHarm(migration, before, startedAt)
+          || !flip(migration, wave, moved, chosen.size(), evidence)) {
+        return;
+      }
+      moved += wave.size();
+      if (rehearsed > 0) {
+        LockSupport.parkNanos(BETWEEN_WAVES.toNanos());
+      }
+    }
+    if (!haltedForHarm(migration, before, startedAt)) {
+      long total = moved;
+      String note = to == Engine.B ? verdictOnEngineA(held.size()) : "";
+      update(
+          migration,
+          current ->
+              current
+                  .at(total, chosen.size(), System.currentTimeMillis())
+                  .in(State.DONE, System.currentTimeMillis(), note));
+    }
+  }
+
+  /**
+   * Loading a table costs a request to the catalog, so one that is still at the version last loaded
+   * is left out.
+   */
+  private void warm(List<Long> tables, Map<Long, Long> warmedAt) {
+    List<Relation> changed = new ArrayList<>();
+    Map<Long, TableHead> heads = entries.heads(tables);
+    for (long table : tables) {
+      TableHead head = heads.get(table);
+      if (head != null && !Objects.equals(warmedAt.put(table, head.version()), head.version())) {
+        entries.table(table).ifPresent(changed::add);
+      }
+    }
+    warmer.warm(changed, Engine.B, entries.refresh());
+  }
+
+  private Stream<Wave> wavesOf(long migration) {
+    return Wave.TYPE.readAll(entries.records()).stream()
+        .filter(wave -> wave.migration() == migration);
+  }
+
+  private Stream<Long> movedBy(long migration) {
+    return wavesOf(migration)
+        .flatMapToLong(wave -> Arrays.stream(wave.tableIds()))
+        .distinct()
+        .boxed();
+  }
+
+  /** The wave is written down first, so that no table moves without a record. */
+  private boolean flip(
+      Migration migration, List<Long> tables, long moved, long total, String evidence) {
+    long[] ids = tables.stream().mapToLong(id -> id).toArray();
+    return update(
+            migration,
+            current -> current.at(moved + ids.length, total, System.currentTimeMillis()),
+            record(migration, migration.to(), ids, evidence))
+        && writer.flip(ids, migration.to(), false);
+  }
+
+  private EntryChange record(Migration migration, Engine to, long[] tables, String evidence) {
+    long id = writer.newId();
+    return Wave.TYPE.create(
+        String.valueOf(id),
+        id,
+        new Wave(migration.id(), to, System.currentTimeMillis(), tables, evidence));
+  }
+
+  /**
+   * Drift moves back the tables that it was found on; errors or a slowdown, every table that this
+   * migration moved.
+   */
+  private boolean haltedForHarm(Migration migration, EngineTraffic before, long sinceMillis) {
+    if (migration.to() != Engine.B) {
+      return false;
+    }
+    entries.refresh();
+    List<DriftReport> drift =
+        DriftReport.TYPE.readAll(entries.records()).stream()
+            .filter(report -> report.atMillis() >= sinceMillis)
+            .toList();
+    Optional<String> harm =
+        drift.isEmpty()
+            ? TrafficWindow.harm(before, traffic.recent())
+            : Optional.of(
+                "drift was found: see report " + drift.getFirst().id() + " in turntable.drift");
+    if (harm.isEmpty()) {
+      return false;
+    }
+    Set<Long> affected =
+        drift.stream()
+            .flatMapToLong(report -> Arrays.stream(report.tableIds()))
+            .boxed()
+            .collect(Collectors.toSet());
+    long[] back =
+        movedBy(migration.id())
+            .filter(table -> drift.isEmpty() || affected.contains(table))
+            .mapToLong(id -> id)
+            .toArray();
+    if (back.length > 0 && writer.commit(record(migration, Engine.A, back, harm.get()))) {
+      writer.flip(back, Engine.A, !drift.isEmpty());
+    }
+    update(
+        migration,
+        current ->
+            current.at(
+                Math.max(0, current.moved() - back.length),
+                current.total(),
+                System.currentTimeMillis()));
+    end(
+        migration,
+        State.HALTED,
+        harm.get() + "; " + count(back.length, "table") + " went back to engine A");
+    return true;
+  }
+
+  private String verdictOnEngineA(int heldBack) {
+    long onA = Collections.frequency(entries.owners(entries.tables(ALL)).values(), Engine.A);
+    long needingA =
+        surveyor.apply(Set.copyOf(entries.tables(ALL))).obstacles().stream()
+            .map(ControlProtocol.Obstacle::statement)
+            .distinct()
+            .count();
+    List<String> needs = new ArrayList<>();
+    if (onA > 0) {
+      needs.add(
+          count(onA, "table") + (heldBack > 0 ? " (" + heldBack + " held back by writes)" : ""));
+    }
+    if (needingA > 0) {
+      needs.add(count(needingA, "statement") + " in turntable.blockers");
+    }
+    return needs.isEmpty()
+        ? "Engine A can be turned off, once new tables start on B: ALTER SYSTEM SET turntable.default_engine = 'b'"
+        : "Engine A is still needed, for " + String.join(" and ", needs) + ".";
+  }
+
+  private static String count(long number, String noun) {
+    return String.format(Locale.ROOT, "%,d %s%s", number, noun, number == 1 ? "" : "s");
+  }
+
+  private void end(Migration migration, State state, String why) {
+    LOG.warn("migration {}: {}", migration.id(), why);
+    update(migration, current -> current.in(state, System.currentTimeMillis(), why));
+  }
+
+  /** False if the migration is no longer running. */
+  private boolean update(
+      Migration migration, UnaryOperator<Migration> change, EntryChange... also) {
+    entries.refresh();
+    Entry entry = Migration.newest(entries.records()).orElseThrow();
+    Migration current = Migration.TYPE.read(entry);
+    return current.id() == migration.id()
+        && current.state() == State.RUNNING
+        && writer.commit(
+            Stream.concat(
+                    Stream.of(Migration.TYPE.replace(entry, change.apply(current))),
+                    Stream.of(also))
+                .toArray(EntryChange[]::new));
+  }
+}

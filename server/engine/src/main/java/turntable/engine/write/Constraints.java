@@ -1,0 +1,159 @@
+package turntable.engine.write;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import turntable.engine.run.PlannedQuery;
+import turntable.engine.write.lock.RowKey;
+import turntable.kernel.MemorySource;
+import turntable.kernel.vector.Batch;
+import turntable.kernel.vector.BatchStream;
+import turntable.kernel.vector.Batches;
+import turntable.kernel.vector.Vector;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.plan.Source;
+import turntable.sql.schema.Definition;
+import turntable.sql.type.Types;
+
+/** Checks NOT NULL and CHECK constraints, and words violations as PostgreSQL does. */
+public final class Constraints {
+  private Constraints() {}
+
+  public static void check(WriteRun run, List<Proposal> proposals) {
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    for (Proposal proposal : proposals) {
+      if (proposal.makesNewRow()) {
+        checkNotNull(run, proposal.changed(), rows.size());
+        rows.add(proposal.changed());
+      }
+    }
+    checkConditions(run, rows, 0);
+  }
+
+  /** The batch is laid out as the CHANGED slot, and follows {@code before} rows of the write. */
+  public static void check(WriteRun run, Batch rows, long before) {
+    List<Definition.TableColumn> columns = run.layout().definition().columns();
+    for (int column = 0; column < columns.size(); column++) {
+      Vector values = rows.columns()[column];
+      for (int row = 0; columns.get(column).notNull() && row < rows.size(); row++) {
+        if (values.isNull(row)) {
+          checkNotNull(run, Batches.row(rows, row), before + row);
+        }
+      }
+    }
+    PlannedQuery violations = run.program().violations();
+    if (violations != null
+        && firstName(
+                run.execution()
+                    .open(violations, Source.Role.CHANGED, new MemorySource(List.of(rows))))
+            != null) {
+      checkConditions(run, Batches.rows(Batches.stream(List.of(rows))), before);
+    }
+  }
+
+  private static void checkNotNull(WriteRun run, @Nullable Object[] row, long before) {
+    List<Definition.TableColumn> columns = run.layout().definition().columns();
+    for (int i = 0; i < columns.size(); i++) {
+      if (row[i] == null && columns.get(i).notNull()) {
+        String name = columns.get(i).name();
+        throw failingRow(
+                run,
+                SqlState.NOT_NULL_VIOLATION,
+                "null value in column \""
+                    + name
+                    + "\" of relation \""
+                    + run.table().name()
+                    + "\" violates not-null constraint",
+                row,
+                before)
+            .with('c', name);
+      }
+    }
+  }
+
+  /**
+   * Halves the rows until the first one at fault is alone, since the query names only the
+   * constraint.
+   */
+  private static void checkConditions(WriteRun run, List<@Nullable Object[]> rows, long before) {
+    PlannedQuery violations = run.program().violations();
+    String name =
+        violations == null || rows.isEmpty()
+            ? null
+            : firstName(run.execution().open(violations, Source.Role.CHANGED, rows));
+    if (name == null) {
+      return;
+    }
+    if (rows.size() > 1) {
+      checkConditions(run, rows.subList(0, rows.size() / 2), before);
+      checkConditions(run, rows.subList(rows.size() / 2, rows.size()), before + rows.size() / 2);
+    }
+    throw failingRow(
+            run,
+            SqlState.CHECK_VIOLATION,
+            "new row for relation \""
+                + run.table().name()
+                + "\" violates check constraint \""
+                + name
+                + "\"",
+            rows.getFirst(),
+            before)
+        .with('n', name);
+  }
+
+  private static @Nullable String firstName(BatchStream names) {
+    try (names) {
+      Batch batch = names.next();
+      return batch == null ? null : (String) batch.columns()[0].get(0);
+    }
+  }
+
+  private static SqlException failingRow(
+      WriteRun run, SqlState state, String message, @Nullable Object[] row, long before) {
+    String values =
+        IntStream.range(0, run.layout().columns())
+            .mapToObj(i -> text(run, i, row[i]))
+            .collect(Collectors.joining(", "));
+    return run.blame(
+        violation(run, state, message, "Failing row contains (" + values + ")."), before);
+  }
+
+  public static SqlException duplicate(WriteRun run, RowKey key) {
+    String name = requireNonNull(run.layout().constraint(key.constraint())).name();
+    int[] columns = run.layout().keyColumns(key.constraint());
+    String names =
+        Arrays.stream(columns)
+            .mapToObj(i -> run.layout().definition().columns().get(i).name())
+            .collect(Collectors.joining(", "));
+    String values =
+        IntStream.range(0, columns.length)
+            .mapToObj(i -> text(run, columns[i], key.values().get(i)))
+            .collect(Collectors.joining(", "));
+    return violation(
+            run,
+            SqlState.UNIQUE_VIOLATION,
+            "duplicate key value violates unique constraint \"" + name + "\"",
+            "Key (" + names + ")=(" + values + ") already exists.")
+        .with('n', name);
+  }
+
+  private static SqlException violation(
+      WriteRun run, SqlState state, String message, String detail) {
+    return new SqlException(
+        state, message, Map.of('D', detail, 's', run.table().schema(), 't', run.table().name()));
+  }
+
+  private static String text(WriteRun run, int column, @Nullable Object value) {
+    return value == null
+        ? "null"
+        : Types.codec(run.layout().fieldTypes().get(column))
+            .toText(value, run.execution().session());
+  }
+}

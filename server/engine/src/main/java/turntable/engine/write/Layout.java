@@ -1,0 +1,146 @@
+package turntable.engine.write;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import turntable.engine.write.lock.RowKey;
+import turntable.kernel.vector.Batch;
+import turntable.sql.schema.Definition;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeCodec;
+import turntable.sql.type.Types;
+import turntable.table.Row;
+
+/** Where a table's keys are in its rows. */
+public final class Layout {
+  private final Definition.Table definition;
+  private final List<SqlType> fieldTypes;
+
+  /** By constraint, as RowKey numbers them. A table without a primary key has no columns for it. */
+  private final int[][] keyColumns;
+
+  private final TypeCodec[][] keyCodecs;
+
+  public Layout(Definition.Table definition) {
+    this.definition = definition;
+    List<SqlType> types = new ArrayList<>();
+    definition.columns().forEach(column -> types.add(column.type()));
+    types.addAll(List.of(SqlType.INT8, SqlType.INT8));
+    this.fieldTypes = List.copyOf(types);
+    int constraints = definition.uniqueKeys().size() + 1;
+    keyColumns = new int[constraints][];
+    keyCodecs = new TypeCodec[constraints][];
+    List<Integer> ids = definition.columns().stream().map(Definition.TableColumn::id).toList();
+    for (int i = 0; i < constraints; i++) {
+      Definition.Key key = constraint(i);
+      keyColumns[i] =
+          key == null ? new int[0] : key.columnIds().stream().mapToInt(ids::indexOf).toArray();
+      keyCodecs[i] =
+          key == null
+              ? new TypeCodec[] {Types.codec(SqlType.INT8)}
+              : Arrays.stream(keyColumns[i])
+                  .mapToObj(column -> Types.codec(types.get(column)))
+                  .toArray(TypeCodec[]::new);
+    }
+  }
+
+  Definition.Table definition() {
+    return definition;
+  }
+
+  public int columns() {
+    return definition.columns().size();
+  }
+
+  /** The columns' types, then those of the row id and the stamp. */
+  List<SqlType> fieldTypes() {
+    return fieldTypes;
+  }
+
+  public boolean hasPrimaryKey() {
+    return definition.primaryKey() != null;
+  }
+
+  public int constraints() {
+    return keyColumns.length;
+  }
+
+  public int[] keyColumns(int constraint) {
+    return keyColumns[constraint];
+  }
+
+  Definition.@Nullable Key constraint(int number) {
+    return number == RowKey.PRIMARY
+        ? definition.primaryKey()
+        : definition.uniqueKeys().get(number - 1);
+  }
+
+  public RowKey key(int constraint, List<Object> values) {
+    return new RowKey(constraint, values, keyCodecs[constraint]);
+  }
+
+  public RowKey primaryKey(Row row) {
+    return requireNonNull(key(RowKey.PRIMARY, row));
+  }
+
+  /** Null if any part is NULL, as such a row conflicts with none. */
+  public @Nullable RowKey key(int constraint, Row row) {
+    int[] columns = keyColumns[constraint];
+    if (columns.length == 0) {
+      return key(constraint, List.of(row.id()));
+    }
+    Object[] values = new Object[columns.length];
+    for (int i = 0; i < columns.length; i++) {
+      Object value = row.values()[columns[i]];
+      if (value == null) {
+        return null;
+      }
+      values[i] = value;
+    }
+    return key(constraint, Arrays.asList(values));
+  }
+
+  public List<RowKey> keys(Row row) {
+    List<RowKey> keys = new ArrayList<>(keyColumns.length);
+    for (int i = 0; i < keyColumns.length; i++) {
+      RowKey key = key(i, row);
+      if (key != null) {
+        keys.add(key);
+      }
+    }
+    return keys;
+  }
+
+  /** The row's keys that ON CONFLICT watches: the one on these columns, or with null any. */
+  List<RowKey> arbiters(Row row, @Nullable List<Integer> columnIds) {
+    List<RowKey> keys = keys(row);
+    keys.removeIf(key -> {
+      Definition.Key constraint = constraint(key.constraint());
+      return constraint == null || (columnIds != null && !columnIds.equals(constraint.columnIds()));
+    });
+    return keys;
+  }
+
+  /** A row laid out as a snapshot's fields. */
+  @Nullable Object[] fields(Row row) {
+    @Nullable Object[] fields = Arrays.copyOf(row.values(), columns() + 2);
+    fields[columns()] = row.id();
+    fields[columns() + 1] = row.stamp();
+    return fields;
+  }
+
+  public Row row(Batch fields, int index, boolean deleted) {
+    @Nullable Object[] values = new Object[columns()];
+    for (int i = 0; i < values.length; i++) {
+      values[i] = fields.columns()[i].get(index);
+    }
+    return new Row(
+        (Long) requireNonNull(fields.columns()[columns()].get(index)),
+        (Long) requireNonNull(fields.columns()[columns() + 1].get(index)),
+        deleted,
+        values);
+  }
+}

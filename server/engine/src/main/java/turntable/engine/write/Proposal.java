@@ -1,0 +1,68 @@
+package turntable.engine.write;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import turntable.engine.write.lock.RowKey;
+import turntable.sql.plan.Program;
+import turntable.table.Row;
+
+/**
+ * One row of what a write proposes to do.
+ *
+ * @param key the stored row's key; null for an insert
+ * @param changed the row's columns and then the write's extra ones, as the CHANGED slot holds them
+ */
+public record Proposal(
+    Program.Action action, long id, long stamp, @Nullable RowKey key, @Nullable Object[] changed) {
+  /** The action, the row id and the stamp come before the old key. */
+  public static final int OLD_KEY = 3;
+
+  public static final int ID = 1;
+  private static final List<Program.Action> ACTIONS = List.of(Program.Action.values());
+
+  static Proposal of(@Nullable Object[] row, Layout layout) {
+    Program.Action action = ACTIONS.get(((Long) requireNonNull(row[0])).intValue());
+    int start = firstColumn(layout);
+    @Nullable Object[] changed = Arrays.copyOfRange(row, start, row.length);
+    if (action == Program.Action.INSERT) {
+      return new Proposal(action, 0, 0, null, changed);
+    }
+    long id = (Long) requireNonNull(row[ID]);
+    List<Object> key =
+        layout.hasPrimaryKey() ? List.of(Arrays.copyOfRange(row, OLD_KEY, start)) : List.of(id);
+    return new Proposal(
+        action, id, (Long) requireNonNull(row[2]), layout.key(RowKey.PRIMARY, key), changed);
+  }
+
+  public static int firstColumn(Layout layout) {
+    return OLD_KEY + layout.keyColumns(RowKey.PRIMARY).length;
+  }
+
+  public RowKey oldKey() {
+    return requireNonNull(key);
+  }
+
+  public boolean inserts() {
+    return action == Program.Action.INSERT;
+  }
+
+  boolean makesNewRow() {
+    return inserts() || action == Program.Action.UPDATE;
+  }
+
+  /** This insert with the stored row that has its key, as the CONFLICTS slot holds them. */
+  @Nullable Object[] meeting(Row stored, Layout layout) {
+    int width = layout.columns();
+    @Nullable Object[] both = Arrays.copyOf(layout.fields(stored), 2 * width + 2);
+    System.arraycopy(changed, 0, both, width + 2, width);
+    return both;
+  }
+
+  public Row toRow(long rowId, long newStamp, Layout layout) {
+    return new Row(
+        rowId, newStamp, action == Program.Action.DELETE, Arrays.copyOf(changed, layout.columns()));
+  }
+}

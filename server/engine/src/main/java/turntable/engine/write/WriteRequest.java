@@ -1,0 +1,271 @@
+package turntable.engine.write;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.CommitId;
+import turntable.catalog.api.Outcome;
+import turntable.catalog.api.Part;
+import turntable.catalog.api.TableHead;
+import turntable.engine.run.AgainException;
+import turntable.engine.write.bulk.BulkDraft;
+import turntable.engine.write.bulk.CatchUp;
+import turntable.engine.write.bulk.ChunkedWrite;
+import turntable.engine.write.chain.Head;
+import turntable.engine.write.chain.Version;
+import turntable.engine.write.lock.LockedRows;
+import turntable.engine.write.lock.Locking;
+import turntable.engine.write.seal.Expectations;
+import turntable.engineapi.Draft;
+import turntable.engineapi.EngineProtocol;
+import turntable.engineapi.Reply;
+import turntable.engineapi.Request;
+import turntable.engineapi.StagedPart;
+import turntable.engineapi.Values;
+import turntable.kernel.vector.Batch;
+import turntable.kernel.vector.BatchStream;
+import turntable.kernel.vector.Batches;
+import turntable.sql.SqlException;
+import turntable.table.Change;
+
+/** Takes one write from its request to its reply, by the way that suits its size. */
+final class WriteRequest {
+  /** A write of more rows takes no row locks, if it can do without. */
+  private static final int MAX_SHORT_ROWS = 4_096;
+
+  /** A write that cannot, and has more rows than this, asks for a lock on the table. */
+  private static final int MAX_ROW_LOCKS = 500_000;
+
+  /**
+   * Work that took longer is worth saving at the proxy, and the route that it came with may be out
+   * of date.
+   */
+  private static final Duration SLOW = Duration.ofMillis(200);
+
+  private static final int MAX_DRAFT_BYTES = 32 << 20;
+
+  private final WriteRun run;
+  private final @Nullable Locking locking;
+
+  private final RowMemory.Share memory;
+
+  WriteRequest(WriteRun run, @Nullable Locking locking, RowMemory memory) {
+    this.memory = memory.new Share();
+    this.run = run;
+    this.locking = locking;
+  }
+
+  CompletableFuture<Reply> reply() {
+    try (memory) {
+      return startOrResume();
+    }
+  }
+
+  private CompletableFuture<Reply> startOrResume() {
+    Draft draft = run.request().draft();
+    if (draft != null) {
+      run.execution().restoreSaved(draft.saved());
+    }
+    return switch (draft) {
+      case null -> compute(BulkDraft.suits(run.program()));
+      case Draft.Proposals proposals -> {
+        List<@Nullable Object[]> rows = Values.decodeRows(proposals.rows());
+        memory.require(rows.size(), proposals.rows().length);
+        yield apply(rows);
+      }
+      case Draft.Bulk bulk ->
+          now(
+              new CatchUp(run, requireNonNull(locking), run.changes().decode(bulk.change()))
+                  .finish(bulk.rows()));
+    };
+  }
+
+  private CompletableFuture<Reply> compute(boolean mayStream) {
+    // Under REPEATABLE READ, a table lock would show rows newer than the snapshot.
+    boolean mayChunk =
+        ChunkedWrite.suits(run.program()) && run.request().mode() != Request.Mode.REPEATABLE_READ;
+    List<Batch> batches = new ArrayList<>();
+    try (BatchStream stream = run.open()) {
+      long rows = 0;
+      for (Batch batch = stream.next(); batch != null; batch = stream.next()) {
+        batches.add(batch);
+        rows += batch.size();
+        boolean fits = memory.add(batch.size(), Batches.bytes(batch));
+        if (mayStream && (!fits || rows > MAX_SHORT_ROWS)) {
+          return now(stream(batches, stream));
+        }
+        if (mayChunk && locking == null && (!fits || rows > ChunkedWrite.CHUNK_ROWS)) {
+          return now(inChunks(batches, stream));
+        }
+        if (mayChunk && (!fits || rows > MAX_ROW_LOCKS)) {
+          throw new AgainException(Reply.Why.TOO_MANY_LOCKS);
+        }
+        if (!fits) {
+          throw RowMemory.exhausted();
+        }
+      }
+    } catch (BulkDraft.KeysChange _) {
+      memory.close();
+      return compute(false);
+    }
+    List<@Nullable Object[]> rows = Batches.rows(Batches.stream(batches));
+    EngineProtocol.Supply supply = run.request().supply();
+    if (locking != null
+        && !rows.isEmpty()
+        && (run.job().olderThan(SLOW) || (supply != null && supply.more()))) {
+      Iterator<@Nullable Object[]> each = rows.iterator();
+      byte[] encoded = Values.encodeRows(each, MAX_DRAFT_BYTES);
+      if (!each.hasNext()) {
+        return now(
+            new Reply.Drafted(
+                new Draft.Proposals(run.epoch(), run.execution().exportSaved(), encoded)));
+      }
+    }
+    return apply(rows);
+  }
+
+  private Reply stream(List<Batch> first, BatchStream rest) {
+    memory.close();
+    try (BulkDraft draft = new BulkDraft(run)) {
+      first.forEach(draft::add);
+      for (Batch batch = rest.next(); batch != null; batch = rest.next()) {
+        draft.add(batch);
+      }
+      Change change = draft.finish();
+      return locking == null
+          ? new Reply.Written(
+              draft.rows(),
+              Reply.Rows.NONE,
+              run.stageAlone(change, CatchUp.rowDelta(run.program(), draft.rows())))
+          : new Reply.Drafted(
+              new Draft.Bulk(
+                  run.epoch(),
+                  run.execution().exportSaved(),
+                  run.changes().encode(change),
+                  draft.rows()));
+    }
+  }
+
+  private Reply inChunks(List<Batch> first, BatchStream rest) {
+    memory.close();
+    ChunkedWrite write = new ChunkedWrite(run, memory);
+    first.forEach(write::add);
+    for (Batch batch = rest.next(); batch != null; batch = rest.next()) {
+      write.add(batch);
+    }
+    return write.finish();
+  }
+
+  private CompletableFuture<Reply> apply(List<@Nullable Object[]> proposals) {
+    LockedRows rows = new LockedRows(run, locking);
+    List<@Nullable Object[]> changed;
+    Reply.Rows returned;
+    try {
+      changed = new RowWrite(run, rows).apply(run.toProposals(proposals));
+      returned = run.answer(run.returned(changed));
+    } catch (SqlException error) {
+      // Even an error may tell of a change that is not committed.
+      if (locking != null) {
+        locking.releaseStep();
+        rows.sight().awaitCommitted();
+      }
+      throw error;
+    }
+    LockedRows.Effect effect = rows.effect();
+    boolean small = Changes.isSmall(effect.rows());
+    Change change = run.changes().of(effect.rows(), run.position());
+    if (locking == null) {
+      return now(
+          new Reply.Written(changed.size(), returned, run.stageAlone(change, effect.rowDelta())));
+    }
+    Reply.Written answer = new Reply.Written(changed.size(), returned, null);
+    CommitId commitId = run.request().commitId();
+    if (small && !effect.rows().isEmpty() && commitId != null && run.job().startCommit()) {
+      return commit(locking, commitId, rows.sight(), change, effect, answer);
+    }
+    locking
+        .writer()
+        .locks()
+        .releaseExcept(locking.holder(), run.request().step(), effect.byKey().keySet());
+    rows.sight().awaitCommitted();
+    return now(
+        effect.rows().isEmpty()
+            ? answer
+            : new Reply.Written(
+                changed.size(), returned, stage(locking.writer(), change, effect, small)));
+  }
+
+  private StagedPart stage(
+      TableWriter writer, Change change, LockedRows.Effect effect, boolean small) {
+    if (small) {
+      return run.stage(
+          StagedPart.Kind.ROWS,
+          Version.of(run.request().target()),
+          change,
+          effect.expectations(),
+          effect.rowDelta());
+    }
+    Version base = writer.confirm(effect.expectations());
+    if (base == null) {
+      throw AgainException.overtaken();
+    }
+    return run.stage(StagedPart.Kind.BULK, base, change, new Expectations(), effect.rowDelta());
+  }
+
+  private CompletableFuture<Reply> commit(
+      Locking held,
+      CommitId id,
+      Head.Sight sight,
+      Change change,
+      LockedRows.Effect effect,
+      Reply.Written answer) {
+    TableHead table = run.request().target().head();
+    byte[] encoded = run.changes().encode(change);
+    long[] keys = effect.expectations().hashes();
+    String operation = run.operation();
+    Head head = held.writer().head();
+    held.writer().gate().enter(run.job().owner());
+    CompletableFuture<Outcome> outcome =
+        head.append(
+            new Head.Append(
+                id,
+                run.stamp(),
+                change,
+                effect.byKey(),
+                effect.expectations(),
+                sight,
+                (base, chain, link) ->
+                    new Part(
+                        table.id(),
+                        run.services().engine(),
+                        table.route().epoch(),
+                        run.epoch(),
+                        table.definedAt(),
+                        base,
+                        chain,
+                        link,
+                        keys,
+                        Changes.oldestFilePosition(change),
+                        effect.rowDelta(),
+                        operation,
+                        run.request().call().shape(),
+                        encoded)));
+    return outcome.thenApply(ended -> {
+      head.settleSoon();
+      return switch (ended) {
+        case Outcome.Committed _ -> answer;
+        case Outcome.Rejected _ -> new Reply.Again(Reply.Why.OVERTAKEN);
+        case Outcome.Unknown _ -> new Reply.InDoubt(answer);
+      };
+    });
+  }
+
+  private static CompletableFuture<Reply> now(Reply reply) {
+    return CompletableFuture.completedFuture(reply);
+  }
+}

@@ -1,0 +1,186 @@
+package turntable.engine.write;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import turntable.engine.run.Execution;
+import turntable.engine.run.Job;
+import turntable.engine.run.PlannedQuery;
+import turntable.engine.run.Services;
+import turntable.engine.write.chain.Version;
+import turntable.engine.write.seal.Expectations;
+import turntable.engineapi.EngineProtocol;
+import turntable.engineapi.Reply;
+import turntable.engineapi.Request;
+import turntable.engineapi.StagedPart;
+import turntable.kernel.DataSource;
+import turntable.kernel.vector.Batch;
+import turntable.kernel.vector.BatchStream;
+import turntable.kernel.vector.Batches;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.plan.Program;
+import turntable.sql.plan.Source;
+import turntable.sql.schema.Relation;
+import turntable.table.Change;
+import turntable.table.Row;
+import turntable.table.Snapshot;
+
+/** One run of a write: its queries, and what it sees of its target. */
+public record WriteRun(
+    Services services,
+    Job job,
+    Request.Write request,
+    Execution execution,
+    Program.Write<PlannedQuery> program,
+    Layout layout,
+    Changes changes,
+    Execution.View view,
+    long stamp) {
+
+  Relation table() {
+    return execution.relation(program.target());
+  }
+
+  public long position() {
+    return request.call().position();
+  }
+
+  long epoch() {
+    return request.draft() != null
+        ? request.draft().epoch()
+        : request.target().head().route().epoch();
+  }
+
+  /** If a client supplies the rows, as for COPY, says which of them broke a constraint. */
+  public SqlException blame(SqlException error, long row) {
+    return request.supply() != null && error.state().code().startsWith("23")
+        ? EngineProtocol.Supply.blame(error, row)
+        : error;
+  }
+
+  boolean locksOnly() {
+    return program.command().locksOnly();
+  }
+
+  String operation() {
+    return locksOnly() ? Writer.LOCK : program.command().name().toLowerCase(Locale.ROOT);
+  }
+
+  /** Runs the {@code changes} query at the read point. */
+  BatchStream open() {
+    EngineProtocol.Supply supply = request.supply();
+    if (supply == null) {
+      return execution.open(program.changes());
+    }
+    Source source =
+        execution.statement().sources().stream()
+            .filter(each -> each.role() == Source.Role.SUPPLIED)
+            .findFirst()
+            .orElseThrow();
+    return execution.open(
+        program.changes(),
+        Source.Role.SUPPLIED,
+        new SuppliedRows(services.transport(), job, source.types(), supply));
+  }
+
+  /** What the write would do if its target held these rows. Other tables stay at the read point. */
+  public List<Proposal> recheck(DataSource target) {
+    return proposals(execution.open(program.changes(), Source.Role.TARGET, target));
+  }
+
+  /** What ON CONFLICT DO UPDATE does to a stored row; null if its condition fails. */
+  @Nullable Proposal resolve(PlannedQuery update, Row stored, Proposal proposed) {
+
+    List<Proposal> updates =
+        proposals(
+            execution.open(
+                update,
+                Source.Role.CONFLICTS,
+                Collections.singletonList(proposed.meeting(stored, layout))));
+    return updates.isEmpty() ? null : updates.getFirst();
+  }
+
+  private List<Proposal> proposals(BatchStream stream) {
+    try (stream) {
+      return toProposals(Batches.rows(stream));
+    }
+  }
+
+  public List<Proposal> toProposals(List<@Nullable Object[]> rows) {
+    List<Proposal> proposals = new ArrayList<>(rows.size());
+    rows.forEach(row -> proposals.add(Proposal.of(row, layout)));
+    return proposals;
+  }
+
+  /**
+   * What the client gets for these changed rows. All of it is computed now, so that an error in any
+   * row fails the write.
+   */
+  public List<Batch> returned(List<@Nullable Object[]> changed) {
+    PlannedQuery query = program.returning();
+    if (query == null || (changed.isEmpty() && !program.enclosed())) {
+      return List.of();
+    }
+    try (BatchStream rows = execution.open(query, Source.Role.CHANGED, changed)) {
+      return Batches.drain(rows);
+    }
+  }
+
+  public Reply.Rows answer(List<Batch> returned) {
+    return returned.isEmpty()
+        ? Reply.Rows.NONE
+        : execution.answer(Batches.stream(returned), requireNonNull(program.returning()).types());
+  }
+
+  /** The same write, finding its target's rows and keys in {@code table}. */
+  public WriteRun against(Snapshot table) {
+    return new WriteRun(
+        services,
+        job,
+        request,
+        execution,
+        program,
+        layout,
+        changes,
+        new Execution.View(table, table, false),
+        stamp);
+  }
+
+  /**
+   * A row that the statement read has changed since. Only READ COMMITTED goes on with its new
+   * state.
+   */
+  public void noteConcurrentChange() {
+    if (request.mode() == Request.Mode.REPEATABLE_READ) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE, "could not serialize access due to concurrent update");
+    }
+  }
+
+  public StagedPart stage(
+      StagedPart.Kind kind, Version base, Change change, Expectations expectations, long rowDelta) {
+    return new StagedPart(
+        stamp,
+        kind,
+        epoch(),
+        base.number(),
+        base.position(),
+        changes.encode(change),
+        expectations.toBytes(),
+        rowDelta,
+        operation(),
+        request.call().shape());
+  }
+
+  /** Stages a change to a table that the transaction has to itself. */
+  public StagedPart stageAlone(Change change, long rowDelta) {
+    StagedPart.Kind kind =
+        request.mode() == Request.Mode.REPLACE ? StagedPart.Kind.REPLACE : StagedPart.Kind.ALONE;
+    return stage(kind, Version.of(request.target()), change, new Expectations(), rowDelta);
+  }
+}

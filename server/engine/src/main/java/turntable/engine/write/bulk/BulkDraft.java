@@ -1,0 +1,243 @@
+package turntable.engine.write.bulk;
+
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import turntable.engine.run.PlannedQuery;
+import turntable.engine.write.Changes;
+import turntable.engine.write.Constraints;
+import turntable.engine.write.Layout;
+import turntable.engine.write.Proposal;
+import turntable.engine.write.WriteRun;
+import turntable.engine.write.lock.RowKey;
+import turntable.kernel.vector.Batch;
+import turntable.kernel.vector.BatchStream;
+import turntable.kernel.vector.Batches;
+import turntable.kernel.vector.Vector;
+import turntable.kernel.vector.Vectors;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.plan.Program;
+import turntable.sql.type.SqlType;
+import turntable.table.Change;
+import turntable.table.ChangeWriter;
+import turntable.table.Row;
+import turntable.table.Snapshot;
+
+/**
+ * The first phase of a large write: streams its rows into a change, at its snapshot and with no
+ * locks.
+ */
+public final class BulkDraft implements AutoCloseable {
+  /** Says that an update changes a key, which takes row locks. */
+  public static final class KeysChange extends RuntimeException {
+    KeysChange() {
+      super(null, null, false, false);
+    }
+  }
+
+  private final WriteRun run;
+  private final Layout layout;
+  private final ChangeWriter writer;
+  private final boolean targetEmpty;
+
+  /** The rows met so far, if a join can meet one twice. */
+  private final @Nullable LongSet met;
+
+  /**
+   * By constraint, hashes of the unique keys of inserted rows. The ChangeWriter checks only the
+   * primary key.
+   */
+  private final LongSet uniqueHashes = new LongOpenHashSet();
+
+  private final Set<RowKey> suspects = new HashSet<>();
+
+  /** For supplied rows: how many came before each run of consecutive ids. */
+  private final NavigableMap<Long, Long> rowsBefore = new TreeMap<>();
+
+  private long rows;
+
+  public BulkDraft(WriteRun run) {
+    this.run = run;
+    this.layout = run.layout();
+    this.met = run.program().changes().joins() && !inserts() ? new LongOpenHashSet() : null;
+    this.targetEmpty = inserts() && isEmpty(run.view().own());
+    this.writer = run.changes().writer(run.position());
+  }
+
+  /** Whether each row's fate is its own affair, and the client wants only the count. */
+  public static boolean suits(Program.Write<PlannedQuery> program) {
+    return program.onConflict() == null
+        && program.returning() == null
+        && program.claim() == null
+        && switch (program.command()) {
+          case INSERT, UPDATE, DELETE -> true;
+          case MERGE, LOCK, LOCK_NOWAIT, LOCK_SKIP_LOCKED -> false;
+        };
+  }
+
+  private static boolean isEmpty(Snapshot table) {
+    for (BatchStream stream :
+        table.scan(new int[] {table.definition().columns().size()}, List.of(), 1)) {
+      try (stream) {
+        if (stream.next() != null) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  private boolean inserts() {
+    return run.program().command() == Program.Command.INSERT;
+  }
+
+  public long rows() {
+    return rows;
+  }
+
+  public void add(Batch proposals) {
+    run.job().checkCancelled();
+    Batch batch = met == null ? proposals : firstMeetings(proposals, met);
+    if (batch.size() == 0) {
+      return;
+    }
+    int start = Proposal.firstColumn(layout);
+    Vector[] columns = Arrays.copyOfRange(batch.columns(), start, start + layout.columns() + 2);
+    columns[layout.columns()] = inserts() ? newIds(batch.size()) : batch.columns()[Proposal.ID];
+    columns[layout.columns() + 1] = Vectors.constant(SqlType.INT8, run.stamp(), batch.size());
+    Batch fields = new Batch(columns, batch.size());
+    boolean deletes = run.program().command() == Program.Command.DELETE;
+    if (!deletes) {
+      Constraints.check(
+          run,
+          new Batch(
+              Arrays.copyOfRange(batch.columns(), start, batch.columns().length), batch.size()),
+          rows);
+      if (inserts()) {
+        checkNewKeys(fields);
+      } else {
+        requireSameKeys(batch, fields);
+      }
+    }
+    try {
+      writer.add(fields, deletes);
+    } catch (SqlException error) {
+      throw blameDuplicate(error);
+    }
+    rows += batch.size();
+  }
+
+  private static Batch firstMeetings(Batch batch, LongSet met) {
+    int[] kept =
+        IntStream.range(0, batch.size())
+            .filter(
+                row -> met.add((long) (Long) requireNonNull(batch.columns()[Proposal.ID].get(row))))
+            .toArray();
+    return Batches.gather(batch, kept, kept.length);
+  }
+
+  private Vector newIds(int count) {
+    long first = run.services().ids().range(count);
+    if (run.request().supply() != null && (rowsBefore.isEmpty() || numberOf(first) != rows)) {
+      rowsBefore.put(first, rows);
+    }
+    return new Vector.Longs(LongStream.range(first, first + count).toArray(), null, count);
+  }
+
+  private long numberOf(long id) {
+    var start = requireNonNull(rowsBefore.floorEntry(id));
+    return start.getValue() + id - start.getKey();
+  }
+
+  private SqlException blame(SqlException error, long id) {
+    return rowsBefore.isEmpty() ? error : run.blame(error, numberOf(id));
+  }
+
+  private SqlException blameDuplicate(SqlException error) {
+    return error.state() == SqlState.UNIQUE_VIOLATION ? blame(error, writer.duplicateId()) : error;
+  }
+
+  private void checkNewKeys(Batch fields) {
+    boolean mayCollide = layout.constraints() > 1 || (layout.hasPrimaryKey() && !targetEmpty);
+    for (int i = 0; mayCollide && i < fields.size(); i++) {
+      for (RowKey key : layout.keys(layout.row(fields, i, false))) {
+        if (!targetEmpty
+            && (!key.primary() || layout.hasPrimaryKey())
+            && key.findIn(run.view().own()) != null) {
+          throw run.blame(Constraints.duplicate(run, key), rows + i);
+        }
+        if (!key.primary()
+            && !uniqueHashes.add(key.hash())
+            && suspects.size() < Changes.MAX_LISTED_ROWS) {
+          suspects.add(key);
+        }
+      }
+    }
+  }
+
+  private void requireSameKeys(Batch proposals, Batch fields) {
+    int[] key = layout.keyColumns(RowKey.PRIMARY);
+    for (int row = 0; row < fields.size(); row++) {
+      for (int i = 0; i < key.length; i++) {
+        if (!Objects.deepEquals(
+            proposals.columns()[Proposal.OLD_KEY + i].get(row),
+            fields.columns()[key[i]].get(row))) {
+          throw new KeysChange();
+        }
+      }
+      if (layout.constraints() > 1) {
+        Row updated = layout.row(fields, row, false);
+        if (!layout
+            .keys(updated)
+            .equals(
+                layout.keys(requireNonNull(layout.primaryKey(updated).findIn(run.view().own()))))) {
+          throw new KeysChange();
+        }
+      }
+    }
+  }
+
+  public Change finish() {
+    Change change;
+    try {
+      change = writer.finish();
+    } catch (SqlException error) {
+      throw blameDuplicate(error);
+    }
+    if (!suspects.isEmpty()) {
+      Map<RowKey, Long> seen = new HashMap<>();
+      run.changes()
+          .any(
+              change,
+              row -> {
+                for (RowKey key : layout.keys(row)) {
+                  Long twin = suspects.contains(key) ? seen.put(key, row.id()) : null;
+                  if (twin != null) {
+                    throw blame(Constraints.duplicate(run, key), Math.max(twin, row.id()));
+                  }
+                }
+                return false;
+              });
+    }
+    return change;
+  }
+
+  @Override
+  public void close() {
+    writer.close();
+  }
+}

@@ -1,0 +1,30 @@
+package turntable.engine.write.chain;
+
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import turntable.catalog.api.Outcome;
+import turntable.engine.run.AgainException;
+import turntable.engine.write.lock.RowKey;
+import turntable.table.Change;
+
+/** One commit of a writer's chain. */
+record Link(
+    long chain,
+    long number,
+    long stamp,
+    Change change,
+    Set<RowKey> keys,
+    CompletableFuture<Outcome> outcome) {
+  boolean committed() {
+    return outcome.getNow(null) instanceof Outcome.Committed;
+  }
+
+  /**
+   * Waits for the outcome. What was derived from a link that did not commit must be computed again.
+   */
+  void awaitCommit() {
+    if (!(outcome.join() instanceof Outcome.Committed)) {
+      throw AgainException.overtaken();
+    }
+  }
+}

@@ -1,0 +1,177 @@
+package turntable.iceberg;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.HexFormat;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Catalog;
+import turntable.catalog.api.Entry;
+import turntable.catalog.api.ReadPoint;
+import turntable.metadata.Entries;
+import turntable.metadata.Item;
+import turntable.metadata.Mirror;
+import turntable.metadata.Rights;
+import turntable.metadata.Verifier;
+import turntable.net.Deadline;
+import turntable.net.Transport;
+import turntable.sql.schema.Access.Privilege;
+
+/**
+ * Says who a request is from. Tokens and keys are signed together with the role's verifier, so a
+ * new password ends them.
+ */
+final class Logins {
+  static final Duration TOKEN_LIFE = Duration.ofHours(1);
+
+  /** Readers do not renew keys during a scan. Rights are checked at each use anyway. */
+  private static final Duration KEY_LIFE = Duration.ofDays(1);
+
+  private static final Duration CATALOG_WAIT = Duration.ofSeconds(8);
+  private static final Pattern CLAIM = Pattern.compile("\\p{XDigit}{48}");
+  private static final HexFormat HEX = HexFormat.of();
+
+  /** The definitions as of {@code position}, which was confirmed after the request arrived. */
+  record Caller(Item role, Entries entries, long position) {
+    Rights rights() {
+      return new Rights(entries, role.id());
+    }
+
+    void requireReader(Item table) {
+      rights().require(requireNonNull(entries.byId(table.parent())), Privilege.USAGE);
+      rights().require(table, Privilege.SELECT);
+    }
+  }
+
+  /** S3 credentials for one table. */
+  record Key(String id, String secret) {
+    @Override
+    public String toString() {
+      return "Key";
+    }
+  }
+
+  /** What a token or a key's id says. A token has no table. */
+  private record Claim(long roleId, long tableId, long expiry) {
+    static Optional<Claim> parse(String text) {
+      return CLAIM.matcher(text).matches()
+          ? Optional.of(
+              new Claim(
+                  HexFormat.fromHexDigitsToLong(text, 0, 16),
+                  HexFormat.fromHexDigitsToLong(text, 16, 32),
+                  HexFormat.fromHexDigitsToLong(text, 32, 48)))
+          : Optional.empty();
+    }
+
+    String text() {
+      return HEX.toHexDigits(roleId) + HEX.toHexDigits(tableId) + HEX.toHexDigits(expiry);
+    }
+  }
+
+  private final Catalog catalog;
+  private final Mirror mirror;
+  private final byte[] secret;
+  private final InstantSource clock;
+
+  Logins(Catalog catalog, byte[] secret, InstantSource clock) {
+    this.catalog = catalog;
+    this.secret = hmac(secret, "iceberg");
+    this.clock = clock;
+    mirror = new Mirror(catalog);
+  }
+
+  Caller byPassword(String user, String password) {
+    Caller caller = confirmed(entries -> entries.role(user)).orElse(null);
+    if (!Verifier.accepts(caller == null ? null : caller.role().role().verifier(), password)
+        || caller == null) {
+      throw new Refusal(
+          Refusal.Kind.NOT_LOGGED_IN, "password authentication failed for user \"" + user + "\"");
+    }
+    return caller;
+  }
+
+  String newToken(Caller caller) {
+    Claim claim =
+        new Claim(caller.role().id(), 0, clock.instant().plus(TOKEN_LIFE).getEpochSecond());
+    return claim.text() + "-" + sign(claim, caller);
+  }
+
+  Caller byToken(String token) {
+    String[] halves = token.split("-", 2);
+    return Claim.parse(halves[0])
+        .filter(claim -> claim.tableId() == 0 && halves.length == 2)
+        .flatMap(claim -> holder(claim).filter(caller -> same(halves[1], sign(claim, caller))))
+        .orElseThrow(
+            () -> new Refusal(Refusal.Kind.NOT_LOGGED_IN, "the token is wrong or has expired"));
+  }
+
+  Key newKey(Caller caller, Item table) {
+    Claim claim =
+        new Claim(caller.role().id(), table.id(), clock.instant().plus(KEY_LIFE).getEpochSecond());
+    return new Key(claim.text(), sign(claim, caller));
+  }
+
+  /** The id of the table whose files a signed request may read. */
+  long tableOf(SignedRequest request) {
+    Supplier<Refusal> wrong =
+        () ->
+            new Refusal(
+                Refusal.Kind.FORBIDDEN,
+                "the key or the signature is wrong, or has expired; load the table again");
+    Claim claim = Claim.parse(request.keyId()).orElseThrow(wrong);
+    Caller caller =
+        holder(claim)
+            .filter(holder -> request.isSignedWith(sign(claim, holder), clock.instant()))
+            .orElseThrow(wrong);
+    Item table = caller.entries().byId(claim.tableId());
+    if (table == null) {
+      throw new Refusal(Refusal.Kind.FORBIDDEN, "the table has been dropped");
+    }
+    caller.requireReader(table);
+    return table.id();
+  }
+
+  private Optional<Caller> holder(Claim claim) {
+    return clock.instant().getEpochSecond() > claim.expiry()
+        ? Optional.empty()
+        : confirmed(entries -> entries.byId(claim.roleId()));
+  }
+
+  private Optional<Caller> confirmed(Function<Entries, @Nullable Item> find) {
+    Deadline deadline = Deadline.after(CATALOG_WAIT);
+    ReadPoint point = Transport.await(catalog.readPoint(new long[0], deadline));
+    Entries entries = mirror.atLeast(point, deadline);
+    return Optional.ofNullable(find.apply(entries))
+        .filter(role -> role.kind() == Entry.Kind.ROLE && role.role().login())
+        .map(
+            role -> new Caller(role, entries, Math.max(point.position(), entries.definitionsAt())));
+  }
+
+  private String sign(Claim claim, Caller caller) {
+    return HEX.formatHex(hmac(secret, claim.text() + caller.role().role().verifier()));
+  }
+
+  static boolean same(String given, String expected) {
+    return MessageDigest.isEqual(given.getBytes(UTF_8), expected.getBytes(UTF_8));
+  }
+
+  static byte[] hmac(byte[] key, String text) {
+    try {
+      Mac mac = Mac.getInstance("HmacSHA256");
+      mac.init(new SecretKeySpec(key, mac.getAlgorithm()));
+      return mac.doFinal(text.getBytes(UTF_8));
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}

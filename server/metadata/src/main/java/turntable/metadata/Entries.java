@@ -1,0 +1,236 @@
+package turntable.metadata;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.HashTreePMap;
+import org.pcollections.PMap;
+import org.pcollections.PSet;
+import org.pcollections.TreePMap;
+import org.pcollections.TreePSet;
+import turntable.catalog.api.Entry;
+import turntable.catalog.api.EntryChange;
+import turntable.catalog.api.EntryUpdates;
+import turntable.sql.parse.Identifiers;
+import turntable.sql.schema.Definition;
+import turntable.sql.schema.Relation;
+import turntable.sql.type.Texts;
+
+/** The entries at one moment. Immutable; a change costs time logarithmic in their number. */
+public final class Entries {
+  public static final Entries EMPTY =
+      new Entries(
+          0,
+          HashTreePMap.empty(),
+          TreePMap.empty(
+              Comparator.comparing(Entry.Name::space)
+                  .thenComparingLong(Entry.Name::parent)
+                  .thenComparing(Entry.Name::name, Texts::compare)),
+          HashTreePMap.empty(),
+          HashTreePMap.empty());
+
+  private final long definitionsAt;
+  private final PMap<Long, Item> byId;
+  private final TreePMap<Entry.Name, Item> byName;
+  private final PMap<Long, PSet<Long>> dependents;
+  private final PMap<Entry.Kind, PSet<Long>> byKind;
+  private final Object stamp = new Object();
+
+  private Entries(
+      long definitionsAt,
+      PMap<Long, Item> byId,
+      TreePMap<Entry.Name, Item> byName,
+      PMap<Long, PSet<Long>> dependents,
+      PMap<Entry.Kind, PSet<Long>> byKind) {
+    this.definitionsAt = definitionsAt;
+    this.byId = byId;
+    this.byName = byName;
+    this.dependents = dependents;
+    this.byKind = byKind;
+  }
+
+  /** The position of the newest committed change held. Staged changes do not move it. */
+  public long definitionsAt() {
+    return definitionsAt;
+  }
+
+  /** Stands for these entries without keeping them alive. */
+  public Object stamp() {
+    return stamp;
+  }
+
+  public @Nullable Item byId(long id) {
+    return byId.get(id);
+  }
+
+  public @Nullable Item byName(Entry.Name name) {
+    return byName.get(name);
+  }
+
+  public @Nullable Item schema(String name) {
+    return byName(new Entry.Name(Entry.Space.SCHEMA, 0, name));
+  }
+
+  public @Nullable Item role(String name) {
+    return byName(new Entry.Name(Entry.Space.ROLE, 0, name));
+  }
+
+  public @Nullable Item setting(String name) {
+    return byName(new Entry.Name(Entry.Space.SETTING, 0, name));
+  }
+
+  /** A table, view, sequence or index. */
+  public @Nullable Item relation(String schema, String name) {
+    Item parent = schema(schema);
+    return parent == null ? null : byName(new Entry.Name(Entry.Space.RELATION, parent.id(), name));
+  }
+
+  /** A schema's relations in order of name, from {@code lowestName} on. */
+  public Stream<Item> relationsFrom(long schemaId, String lowestName) {
+    return byName
+        .subMap(
+            new Entry.Name(Entry.Space.RELATION, schemaId, lowestName),
+            new Entry.Name(Entry.Space.RELATION, schemaId + 1, ""))
+        .values()
+        .stream();
+  }
+
+  public Stream<Item> recordsUnder(long parent) {
+    return byName
+        .subMap(
+            new Entry.Name(Entry.Space.RECORD, parent, ""),
+            new Entry.Name(Entry.Space.RECORD, parent + 1, ""))
+        .values()
+        .stream();
+  }
+
+  public String schemaName(Item relation) {
+    return requireNonNull(byId(relation.parent())).name();
+  }
+
+  /** A table, view or sequence as a binder sees it. */
+  public Relation asRelation(Item item) {
+    return new Relation(item.id(), schemaName(item), item.name(), item.rel().definition());
+  }
+
+  /** The default of a column that takes its values from this sequence. */
+  public String nextValueOf(Item sequence) {
+    return "nextval(" + Identifiers.literal(sqlName(sequence)) + "::regclass)";
+  }
+
+  /** The tables with a default that {@link #nextValueOf} made. */
+  public List<Item> tablesWithDefault(String expression) {
+    return dependents(Item.idOfDefault(expression))
+        .filter(table ->
+            table.table().columns().stream()
+                .anyMatch(column -> expression.equals(column.defaultExpression())))
+        .toList();
+  }
+
+  public boolean drawsFrom(Definition.TableColumn column, Item sequence) {
+    return nextValueOf(sequence).equals(column.defaultExpression());
+  }
+
+  /** A relation's name with its schema, as a statement would write it. */
+  public String sqlName(Item relation) {
+    return Identifiers.quote(schemaName(relation), relation.name());
+  }
+
+  /** In order of id. */
+  public Stream<Item> ofKind(Entry.Kind kind) {
+    return items(byKind.get(kind));
+  }
+
+  /**
+   * In order of id: a schema's relations, or a relation's indexes, sequences and the views that
+   * read it.
+   */
+  public Stream<Item> dependents(long id) {
+    return items(dependents.get(id));
+  }
+
+  /** These entries with a transaction's changes laid on top. */
+  public Entries with(List<EntryChange> staged) {
+    Entries result = this;
+    for (EntryChange change : staged) {
+      result =
+          switch (change) {
+            case EntryChange.Create create ->
+                result.put(new Item(create.entry(), UnaryOperator.identity()));
+            case EntryChange.Replace replace ->
+                result.put(new Item(replace.entry(), UnaryOperator.identity()));
+            case EntryChange.Drop drop -> result.remove(drop.id());
+            case EntryChange.Require _, EntryChange.RequireNoChildren _ -> result;
+          };
+    }
+    return result;
+  }
+
+  Entries updated(EntryUpdates updates, UnaryOperator<List<Definition.TableColumn>> share) {
+    Entries result = updates.complete() ? EMPTY : this;
+    for (long id : updates.dropped()) {
+      result = result.remove(id);
+    }
+    for (Entry entry : updates.put()) {
+      Item known = byId(entry.id());
+      result =
+          result.put(
+              known != null && known.entry().definedAt() == entry.definedAt()
+                  ? known
+                  : new Item(entry, share));
+    }
+    return new Entries(
+        updates.definitionsAt(), result.byId, result.byName, result.dependents, result.byKind);
+  }
+
+  private Stream<Item> items(@Nullable Set<Long> ids) {
+    return ids == null ? Stream.empty() : ids.stream().map(id -> requireNonNull(byId.get(id)));
+  }
+
+  private Entries put(Item item) {
+    Entries rest = remove(item.id());
+    PMap<Long, PSet<Long>> links = rest.dependents;
+    for (long support : item.supports()) {
+      links = link(links, support, item.id());
+    }
+    return new Entries(
+        definitionsAt,
+        rest.byId.plus(item.id(), item),
+        rest.byName.plus(item.entry().name(), item),
+        links,
+        link(rest.byKind, item.kind(), item.id()));
+  }
+
+  private Entries remove(long id) {
+    Item old = byId(id);
+    if (old == null) {
+      return this;
+    }
+    PMap<Long, PSet<Long>> links = dependents;
+    for (long support : old.supports()) {
+      links = unlink(links, support, id);
+    }
+    // When two entries swap names in one update, the other may hold this name already.
+    Entry.Name name = old.entry().name();
+    return new Entries(
+        definitionsAt,
+        byId.minus(id),
+        old.equals(byName(name)) ? byName.minus(name) : byName,
+        links,
+        unlink(byKind, old.kind(), id));
+  }
+
+  private static <K> PMap<K, PSet<Long>> link(PMap<K, PSet<Long>> sets, K key, long id) {
+    return sets.plus(key, sets.getOrDefault(key, TreePSet.<Long>empty()).plus(id));
+  }
+
+  private static <K> PMap<K, PSet<Long>> unlink(PMap<K, PSet<Long>> sets, K key, long id) {
+    PSet<Long> rest = sets.getOrDefault(key, TreePSet.<Long>empty()).minus(id);
+    return rest.isEmpty() ? sets.minus(key) : sets.plus(key, rest);
+  }
+}

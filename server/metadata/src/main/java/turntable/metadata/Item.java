@@ -1,0 +1,121 @@
+package turntable.metadata;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Entry;
+import turntable.sql.schema.Access;
+import turntable.sql.schema.Definition;
+import turntable.sql.schema.StoredObject;
+import turntable.sql.schema.StoredObject.Rel;
+
+/**
+ * An entry with its bytes decoded. Each definition of an entry is one instance, so identity tells
+ * whether it has changed.
+ */
+public final class Item {
+  private final Entry entry;
+  private final @Nullable StoredObject object;
+
+  /** {@code share} may swap a table's columns for an equal list that other tables use. */
+  Item(Entry entry, UnaryOperator<List<Definition.TableColumn>> share) {
+    this.entry = entry;
+    StoredObject decoded =
+        entry.kind() == Entry.Kind.RECORD ? null : StoredObject.fromBytes(entry.definition());
+    this.object =
+        decoded instanceof Rel rel && rel.definition() instanceof Definition.Table table
+            ? rel.with(
+                new Definition.Table(
+                    share.apply(table.columns()),
+                    table.primaryKey(),
+                    table.uniqueKeys(),
+                    table.checks(),
+                    table.nextColumnId()))
+            : decoded;
+  }
+
+  public Entry entry() {
+    return entry;
+  }
+
+  public long id() {
+    return entry.id();
+  }
+
+  public String name() {
+    return entry.name().name();
+  }
+
+  public Entry.Kind kind() {
+    return entry.kind();
+  }
+
+  /** The kind as messages name it. */
+  public String noun() {
+    return kind().name().toLowerCase(Locale.ROOT);
+  }
+
+  /** A relation's schema. */
+  public long parent() {
+    return entry.name().parent();
+  }
+
+  /** Not for the kind RECORD, whose bytes are its writer's own. */
+  public StoredObject object() {
+    return requireNonNull(object);
+  }
+
+  /** For a table, view or sequence. */
+  public Rel rel() {
+    return (Rel) object();
+  }
+
+  public Definition.Table table() {
+    return (Definition.Table) rel().definition();
+  }
+
+  public StoredObject.Role role() {
+    return (StoredObject.Role) object();
+  }
+
+  /** For a schema, table, view or sequence. */
+  public Access access() {
+    return object instanceof StoredObject.Schema schema ? schema.access() : rel().access();
+  }
+
+  /**
+   * Stands for a default that draws from a sequence. It is no entry's id, and two defaults may
+   * share it.
+   */
+  static long idOfDefault(String expression) {
+    return Long.MIN_VALUE / 2 + expression.hashCode();
+  }
+
+  /** The ids of what this entry relies on. */
+  public List<Long> supports() {
+    List<Long> ids = new ArrayList<>();
+    if (object != null) {
+      ids.add(parent());
+    }
+    if (object instanceof StoredObject.Index index) {
+      ids.add(index.tableId());
+    } else if (object instanceof Rel rel && rel.definition() instanceof Definition.View view) {
+      view.dependencies().forEach(read -> ids.add(read.id()));
+    } else if (object instanceof Rel rel
+        && rel.definition() instanceof Definition.Sequence sequence) {
+      ids.add(sequence.ownerTableId());
+    }
+    if (kind() == Entry.Kind.TABLE) {
+      table().columns().stream()
+          .map(Definition.TableColumn::defaultExpression)
+          .filter(text -> text != null && text.startsWith("nextval("))
+          .forEach(text -> ids.add(idOfDefault(requireNonNull(text))));
+    }
+    ids.removeIf(id -> id == 0);
+    return ids;
+  }
+}

@@ -1,0 +1,41 @@
+package turntable.metadata;
+
+import turntable.catalog.api.Catalog;
+import turntable.net.Deadline;
+import turntable.net.Transport;
+
+/** Hands out the values of a catalog counter, which it takes in blocks. No value comes twice. */
+public final class Numbers {
+  /** Below this, ids belong to system objects, as in PostgreSQL. Stored entries start here. */
+  public static final long FIRST_STORED_ID = 16_384;
+
+  /** Small enough that a 32-bit range outlasts millions of restarts. */
+  private static final int BLOCK = 256;
+
+  private final Catalog catalog;
+  private final long counter;
+  private long next;
+  private long end;
+
+  private Numbers(Catalog catalog, long counter) {
+    this.catalog = catalog;
+    this.counter = counter;
+  }
+
+  /** Ids for entries, which double as PostgreSQL's object ids. */
+  public static Numbers entryIds(Catalog catalog) {
+    return new Numbers(catalog, 1);
+  }
+
+  public static Numbers sessionIds(Catalog catalog) {
+    return new Numbers(catalog, 2);
+  }
+
+  public synchronized long next(Deadline deadline) {
+    if (next == end) {
+      next = FIRST_STORED_ID + Transport.await(catalog.reserve(counter, BLOCK, deadline));
+      end = next + BLOCK;
+    }
+    return next++;
+  }
+}

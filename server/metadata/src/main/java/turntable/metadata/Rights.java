@@ -1,0 +1,104 @@
+package turntable.metadata;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.plan.BoundStatement;
+import turntable.sql.schema.Access;
+import turntable.sql.schema.Access.Privilege;
+import turntable.sql.schema.StoredObject;
+
+/**
+ * What one role may do, under one view of the entries. A role that was dropped has PUBLIC's rights
+ * at most.
+ */
+public record Rights(Entries entries, long roleId) {
+  public boolean administrator() {
+    Item role = entries.byId(roleId);
+    return role != null && role.role().administrator();
+  }
+
+  /** Whether this is that role, or one of its members at any depth. */
+  public boolean memberOf(long groupId) {
+    if (groupId == roleId) {
+      return true;
+    }
+    Set<Long> seen = new HashSet<>();
+    Deque<Long> pending = new ArrayDeque<>(List.of(roleId));
+    while (!pending.isEmpty()) {
+      Item role = entries.byId(pending.remove());
+      if (role != null) {
+        role.role().memberOf().stream().filter(seen::add).forEach(pending::add);
+      }
+    }
+    return seen.contains(groupId);
+  }
+
+  public boolean actsAs(long otherRoleId) {
+    return administrator() || memberOf(otherRoleId);
+  }
+
+  public boolean allows(Item object, Privilege privilege) {
+    Access access = object.access();
+    if (actsAs(access.owner())) {
+      return true;
+    }
+    for (Access.Grant grant : access.grants()) {
+      if (grant.privilege() == privilege
+          && (grant.grantee() == Access.PUBLIC || memberOf(grant.grantee()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  public void require(Item object, Privilege privilege) {
+    if (!allows(object, privilege)) {
+      throw denied("permission denied for " + object.noun() + " " + object.name());
+    }
+  }
+
+  /** Checks all that a statement needs. What a view reads is checked against the view's owner. */
+  public void requireAll(List<BoundStatement.Use> uses) {
+    boolean administrator = administrator();
+    for (BoundStatement.Use use : uses) {
+      Item object = administrator && use.viaViewId() == 0 ? null : entries.byId(use.relationId());
+      if (object == null) {
+        continue;
+      }
+      Item view = entries.byId(use.viaViewId());
+      if (view != null) {
+        new Rights(entries, view.access().owner()).require(object, use.privilege());
+      } else {
+        require(requireNonNull(entries.byId(object.parent())), Privilege.USAGE);
+        require(object, use.privilege());
+      }
+    }
+  }
+
+  public void requireOwner(Item object) {
+    Item owned =
+        object.object() instanceof StoredObject.Index index
+            ? requireNonNull(entries.byId(index.tableId()))
+            : object;
+    if (!actsAs(owned.access().owner())) {
+      throw denied("must be owner of " + object.noun() + " " + object.name());
+    }
+  }
+
+  public void requireAdministrator(String action) {
+    if (!administrator()) {
+      throw denied("must be an administrator to " + action);
+    }
+  }
+
+  public static SqlException denied(String message) {
+    return new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, message);
+  }
+}

@@ -1,0 +1,169 @@
+package turntable.proxy;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLException;
+import turntable.catalog.api.Catalog;
+import turntable.catalog.api.IdSource;
+import turntable.controlapi.KnownShape;
+import turntable.controlapi.RecordWriter;
+import turntable.kernel.Resources;
+import turntable.metadata.Mirror;
+import turntable.metadata.Numbers;
+import turntable.net.Deadline;
+import turntable.net.Transport;
+import turntable.proxy.admin.ControlViews;
+import turntable.proxy.admin.DriftProcedures;
+import turntable.proxy.admin.MigrationProcedures;
+import turntable.proxy.dispatch.Dispatcher;
+import turntable.proxy.dispatch.FleetDispatcher;
+import turntable.proxy.dispatch.Statement;
+import turntable.proxy.drift.DriftGuard;
+import turntable.proxy.drift.Quarantines;
+import turntable.proxy.plan.Names;
+import turntable.proxy.plan.PlanCache;
+import turntable.proxy.plan.ResultCache;
+import turntable.proxy.plan.Scope;
+import turntable.proxy.session.Login;
+import turntable.proxy.session.Services;
+import turntable.proxy.session.Sessions;
+import turntable.proxy.session.Tally;
+import turntable.proxy.session.TemporarySchema;
+import turntable.proxy.spi.Procedure;
+import turntable.proxy.spi.SystemCatalog;
+import turntable.proxy.system.SystemViews;
+import turntable.proxy.wire.Listener;
+import turntable.proxy.wire.MemoryBudget;
+import turntable.sql.SqlException;
+import turntable.sql.bind.Binder;
+import turntable.sql.parse.Parser;
+import turntable.sql.syntax.Statement.Plannable;
+
+/** One proxy. It answers clients from when its constructor returns until it is closed. */
+public final class ProxyNode implements AutoCloseable {
+  /** A proxy may start before the catalog has elected a leader. */
+  private static final Duration MAX_START_WAIT = Duration.ofMinutes(2);
+
+  /** How long open transactions get to finish when the proxy stops. */
+  private static final Duration MAX_DRAIN_WAIT = Duration.ofSeconds(5);
+
+  /**
+   * Clients are sent away one by one. All at once, they would swamp a peer that has just restarted
+   * and has compiled nothing.
+   */
+  private static final Duration HAND_OVER_GAP = Duration.ofMillis(10);
+
+  private static final Duration MAX_HAND_OVER_TIME = Duration.ofSeconds(30);
+  private static final Duration DRAIN_CHECK_INTERVAL = Duration.ofMillis(10);
+
+  private final Services services;
+  private final Listener listener;
+  private final int sqlPort;
+
+  public ProxyNode(
+      Transport transport, EventLoopGroup loops, Catalog catalog, ProxySettings settings) {
+    SslContext tls = settings.tls() == null ? null : sslContext(settings.tls());
+    IdSource ids = new IdSource(catalog);
+    Dispatcher dispatcher = new FleetDispatcher(transport, catalog, ids, settings.self().address());
+    ScheduledThreadPoolExecutor timer =
+        new ScheduledThreadPoolExecutor(
+            1, Thread.ofPlatform().name("statement-timeouts").daemon().factory());
+    timer.setRemoveOnCancelPolicy(true);
+    SystemViews system = new SystemViews(catalog, dispatcher);
+    Mirror mirror = new Mirror(catalog);
+    RecordWriter records = new RecordWriter(catalog, ids);
+    Quarantines quarantines = new Quarantines(mirror, records);
+    MigrationProcedures migrations = new MigrationProcedures(transport, catalog, records);
+    ControlViews.addTo(system, migrations);
+    services =
+        new Services(
+            settings,
+            catalog,
+            mirror,
+            dispatcher,
+            new DriftGuard(
+                transport,
+                catalog,
+                dispatcher,
+                quarantines,
+                shape -> rebind(shape, mirror, system)),
+            new PlanCache(Runtime.getRuntime().maxMemory() / 3),
+            new ResultCache(Runtime.getRuntime().maxMemory() / 16),
+            system,
+            Resources.serial(),
+            new MemoryBudget(Runtime.getRuntime().maxMemory() / 3),
+            new Sessions(transport, catalog, settings),
+            new Tally(),
+            Numbers.entryIds(catalog),
+            Stream.concat(migrations.all().stream(), DriftProcedures.all(quarantines).stream())
+                .collect(Collectors.toMap(Procedure::name, procedure -> procedure)),
+            timer);
+    catalog.join(settings.self(), dispatcher::oldestOpenPosition);
+    FirstEntries.ensure(services, Deadline.after(MAX_START_WAIT));
+    TemporarySchema.discardOrphans(services);
+    listener = new Listener(loops, tls, services.memory(), new Login(services)::serve);
+    try {
+      sqlPort = listener.listen(settings.host(), settings.sqlPort(), false);
+      if (settings.endpointPort() != 0) {
+        listener.listen(settings.host(), settings.endpointPort(), true);
+      }
+    } catch (RuntimeException portTaken) {
+      listener.close();
+      throw portTaken;
+    }
+  }
+
+  private static Statement rebind(KnownShape shape, Mirror mirror, SystemCatalog system) {
+    if (!(Parser.parseStatement(shape.text()) instanceof Plannable plannable)) {
+      throw SqlException.unsupported("checking this statement ahead of time");
+    }
+    Names names =
+        new Names(mirror.current(), new Scope(shape.searchPath(), null), system, List.of());
+    return new Statement(
+        shape.text(), shape.searchPath(), Binder.bind(plannable, names, shape.parameters()));
+  }
+
+  public int sessionCount() {
+    return services.sessions().count();
+  }
+
+  public Tally.Totals totals() {
+    return services.tally().totals();
+  }
+
+  public int sqlPort() {
+    return sqlPort;
+  }
+
+  /** Takes no more clients, and ends each session as soon as it is between transactions. */
+  @Override
+  public void close() {
+    listener.stopAccepting();
+    Duration spread = MAX_HAND_OVER_TIME.dividedBy(Math.max(1, sessionCount()));
+    services.sessions().endGradually(spread.compareTo(HAND_OVER_GAP) < 0 ? spread : HAND_OVER_GAP);
+    Deadline deadline = Deadline.after(MAX_DRAIN_WAIT);
+    while (sessionCount() > 0 && !deadline.passed()) {
+      LockSupport.parkNanos(DRAIN_CHECK_INTERVAL.toNanos());
+    }
+    services.sessions().endAll();
+    listener.close();
+    services.timer().shutdownNow();
+    services.drift().close();
+  }
+
+  private static SslContext sslContext(ProxySettings.Tls tls) {
+    try {
+      return SslContextBuilder.forServer(tls.certificateChain().toFile(), tls.privateKey().toFile())
+          .build();
+    } catch (SSLException e) {
+      throw new IllegalArgumentException("cannot use the certificate " + tls.certificateChain(), e);
+    }
+  }
+}

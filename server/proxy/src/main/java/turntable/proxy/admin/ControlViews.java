@@ -1,0 +1,176 @@
+package turntable.proxy.admin;
+
+import java.time.ZoneOffset;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Engine;
+import turntable.controlapi.ControlProtocol;
+import turntable.controlapi.DriftReport;
+import turntable.controlapi.EngineTraffic;
+import turntable.controlapi.Migration;
+import turntable.controlapi.Quarantine;
+import turntable.controlapi.RecordType;
+import turntable.controlapi.Wave;
+import turntable.metadata.Entries;
+import turntable.metadata.Item;
+import turntable.net.Method;
+import turntable.proxy.drift.Quarantines;
+import turntable.proxy.system.SystemViews;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+
+/**
+ * The views of migrations and drift. They show statements and rows of any table, so only
+ * administrators may read them.
+ */
+public final class ControlViews {
+  private static final double WINDOW_SECONDS = ControlProtocol.TRAFFIC_WINDOW_SECONDS;
+
+  private final SystemViews views;
+
+  private ControlViews(SystemViews views) {
+    this.views = views;
+  }
+
+  public static void addTo(SystemViews views, MigrationProcedures migrations) {
+    ControlViews control = new ControlViews(views);
+    control.add(
+        "migrations",
+        "id int8, engine text, tables text, undoes int8, requested_by text, started_at timestamptz, state text, moved int8, total int8, seconds_left float8, note text",
+        entries ->
+            all(Migration.TYPE, entries)
+                .map(migration ->
+                    row(
+                        migration.id(),
+                        lowerCase(migration.to()),
+                        migration.pattern(),
+                        migration.undoes() == 0 ? null : migration.undoes(),
+                        migration.requestedBy(),
+                        migration.startedMillis() * 1_000,
+                        lowerCase(migration.state()),
+                        migration.moved(),
+                        migration.total(),
+                        migration.state() == Migration.State.RUNNING
+                            ? migration.secondsLeft(all(Wave.TYPE, entries).toList())
+                            : 0.0,
+                        migration.note())));
+    control.add(
+        "moves",
+        "migration int8, table_schema text, table_name text, engine text, moved_at timestamptz, moved_by text, evidence text",
+        ControlViews::moves);
+    control.add(
+        "blockers",
+        "table_schema text, table_name text, holds_table bool, statement text, reason text",
+        entries -> migrations.blockers("*", entries).stream());
+    control.add(
+        "drift",
+        "id int8, state text, found_by text, found_at timestamptz, tables text, writes bool, commit_shape int8, position int8, time_zone text, parameters text, rules text, "
+            + "suspect_rule text, statement_a text, statement_b text, rows_a text, rows_b text, witness text",
+        ControlViews::drift);
+    control.add(
+        "traffic",
+        "engine text, per_second float8, p50_ms float8, p99_ms float8, faults int8, samples int8, sample_share float8",
+        _ -> {
+          ControlProtocol.Traffic traffic =
+              migrations.askController(ControlProtocol.TRAFFIC, Method.NOTHING);
+          return Stream.of(Engine.values())
+              .map(engine -> {
+                EngineTraffic own = engine == Engine.A ? traffic.a() : traffic.b();
+                return row(
+                    lowerCase(engine),
+                    (double) own.statements() / WINDOW_SECONDS,
+                    own.millisAt(0.5),
+                    own.millisAt(0.99),
+                    own.faults(),
+                    traffic.checks(),
+                    (double) traffic.checkMicros() / Math.max(1, traffic.engineMicros()));
+              });
+        });
+  }
+
+  private void add(
+      String name, String columns, Function<Entries, Stream<@Nullable Object[]>> rows) {
+    views.add(
+        name,
+        columns,
+        session -> {
+          if (!session.currentUser().role().administrator()) {
+            throw new SqlException(
+                SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for view " + name);
+          }
+          return rows.apply(session.entries()).toList();
+        });
+  }
+
+  private static Stream<@Nullable Object[]> moves(Entries entries) {
+    Map<Long, String> requesters =
+        all(Migration.TYPE, entries)
+            .collect(Collectors.toMap(Migration::id, Migration::requestedBy));
+    return all(Wave.TYPE, entries)
+        .sorted(Comparator.comparingLong(Wave::atMillis))
+        .flatMap(wave ->
+            tables(wave.tableIds(), entries)
+                .map(table ->
+                    row(
+                        wave.migration(),
+                        entries.schemaName(table),
+                        table.name(),
+                        lowerCase(wave.to()),
+                        wave.atMillis() * 1_000,
+                        requesters.get(wave.migration()),
+                        wave.evidence())));
+  }
+
+  private static Stream<@Nullable Object[]> drift(Entries entries) {
+    Set<Long> open =
+        Quarantines.in(entries).bans().stream()
+            .map(Quarantine.Ban::report)
+            .collect(Collectors.toSet());
+    return all(DriftReport.TYPE, entries)
+        .map(report ->
+            row(
+                report.id(),
+                open.contains(report.id()) ? "open" : "released",
+                lowerCase(report.layer()),
+                report.atMillis() * 1_000,
+                tables(report.tableIds(), entries)
+                    .map(table -> entries.schemaName(table) + "." + table.name())
+                    .collect(Collectors.joining(", ")),
+                report.writes(),
+                report.historyShape(),
+                report.position() == 0 ? null : report.position(),
+                report.zone().equals(ZoneOffset.UTC.getId()) ? "UTC" : report.zone(),
+                report.parameters(),
+                String.join(", ", report.rules()),
+                report.suspectRule(),
+                report.textA(),
+                report.textB(),
+                String.join("\n", report.expected()),
+                String.join("\n", report.actual()),
+                report.witness().isEmpty() ? null : report.witness()));
+  }
+
+  /** Leaves out those that have been dropped. */
+  private static Stream<Item> tables(long[] ids, Entries entries) {
+    return Arrays.stream(ids).boxed().flatMap(id -> Stream.ofNullable(entries.byId(id)));
+  }
+
+  private static <T> Stream<T> all(RecordType<T> type, Entries entries) {
+    return type.readAll(MigrationProcedures.records(entries)).stream();
+  }
+
+  private static @Nullable Object[] row(@Nullable Object... values) {
+    return values;
+  }
+
+  private static String lowerCase(Enum<?> value) {
+    return value.name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,52 @@
+package turntable.proxy.admin;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import turntable.catalog.api.Entry;
+import turntable.metadata.Item;
+import turntable.proxy.drift.Quarantines;
+import turntable.proxy.spi.Procedure;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.type.SqlType;
+
+/** Releases a quarantine, and chooses the tables whose every statement is verified. */
+public final class DriftProcedures {
+  private DriftProcedures() {}
+
+  public static List<Procedure> all(Quarantines quarantines) {
+    return List.of(
+        MigrationProcedures.action(
+            "release_drift",
+            List.of(SqlType.INT8),
+            (arguments, _) -> {
+              long report = (Long) requireNonNull(arguments.getFirst());
+              quarantines.update(quarantine -> {
+                if (quarantine.bans().stream().noneMatch(ban -> ban.report() == report)) {
+                  throw new SqlException(
+                      SqlState.UNDEFINED_OBJECT, "drift report " + report + " is not open");
+                }
+                return quarantine.without(report);
+              });
+            }),
+        MigrationProcedures.action(
+            "verify_table",
+            List.of(SqlType.TEXT, SqlType.TEXT, SqlType.BOOL),
+            (arguments, session) -> {
+              Item table =
+                  session
+                      .entries()
+                      .relation(
+                          MigrationProcedures.text(arguments, 0),
+                          MigrationProcedures.text(arguments, 1));
+              if (table == null || table.kind() != Entry.Kind.TABLE) {
+                throw new SqlException(
+                    SqlState.UNDEFINED_TABLE,
+                    "table \"" + arguments.get(0) + "." + arguments.get(1) + "\" does not exist");
+              }
+              quarantines.update(quarantine ->
+                  quarantine.verifying(table.id(), Boolean.TRUE.equals(arguments.get(2))));
+            }));
+  }
+}

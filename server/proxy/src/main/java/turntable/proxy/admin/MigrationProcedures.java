@@ -1,0 +1,234 @@
+package turntable.proxy.admin;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Catalog;
+import turntable.catalog.api.Engine;
+import turntable.catalog.api.Entry;
+import turntable.catalog.api.EntryChange;
+import turntable.catalog.api.Member;
+import turntable.controlapi.ControlProtocol;
+import turntable.controlapi.Migration;
+import turntable.controlapi.Migration.State;
+import turntable.controlapi.RecordWriter;
+import turntable.controlapi.TablePattern;
+import turntable.metadata.Entries;
+import turntable.metadata.Item;
+import turntable.net.Deadline;
+import turntable.net.Method;
+import turntable.net.Transport;
+import turntable.proxy.spi.Procedure;
+import turntable.proxy.spi.SessionInfo;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.type.SqlType;
+
+/**
+ * Starts, pauses, resumes and undoes migrations, by writing the record that the controller follows.
+ */
+public final class MigrationProcedures {
+  private static final Duration READINESS_WAIT = Duration.ofMinutes(5);
+
+  private final Transport transport;
+  private final Catalog catalog;
+  private final RecordWriter writer;
+
+  public MigrationProcedures(Transport transport, Catalog catalog, RecordWriter writer) {
+    this.transport = transport;
+    this.catalog = catalog;
+    this.writer = writer;
+  }
+
+  public List<Procedure> all() {
+    return List.of(
+        action(
+            "migrate",
+            List.of(SqlType.TEXT, SqlType.TEXT),
+            (arguments, session) -> migrate(text(arguments, 0), text(arguments, 1), session)),
+        action(
+            "pause_migration",
+            List.of(),
+            (_, session) -> change(session, Set.of(State.RUNNING), State.PAUSED)),
+        action(
+            "resume_migration",
+            List.of(),
+            (_, session) -> change(session, Set.of(State.PAUSED, State.HALTED), State.RUNNING)),
+        action("undo_migration", List.of(), (_, session) -> undo(session)),
+        new Procedure(
+            "readiness",
+            List.of(SqlType.TEXT),
+            List.of("table_schema", "table_name", "holds_table", "statement", "reason"),
+            List.of(SqlType.TEXT, SqlType.TEXT, SqlType.BOOL, SqlType.TEXT, SqlType.TEXT),
+            (arguments, session) -> blockers(text(arguments, 0), session.entries())));
+  }
+
+  static Procedure action(
+      String name, List<SqlType> parameters, BiConsumer<List<@Nullable Object>, SessionInfo> body) {
+    return new Procedure(
+        name,
+        parameters,
+        List.of(),
+        List.of(),
+        (arguments, session) -> {
+          if (arguments.stream().anyMatch(Objects::isNull)) {
+            throw new SqlException(
+                SqlState.NULL_VALUE_NOT_ALLOWED, "turntable." + name + " takes no NULL");
+          }
+          body.accept(arguments, session);
+          return List.of();
+        });
+  }
+
+  static String text(List<@Nullable Object> arguments, int index) {
+    return String.valueOf(arguments.get(index));
+  }
+
+  static Stream<Entry> records(Entries entries) {
+    return entries.ofKind(Entry.Kind.RECORD).map(Item::entry);
+  }
+
+  private void migrate(String engine, String pattern, SessionInfo session) {
+    if (!engine.equalsIgnoreCase("a") && !engine.equalsIgnoreCase("b")) {
+      throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "the engine must be 'a' or 'b'");
+    }
+    Entries entries = session.entries();
+    requireMatch(pattern, entries);
+    Optional<Migration> last = Migration.newest(records(entries)).map(Migration.TYPE::read);
+    if (last.isPresent() && last.get().state() == State.RUNNING) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "migration " + last.get().id() + " is still running; wait for it, or pause it");
+    }
+    commit(
+        start(
+            last.map(Migration::id).orElse(0L) + 1,
+            Engine.valueOf(engine.toUpperCase(Locale.ROOT)),
+            pattern,
+            0,
+            session));
+  }
+
+  /** A mistyped pattern must not pass for a move, or a dry run, that went well. */
+  private static void requireMatch(String pattern, Entries entries) {
+    TablePattern wanted = new TablePattern(pattern);
+    if (!pattern.equals("*")
+        && entries
+            .ofKind(Entry.Kind.TABLE)
+            .noneMatch(table -> wanted.matches(entries.schemaName(table), table.name()))) {
+      throw new SqlException(SqlState.UNDEFINED_TABLE, "no table matches \"" + pattern + "\"");
+    }
+  }
+
+  private EntryChange start(long id, Engine to, String pattern, long undoes, SessionInfo session) {
+    long now = System.currentTimeMillis();
+    return Migration.TYPE.create(
+        String.valueOf(id),
+        writer.newId(),
+        new Migration(
+            id,
+            to,
+            pattern,
+            undoes,
+            session.sessionUser().name(),
+            now,
+            State.RUNNING,
+            0,
+            0,
+            now,
+            ""));
+  }
+
+  private static Entry newest(Entries entries) {
+    return Migration.newest(records(entries))
+        .orElseThrow(() ->
+            new SqlException(
+                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "there has been no migration"));
+  }
+
+  private void change(SessionInfo session, Set<State> from, State to) {
+    Entry entry = newest(session.entries());
+    // The controller replaces the record at each wave, so it may take a few tries to come between
+    // two.
+    for (int attempt = 0; attempt < 100; attempt++) {
+      Migration migration = Migration.TYPE.read(entry);
+      if (!from.contains(migration.state())) {
+        throw new SqlException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "migration "
+                + migration.id()
+                + " is "
+                + migration.state().name().toLowerCase(Locale.ROOT));
+      }
+      String note =
+          (to == State.PAUSED ? "paused by " : "resumed by ") + session.sessionUser().name();
+      if (writer.commit(
+          Migration.TYPE.replace(entry, migration.in(to, System.currentTimeMillis(), note)))) {
+        return;
+      }
+      entry =
+          Transport.await(catalog.entry(entry.name(), Deadline.after(Duration.ofSeconds(8))))
+              .orElseThrow();
+    }
+    throw new SqlException(SqlState.SERIALIZATION_FAILURE, "the migration keeps changing");
+  }
+
+  private void undo(SessionInfo session) {
+    Migration last = Migration.TYPE.read(newest(session.entries()));
+    if (last.state() == State.RUNNING) {
+      change(session, Set.of(State.RUNNING), State.PAUSED);
+    }
+    commit(
+        start(
+            last.id() + 1,
+            last.to() == Engine.A ? Engine.B : Engine.A,
+            last.pattern(),
+            last.id(),
+            session));
+  }
+
+  private void commit(EntryChange change) {
+    if (!writer.commit(change)) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE, "another migration was started at the same time");
+    }
+  }
+
+  /** Checks every known shape of the matching tables, and lists those that need engine A. */
+  public List<@Nullable Object[]> blockers(String pattern, Entries entries) {
+    requireMatch(pattern, entries);
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    for (ControlProtocol.Obstacle obstacle :
+        askController(ControlProtocol.READINESS, pattern).obstacles()) {
+      Item table = entries.byId(obstacle.tableId());
+      if (table != null) {
+        rows.add(
+            new Object[] {
+              entries.schemaName(table),
+              table.name(),
+              obstacle.writes(),
+              obstacle.statement(),
+              obstacle.reason()
+            });
+      }
+    }
+    return rows;
+  }
+
+  <Q, R> R askController(Method<Q, R> method, Q request) {
+    Member controller =
+        catalog.fleet().withRole(Member.Role.CONTROLLER).stream()
+            .findFirst()
+            .orElseThrow(
+                () -> new SqlException(SqlState.SERIALIZATION_FAILURE, "no controller is running"));
+    return Transport.await(
+        transport.call(controller.address(), method, request, Deadline.after(READINESS_WAIT)));
+  }
+}

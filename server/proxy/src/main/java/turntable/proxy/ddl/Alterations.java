@@ -1,0 +1,189 @@
+package turntable.proxy.ddl;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import turntable.catalog.api.Entry;
+import turntable.metadata.Entries;
+import turntable.metadata.Item;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.schema.Access;
+import turntable.sql.schema.StoredObject;
+import turntable.sql.syntax.SchemaChange.*;
+import turntable.sql.syntax.SchemaChange.AdoptIndex;
+import turntable.sql.syntax.SchemaChange.ChangeIdentity;
+import turntable.sql.syntax.SchemaChange.ChangeSequence;
+import turntable.sql.syntax.SchemaChange.ChangeStorage;
+import turntable.sql.syntax.SchemaChange.DropExpression;
+import turntable.sql.syntax.SchemaChange.NoEffect;
+import turntable.sql.syntax.SchemaChange.ValidateConstraint;
+
+/** ALTER TABLE, VIEW, INDEX, SEQUENCE and SCHEMA. */
+final class Alterations {
+  private final Editor editor;
+
+  Alterations(Editor editor) {
+    this.editor = editor;
+  }
+
+  void alter(Alter alter) {
+    if (alter.ifExists() && editor.findRelation(alter.name()) == null) {
+      editor.skip(
+          true,
+          new SqlException(
+              SqlState.UNDEFINED_TABLE, "relation \"" + alter.name().name() + "\" does not exist"));
+      return;
+    }
+    for (Alteration alteration : alter.alterations()) {
+      Item item = SchemaChanges.named(alter.kind(), alter.name(), false, editor);
+      if (alteration instanceof SetEngine && alter.alterations().size() > 1) {
+        throw SqlException.unsupported("SET ENGINE together with other changes");
+      }
+      editor.rights().requireOwner(item);
+      apply(item, alteration);
+    }
+  }
+
+  private void apply(Item item, Alteration alteration) {
+    switch (alteration) {
+      case SetEngine set -> {
+        editor.rights().requireAdministrator("move a table to another engine");
+        editor
+            .workspace()
+            .flip(
+                Editor.ofKind(item, Entry.Kind.TABLE),
+                ClusterSettings.engine(set.engine()),
+                set.force());
+      }
+      case AddColumn add -> new Columns(editor, item).add(add);
+      case DropColumn drop -> new Columns(editor, item).drop(drop);
+      case RenameColumn _ when item.kind() == Entry.Kind.VIEW ->
+          throw SqlException.unsupported("renaming a view's column");
+      case RenameColumn rename -> new Columns(editor, item).rename(rename);
+      case SetDefault set -> new Columns(editor, item).setDefault(set);
+      case SetNotNull set -> new Columns(editor, item).setNotNull(set);
+      case SetType set -> new Columns(editor, item).setType(set);
+      case AddIdentity add -> new Columns(editor, item).addIdentity(add);
+      case DropIdentity drop -> new Columns(editor, item).dropIdentity(drop);
+      case AddConstraint add ->
+          new Constraints(editor).add(Editor.ofKind(item, Entry.Kind.TABLE), add.constraint());
+      case DropConstraint drop -> {
+        if (hasConstraint(item, drop.name(), drop.ifExists())) {
+          new Constraints(editor).drop(item, drop.name());
+        }
+      }
+      case RenameConstraint rename -> {
+        if (hasConstraint(item, rename.name(), false)) {
+          new Constraints(editor).rename(item, rename.name(), rename.newName());
+        }
+      }
+      case RenameTo rename -> rename(item, rename.newName());
+      case SetSchema set -> move(item, editor.schema(set.schema()));
+      case SetOwner set -> setOwner(item, editor.role(set.role()));
+      case ChangeSequence change ->
+          new StoredSequences(editor).change(Editor.ofKind(item, Entry.Kind.SEQUENCE), change);
+      case ChangeIdentity change -> new Columns(editor, item).changeIdentity(change);
+      case DropExpression drop -> new Columns(editor, item).dropExpression(drop);
+      case AdoptIndex adopt ->
+          new Constraints(editor).adopt(Editor.ofKind(item, Entry.Kind.TABLE), adopt);
+      case ValidateConstraint validate -> hasConstraint(item, validate.name(), false);
+      case ChangeStorage change -> changeStorage(Editor.ofKind(item, Entry.Kind.TABLE), change);
+      case NoEffect none -> {
+        Item table = Editor.ofKind(item, Entry.Kind.TABLE);
+        if (none.column() != null) {
+          Editor.column(table, none.column());
+        }
+      }
+      case OwnedBy owned ->
+          new StoredSequences(editor)
+              .setOwningTable(Editor.ofKind(item, Entry.Kind.SEQUENCE), owned.column());
+    }
+  }
+
+  private void changeStorage(Item table, ChangeStorage change) {
+    StoredObject.Rel rel = table.rel();
+    List<String> options = new ArrayList<>(rel.options());
+    change
+        .options()
+        .forEach(option -> options.removeIf(old -> old.startsWith(option.name() + "=")));
+    if (change.set()) {
+      options.addAll(NewTables.storageOptions(change.options()));
+    }
+    editor.replace(
+        table, new StoredObject.Rel(rel.definition(), rel.access(), rel.comments(), options));
+  }
+
+  private boolean hasConstraint(Item table, String name, boolean ifExists) {
+    return TableDraft.of(editor, Editor.ofKind(table, Entry.Kind.TABLE)).hasConstraint(name)
+        || editor.skip(
+            ifExists,
+            new SqlException(
+                SqlState.UNDEFINED_OBJECT,
+                "constraint \"" + name + "\" of relation \"" + table.name() + "\" does not exist"));
+  }
+
+  private void rename(Item item, String name) {
+    if (item.kind() == Entry.Kind.SCHEMA) {
+      Grants.requireCreateOnDatabase(editor);
+      SchemaChanges.claimSchema(name, false, editor);
+      Entries before = editor.entries();
+      editor.replace(item, new Entry.Name(Entry.Space.SCHEMA, 0, name), item.object());
+      before.dependents(item.id()).forEach(relation -> followName(relation, before));
+    } else if (item.object() instanceof StoredObject.Index index
+        && index.kind() != StoredObject.IndexKind.PLAIN) {
+      new Constraints(editor).rename(editor.get(index.tableId()), item.name(), name);
+    } else {
+      place(item, editor.get(item.parent()), name);
+    }
+  }
+
+  private void move(Item item, Item schema) {
+    if (item.kind() == Entry.Kind.INDEX
+        || item.kind() == Entry.Kind.SCHEMA
+        || editor.isTemporary(item)) {
+      throw SqlException.unsupported("moving this " + item.noun() + " to another schema");
+    }
+    if (schema.id() == item.parent()) {
+      return;
+    }
+    editor
+        .entries()
+        .dependents(item.id())
+        .filter(part -> part.kind() != Entry.Kind.VIEW)
+        .forEach(part -> place(part, schema, part.name()));
+    place(item, schema, item.name());
+  }
+
+  private void place(Item item, Item schema, String name) {
+    editor.rights().require(schema, Access.Privilege.CREATE);
+    editor.claim(schema.id(), name, false);
+    Entries before = editor.entries();
+    Item newest = editor.get(item.id());
+    editor.replace(newest, Editor.relationName(schema.id(), name), newest.object());
+    followName(newest, before);
+  }
+
+  /** Views and defaults name what they use, so they must learn its new name. */
+  private void followName(Item old, Entries before) {
+    Item renamed = editor.get(old.id());
+    new Views(editor).follow(renamed, editor.entries().schemaName(renamed));
+    if (old.kind() == Entry.Kind.SEQUENCE) {
+      StoredSequences.replaceDefaults(
+          before.nextValueOf(old), editor.entries().nextValueOf(renamed), editor);
+    }
+  }
+
+  private void setOwner(Item item, Item owner) {
+    Roles.requireMember(owner, editor);
+    editor.relyOn(owner);
+    Stream.concat(
+            Stream.of(item),
+            item.kind() == Entry.Kind.TABLE
+                ? StoredSequences.ownedBy(item, editor).stream()
+                : Stream.empty())
+        .filter(each -> each.kind() != Entry.Kind.INDEX && each.access().owner() != owner.id())
+        .forEach(
+            each -> Grants.setAccess(each, new Access(owner.id(), each.access().grants()), editor));
+  }
+}

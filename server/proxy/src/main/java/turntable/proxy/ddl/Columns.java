@@ -1,0 +1,302 @@
+package turntable.proxy.ddl;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.Map;
+import turntable.catalog.api.Entry;
+import turntable.metadata.Item;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.bind.Binder;
+import turntable.sql.function.ScalarFunction;
+import turntable.sql.parse.Identifiers;
+import turntable.sql.parse.Parser;
+import turntable.sql.plan.BoundStatement;
+import turntable.sql.schema.Definition;
+import turntable.sql.schema.Definition.Identity;
+import turntable.sql.schema.Definition.TableColumn;
+import turntable.sql.schema.StoredObject;
+import turntable.sql.syntax.SchemaChange;
+import turntable.sql.syntax.SchemaChange.*;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.Types;
+
+/** The forms of ALTER TABLE that concern one column. */
+final class Columns {
+  private final Editor editor;
+  private final Constraints constraints;
+  private final long tableId;
+
+  Columns(Editor editor, Item table) {
+    this.editor = editor;
+    this.constraints = new Constraints(editor);
+    this.tableId = Editor.ofKind(table, Entry.Kind.TABLE).id();
+  }
+
+  void add(AddColumn add) {
+    Item table = table();
+    TableDraft draft = TableDraft.of(editor, table);
+    String name = add.column().name();
+    if (draft.findColumn(name) != null) {
+      editor.skip(
+          add.ifNotExists(),
+          new SqlException(
+              SqlState.DUPLICATE_COLUMN,
+              "column \"" + name + "\" of relation \"" + table.name() + "\" already exists"));
+      return;
+    }
+    TableColumn column = draft.addColumn(add.column());
+    String expression = column.defaultExpression();
+    draft.checkGeneratedColumns();
+    BoundStatement bound =
+        expression == null || column.generated()
+            ? null
+            : Binder.bindDefault(
+                Parser.parseExpression(expression),
+                name,
+                column.type(),
+                editor.workspace().names());
+    if (column.generated()) {
+      constraints.rewrite(table, draft, Map.of(column.id(), "NULL"));
+    } else if (expression != null
+        && bound != null
+        && bound.volatility() == ScalarFunction.Volatility.VOLATILE) {
+      constraints.rewrite(table, draft, Map.of(column.id(), expression));
+    } else {
+      Object value = bound == null ? null : editor.workspace().evaluate(bound);
+      boolean mustBeEmpty = value == null && column.notNull();
+      draft.put(
+          column
+              .withNotNull(column.notNull() && !mustBeEmpty)
+              .withType(
+                  column.type(),
+                  value == null ? null : Types.codec(column.type()).toBinary(value)));
+      draft.save();
+      if (mustBeEmpty) {
+        setNotNull(new SetNotNull(name, true));
+      }
+    }
+    add.column().constraints().forEach(constraint -> constraints.add(table(), constraint));
+  }
+
+  void drop(DropColumn drop) {
+    TableColumn column = TableDraft.of(editor, table()).findColumn(drop.column());
+    if (column == null) {
+      editor.skip(
+          drop.ifExists(),
+          new SqlException(
+              SqlState.UNDEFINED_COLUMN,
+              "column \""
+                  + drop.column()
+                  + "\" of relation \""
+                  + table().name()
+                  + "\" does not exist"));
+      return;
+    }
+    for (TableColumn generated : constraints.generatedFrom(table(), column)) {
+      Drops.requireCascade(
+          "column " + generated.name(),
+          1,
+          "column " + column.name() + " of table " + table().name(),
+          drop.cascade(),
+          editor);
+      drop(new DropColumn(generated.name(), false, true));
+    }
+    Drops.dropViews(
+        new Views(editor).reading(table(), column),
+        "column " + column.name() + " of table " + table().name(),
+        drop.cascade(),
+        editor);
+    constraints.checksOn(table(), column).forEach(check -> constraints.drop(table(), check.name()));
+    for (Item index : indexesOn(column)) {
+      if (((StoredObject.Index) index.object()).kind() == StoredObject.IndexKind.PLAIN) {
+        editor.drop(index);
+      } else {
+        constraints.drop(table(), index.name());
+      }
+    }
+    StoredSequences.of(table(), column, editor).forEach(editor::drop);
+    TableDraft draft = TableDraft.of(editor, table());
+    draft.removeColumn(column);
+    draft.save();
+  }
+
+  void rename(RenameColumn rename) {
+    TableColumn column = column(rename.column());
+    TableDraft.of(editor, table()).requireFreeColumnName(rename.newName());
+    TableDraft draft = TableDraft.of(editor, table());
+    for (Definition.Check check : constraints.checksOn(table(), column)) {
+      draft.removeConstraint(check.name());
+      draft.addCheck(
+          new Definition.Check(
+              check.name(),
+              constraints.withColumnRenamed(
+                  check.expression(), table(), column, rename.newName())));
+    }
+    for (TableColumn generated : constraints.generatedFrom(table(), column)) {
+      draft.put(
+          generated.withDefault(
+              constraints.withColumnRenamed(
+                  requireNonNull(generated.defaultExpression()), table(), column, rename.newName()),
+              Identity.GENERATED));
+    }
+    draft.put(column.withName(rename.newName()));
+    draft.save();
+    for (Item item : indexesOn(column)) {
+      StoredObject.Index index = (StoredObject.Index) item.object();
+      List<String> before =
+          Indexes.columnNames(table().table(), index.columnIds()).stream()
+              .map(name -> name.equals(rename.newName()) ? column.name() : name)
+              .map(Identifiers::quote)
+              .toList();
+      if (!index.text().equals(Indexes.text("btree", before))) {
+        throw SqlException.unsupported("renaming a column of a partial or expression index");
+      }
+      String text =
+          Indexes.text(
+              "btree",
+              Indexes.columnNames(table().table(), index.columnIds()).stream()
+                  .map(Identifiers::quote)
+                  .toList());
+      editor.replace(item, new StoredObject.Index(tableId, index.kind(), index.columnIds(), text));
+    }
+  }
+
+  void setDefault(SetDefault set) {
+    TableColumn column = ordinary(set.column());
+    if (column.generated()) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR,
+          "column \""
+              + column.name()
+              + "\" of relation \""
+              + table().name()
+              + "\" is a generated column");
+    }
+    save(
+        column.withDefault(
+            set.value() == null ? null : Defaults.text(set.value(), column, editor),
+            Identity.NONE));
+  }
+
+  void setNotNull(SetNotNull set) {
+    TableColumn column = set.notNull() ? column(set.column()) : ordinary(set.column());
+    Definition.Key key = table().table().primaryKey();
+    if (!set.notNull() && key != null && key.columnIds().contains(column.id())) {
+      throw new SqlException(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "column \"" + column.name() + "\" is in a primary key");
+    }
+    if (set.notNull() && !column.notNull()) {
+      constraints.requireNoNulls(table(), column.name());
+    }
+    save(column.withNotNull(set.notNull()));
+  }
+
+  void setType(SetType set) {
+    TableColumn column = column(set.column());
+    if (!new Views(editor).reading(table(), column).isEmpty()) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED, "cannot alter type of a column used by a view or rule");
+    }
+    if (!constraints.generatedFrom(table(), column).isEmpty()) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "cannot alter type of a column used by a generated column");
+    }
+    SqlType type = TableDraft.storable(column.name(), Binder.resolveType(set.type()));
+    if (column.defaultExpression() != null && !column.generated()) {
+      Binder.bindDefault(
+          Parser.parseExpression(column.defaultExpression()),
+          column.name(),
+          type,
+          editor.workspace().names());
+    }
+    TableDraft draft = TableDraft.of(editor, table());
+    draft.put(column.withType(type, null));
+    draft.checkGeneratedColumns();
+    constraints.rewrite(
+        table(),
+        draft,
+        set.using() == null ? Map.of() : Map.of(column.id(), "(" + set.using().text() + "\n)"));
+  }
+
+  void addIdentity(AddIdentity add) {
+    TableColumn column = column(add.column());
+    if (!column.notNull() || column.defaultExpression() != null) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "column \""
+              + column.name()
+              + "\" must be NOT NULL and have no default before identity can be added");
+    }
+    save(TableDraft.of(editor, table()).withIdentity(column, add.identity()));
+  }
+
+  void dropIdentity(DropIdentity drop) {
+    TableColumn column = column(drop.column());
+    if (!column.isIdentity()) {
+      editor.skip(drop.ifExists(), isNot("an identity", column));
+      return;
+    }
+    StoredSequences.of(table(), column, editor).forEach(editor::drop);
+    save(column.withDefault(null, Identity.NONE));
+  }
+
+  void changeIdentity(SchemaChange.ChangeIdentity change) {
+    TableColumn column = column(change.column());
+    if (!column.isIdentity()) {
+      throw isNot("an identity", column);
+    }
+    new StoredSequences(editor)
+        .change(StoredSequences.of(table(), column, editor).getFirst(), change.sequence());
+    if (change.always() != null) {
+      save(
+          column.withDefault(
+              column.defaultExpression(), change.always() ? Identity.ALWAYS : Identity.BY_DEFAULT));
+    }
+  }
+
+  void dropExpression(SchemaChange.DropExpression drop) {
+    TableColumn column = column(drop.column());
+    if (column.generated() || editor.skip(drop.ifExists(), isNot("a stored generated", column))) {
+      save(column.withDefault(null, Identity.NONE));
+    }
+  }
+
+  private static SqlException isNot(String kind, TableColumn column) {
+    return new SqlException(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+        "column \"" + column.name() + "\" is not " + kind + " column");
+  }
+
+  private Item table() {
+    return editor.get(tableId);
+  }
+
+  private TableColumn column(String name) {
+    return Editor.column(table(), name);
+  }
+
+  private TableColumn ordinary(String name) {
+    if (column(name).isIdentity()) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR,
+          "column \"" + name + "\" of relation \"" + table().name() + "\" is an identity column");
+    }
+    return column(name);
+  }
+
+  private List<Item> indexesOn(TableColumn column) {
+    return Indexes.of(table(), editor).stream()
+        .filter(index -> ((StoredObject.Index) index.object()).columnIds().contains(column.id()))
+        .toList();
+  }
+
+  private void save(TableColumn column) {
+    TableDraft draft = TableDraft.of(editor, table());
+    draft.put(column);
+    draft.save();
+  }
+}

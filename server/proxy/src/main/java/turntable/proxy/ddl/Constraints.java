@@ -1,0 +1,228 @@
+package turntable.proxy.ddl;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import turntable.metadata.Item;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.bind.Binder;
+import turntable.sql.parse.ColumnRenamer;
+import turntable.sql.parse.Identifiers;
+import turntable.sql.parse.Parser;
+import turntable.sql.schema.Definition;
+import turntable.sql.schema.Definition.TableColumn;
+import turntable.sql.schema.Relation;
+import turntable.sql.schema.StoredObject;
+import turntable.sql.schema.StoredObject.IndexKind;
+import turntable.sql.syntax.SchemaChange;
+import turntable.sql.syntax.SchemaChange.*;
+
+/**
+ * Adds constraints to a table that may hold rows, and takes them away. Rows are checked under the
+ * table's lock.
+ */
+final class Constraints {
+  /** No stored schema can have this name. */
+  private static final String SCHEMA_OF_OLD_ROWS = "pg_before";
+
+  private final Editor editor;
+  private final Workspace workspace;
+
+  Constraints(Editor editor) {
+    this.editor = editor;
+    this.workspace = editor.workspace();
+  }
+
+  void add(Item table, Constraint constraint) {
+    switch (constraint) {
+      case KeyConstraint key ->
+          addKey(
+              table,
+              key.name(),
+              key.primary() ? IndexKind.PRIMARY_KEY : IndexKind.UNIQUE_CONSTRAINT,
+              key.columns());
+      case CheckConstraint written -> {
+        TableDraft draft = TableDraft.of(editor, table);
+        Definition.Check check = draft.addCheck(written);
+        if (anyRow(table, "NOT (" + check.expression() + "\n)")) {
+          throw written.notValid()
+              ? SqlException.unsupported("a NOT VALID check that some rows break")
+              : new SqlException(
+                      SqlState.CHECK_VIOLATION,
+                      "check constraint \""
+                          + check.name()
+                          + "\" of relation \""
+                          + table.name()
+                          + "\" is violated by some row")
+                  .with('n', check.name());
+        }
+        draft.save();
+      }
+    }
+  }
+
+  void addKey(Item table, @Nullable String name, IndexKind kind, List<String> columns) {
+    workspace.lock(table);
+    TableDraft draft = TableDraft.of(editor, table);
+    Definition.Key key = draft.addKey(name, kind, columns);
+    if (kind == IndexKind.PRIMARY_KEY) {
+      rewrite(table, draft, Map.of());
+      return;
+    }
+    String list = columns.stream().map(Identifiers::quote).collect(Collectors.joining(", "));
+    String present =
+        columns.stream()
+            .map(column -> Identifiers.quote(column) + " IS NOT NULL")
+            .collect(Collectors.joining(" AND "));
+    if (anyRow(table, present + " GROUP BY " + list + " HAVING count(*) > 1")) {
+      throw new SqlException(
+              SqlState.UNIQUE_VIOLATION, "could not create unique index \"" + key.name() + "\"")
+          .with('D', "Key (" + list + ") is duplicated.")
+          .with('n', key.name());
+    }
+    draft.save();
+  }
+
+  void adopt(Item table, SchemaChange.AdoptIndex adopt) {
+    Item item =
+        Indexes.of(table, editor).stream()
+            .filter(index -> index.name().equals(adopt.index()))
+            .findFirst()
+            .orElseThrow(() ->
+                new SqlException(
+                    SqlState.UNDEFINED_OBJECT, "index \"" + adopt.index() + "\" does not exist"));
+    StoredObject.Index index = (StoredObject.Index) item.object();
+    if (index.kind() != IndexKind.UNIQUE) {
+      throw index.kind() == IndexKind.PLAIN
+          ? new SqlException(
+              SqlState.WRONG_OBJECT_TYPE, "\"" + item.name() + "\" is not a unique index")
+          : new SqlException(
+              SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+              "index \"" + item.name() + "\" is already associated with a constraint");
+    }
+    drop(table, item.name());
+    addKey(
+        editor.get(table.id()),
+        Objects.requireNonNullElse(adopt.name(), item.name()),
+        adopt.primary() ? IndexKind.PRIMARY_KEY : IndexKind.UNIQUE_CONSTRAINT,
+        Indexes.columnNames(table.table(), index.columnIds()));
+  }
+
+  void requireNoNulls(Item table, String column) {
+    if (anyRow(table, Identifiers.quote(column) + " IS NULL")) {
+      throw new SqlException(
+          SqlState.NOT_NULL_VIOLATION,
+          "column \"" + column + "\" of relation \"" + table.name() + "\" contains null values");
+    }
+  }
+
+  /** Drops a check, or a key with its index. */
+  void drop(Item table, String name) {
+    TableDraft draft = TableDraft.of(editor, table);
+    draft.removeConstraint(name);
+    indexOfKey(table, name).ifPresent(editor::drop);
+    if (Objects.equals(draft.definition().primaryKey(), table.table().primaryKey())) {
+      draft.save();
+    } else {
+      rewrite(table, draft, Map.of());
+    }
+  }
+
+  /** Renames a check, or a key with its index. */
+  void rename(Item table, String from, String to) {
+    indexOfKey(table, from)
+        .ifPresent(index -> {
+          editor.claim(index.parent(), to, false);
+          editor.replace(index, Editor.relationName(index.parent(), to), index.object());
+        });
+    TableDraft draft = TableDraft.of(editor, table);
+    draft.renameConstraint(from, to);
+    draft.save();
+  }
+
+  /**
+   * Saves the draft and writes every row anew, as files are sorted by the primary key. {@code
+   * computed} gives expressions by column id.
+   */
+  void rewrite(Item table, TableDraft draft, Map<Integer, String> computed) {
+    Item saved = draft.save();
+    List<String> values = new ArrayList<>();
+    for (TableColumn column : saved.table().columns()) {
+      values.add(computed.getOrDefault(column.id(), Identifiers.quote(column.name())));
+    }
+    Relation before = new Relation(table.id(), SCHEMA_OF_OLD_ROWS, table.name(), table.table());
+    workspace.rewrite(
+        saved,
+        "SELECT "
+            + String.join(", ", values)
+            + " FROM "
+            + Identifiers.quote(before.schema(), before.name()),
+        before);
+  }
+
+  /** The checks that read a column. */
+  List<Definition.Check> checksOn(Item table, TableColumn column) {
+    Relation relation = editor.entries().asRelation(table);
+    return table.table().checks().stream()
+        .filter(check ->
+            Binder.checkConstraint(
+                    Parser.parseExpression(check.expression()), relation, workspace.names())
+                .stream()
+                .anyMatch(read -> read.id() == column.id()))
+        .toList();
+  }
+
+  /**
+   * A word is the column, and not a function or a type of that name, if a twin of the column can
+   * stand in its place.
+   */
+  String withColumnRenamed(String expression, Item table, TableColumn column, String newName) {
+    TableDraft withTwin = TableDraft.of(editor, table);
+    TableColumn twin = withTwin.addColumn(newName, column.type());
+    return ColumnRenamer.rename(
+        expression,
+        column.name(),
+        newName,
+        candidate -> {
+          try {
+            return Binder.checkConstraint(
+                    Parser.parseExpression("(" + candidate + "\n) IS NULL"),
+                    withTwin.relation(),
+                    workspace.names())
+                .contains(twin);
+          } catch (SqlException _) {
+            return false;
+          }
+        });
+  }
+
+  /** The generated columns that read a column. */
+  List<TableColumn> generatedFrom(Item table, TableColumn column) {
+    Relation relation = editor.entries().asRelation(table);
+    return table.table().columns().stream()
+        .filter(other ->
+            other.generated()
+                && Binder.checkGenerated(other, relation, workspace.names()).contains(column))
+        .toList();
+  }
+
+  private Optional<Item> indexOfKey(Item table, String name) {
+    return Indexes.of(table, editor).stream()
+        .filter(index ->
+            index.name().equals(name)
+                && ((StoredObject.Index) index.object()).kind() != IndexKind.PLAIN)
+        .findFirst();
+  }
+
+  private boolean anyRow(Item table, String condition) {
+    workspace.lock(table);
+    return workspace.anyRow(
+        table,
+        "SELECT 1 FROM " + editor.entries().sqlName(table) + " WHERE " + condition + " LIMIT 1");
+  }
+}

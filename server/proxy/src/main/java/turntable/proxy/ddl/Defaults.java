@@ -1,0 +1,51 @@
+package turntable.proxy.ddl;
+
+import org.jspecify.annotations.Nullable;
+import turntable.metadata.Item;
+import turntable.sql.SqlException;
+import turntable.sql.bind.Binder;
+import turntable.sql.function.ScalarFunction;
+import turntable.sql.parse.Identifiers;
+import turntable.sql.plan.BoundStatement;
+import turntable.sql.schema.Definition;
+import turntable.sql.syntax.Expression;
+import turntable.sql.syntax.Sourced;
+import turntable.sql.type.Types;
+
+/** Stores a column's default so that it means in every session what it meant in this one. */
+final class Defaults {
+  private Defaults() {}
+
+  /** Null for DEFAULT NULL. */
+  static @Nullable String text(
+      Sourced<Expression> written, Definition.TableColumn column, Editor editor) {
+    Workspace workspace = editor.workspace();
+    BoundStatement bound =
+        Binder.bindDefault(written.tree(), column.name(), column.type(), workspace.names());
+    if (!bound.dependencies().isEmpty()) {
+      if (!(written.tree() instanceof Expression.FunctionCall call
+          && call.name().name().equals("nextval"))) {
+        throw SqlException.unsupported("a default that computes with a sequence's value");
+      }
+      Item sequence = editor.get(bound.dependencies().getFirst().id());
+      editor.relyOn(sequence);
+      return editor.entries().nextValueOf(sequence);
+    }
+    Expression core =
+        written.tree() instanceof Expression.Cast cast ? cast.operand() : written.tree();
+    if (core instanceof Expression.Literal
+        && bound.volatility() != ScalarFunction.Volatility.IMMUTABLE) {
+      // A time such as '2024-01-01' or 'now' is read once, here, in this session's zone.
+      Object value = workspace.evaluate(bound);
+      return value == null
+          ? null
+          : Identifiers.literal(Types.codec(column.type()).toText(value, workspace.environment()))
+              + "::"
+              + Types.displayName(column.type().unmodified());
+    }
+    return written.tree() instanceof Expression.Literal literal
+            && literal.kind() == Expression.LiteralKind.NULL
+        ? null
+        : written.text();
+  }
+}

@@ -1,0 +1,269 @@
+package turntable.proxy.ddl;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Entry;
+import turntable.catalog.api.EntryChange;
+import turntable.metadata.Entries;
+import turntable.metadata.Item;
+import turntable.metadata.Rights;
+import turntable.proxy.plan.Scope;
+import turntable.proxy.spi.SystemCatalog;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.schema.Access;
+import turntable.sql.schema.Access.Privilege;
+import turntable.sql.schema.Definition;
+import turntable.sql.schema.Definition.TableColumn;
+import turntable.sql.schema.StoredObject;
+import turntable.sql.syntax.QualifiedName;
+
+/** Finds, creates, replaces and drops entries on behalf of a role. */
+public final class Editor {
+  private final Workspace workspace;
+
+  public Editor(Workspace workspace) {
+    this.workspace = workspace;
+  }
+
+  public Entries entries() {
+    return workspace.entries();
+  }
+
+  public Rights rights() {
+    return new Rights(entries(), workspace.session().currentUser().id());
+  }
+
+  Workspace workspace() {
+    return workspace;
+  }
+
+  public static TableColumn column(Item table, String name) {
+    return (table.rel().definition() instanceof Definition.View view
+            ? view.columns()
+            : table.table().columns())
+        .stream()
+            .filter(column -> column.name().equals(name))
+            .findFirst()
+            .orElseThrow(() ->
+                new SqlException(
+                    SqlState.UNDEFINED_COLUMN,
+                    "column \"" + name + "\" of relation \"" + table.name() + "\" does not exist"));
+  }
+
+  /** A table, view, sequence or index. */
+  public @Nullable Item findRelation(QualifiedName name) {
+    for (String schema :
+        name.schema() == null ? workspace.scope().searchPath() : List.of(name.schema())) {
+      if (SystemCatalog.SCHEMAS.contains(schema)
+          && workspace.names().find(schema, name.name()) != null) {
+        throw Rights.denied("permission denied: \"" + name.name() + "\" is a system catalog");
+      }
+      Item item = workspace.scope().find(entries(), schema, name.name());
+      if (item != null) {
+        rights().require(get(item.parent()), Privilege.USAGE);
+        return item;
+      }
+    }
+    return null;
+  }
+
+  public Item relation(QualifiedName name) {
+    Item item = findRelation(name);
+    if (item != null) {
+      return item;
+    }
+    requireSchemaOf(name);
+    throw new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist");
+  }
+
+  void requireSchemaOf(QualifiedName name) {
+    if (name.schema() != null
+        && !name.schema().equals(Scope.TEMP)
+        && !SystemCatalog.SCHEMAS.contains(name.schema())) {
+      schema(name.schema());
+    }
+  }
+
+  Item table(QualifiedName name) {
+    return ofKind(relation(name), Entry.Kind.TABLE);
+  }
+
+  static Item ofKind(Item item, Entry.Kind kind) {
+    if (item.kind() != kind) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE,
+          "\""
+              + item.name()
+              + "\" is not "
+              + (kind == Entry.Kind.INDEX ? "an " : "a ")
+              + kind.name().toLowerCase(Locale.ROOT));
+    }
+    return item;
+  }
+
+  Item schema(String name) {
+    if (SystemCatalog.SCHEMAS.contains(name) || name.startsWith(Scope.TEMP_PREFIX)) {
+      throw Rights.denied("permission denied for schema " + name);
+    }
+    Item schema = entries().schema(name);
+    if (schema == null) {
+      throw new SqlException(
+          SqlState.INVALID_SCHEMA_NAME, "schema \"" + name + "\" does not exist");
+    }
+    return schema;
+  }
+
+  Item role(String name) {
+    Item role =
+        switch (name) {
+          case "current_user", "current_role" -> workspace.session().currentUser();
+          case "session_user" -> workspace.session().sessionUser();
+          default -> entries().role(name);
+        };
+    if (role == null) {
+      throw new SqlException(SqlState.UNDEFINED_OBJECT, "role \"" + name + "\" does not exist");
+    }
+    return role;
+  }
+
+  /** The newest state of an entry that exists. */
+  Item get(long id) {
+    return requireNonNull(entries().byId(id));
+  }
+
+  /** Where a new relation of this name goes. */
+  Item schemaFor(QualifiedName name, boolean temporary) {
+    String stated = name.schema();
+    if (Scope.TEMP.equals(stated) || (temporary && stated == null)) {
+      return workspace.temporarySchema(this);
+    }
+    if (temporary) {
+      throw new SqlException(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "cannot create temporary relation in non-temporary schema");
+    }
+    Item schema =
+        schema(
+            stated != null
+                ? stated
+                : workspace.session().schemas().stream()
+                    .findFirst()
+                    .orElseThrow(() ->
+                        new SqlException(
+                            SqlState.INVALID_SCHEMA_NAME,
+                            "no schema has been selected to create in")));
+    rights().require(schema, Privilege.CREATE);
+    return schema;
+  }
+
+  boolean isTemporary(Item relation) {
+    return entries().schemaName(relation).startsWith(Scope.TEMP_PREFIX);
+  }
+
+  static Entry.Name relationName(long schemaId, String name) {
+    return new Entry.Name(Entry.Space.RELATION, schemaId, name);
+  }
+
+  boolean isTaken(long schemaId, String name) {
+    return entries().byName(relationName(schemaId, name)) != null;
+  }
+
+  /**
+   * Whether a new relation can have the name. If it is taken, that is an error unless {@code
+   * ifNotExists}.
+   */
+  boolean claim(long schemaId, String name, boolean ifNotExists) {
+    return !isTaken(schemaId, name)
+        || skip(
+            ifNotExists,
+            new SqlException(SqlState.DUPLICATE_TABLE, "relation \"" + name + "\" already exists"));
+  }
+
+  /**
+   * Throws the error, or if it is {@code tolerated} makes it a notice. Always false, for the caller
+   * to return.
+   */
+  boolean skip(boolean tolerated, SqlException error) {
+    if (!tolerated) {
+      throw error;
+    }
+    boolean duplicate =
+        Set.of(SqlState.DUPLICATE_TABLE, SqlState.DUPLICATE_SCHEMA, SqlState.DUPLICATE_COLUMN)
+            .contains(error.state());
+    workspace.notice(
+        new SqlException(
+            duplicate ? error.state() : SqlState.SUCCESSFUL_COMPLETION,
+            error.getMessage() + ", skipping"));
+    return false;
+  }
+
+  Item createRelation(
+      long schemaId, String name, Definition definition, long owner, List<String> options) {
+    claim(schemaId, name, false);
+    Entry.Kind kind =
+        switch (definition) {
+          case Definition.Table _ -> Entry.Kind.TABLE;
+          case Definition.View _, Definition.SystemView _ -> Entry.Kind.VIEW;
+          case Definition.Sequence _ -> Entry.Kind.SEQUENCE;
+        };
+    return create(
+        relationName(schemaId, name),
+        kind,
+        new StoredObject.Rel(definition, Access.ownedBy(owner), Map.of(), options));
+  }
+
+  public Item create(Entry.Name name, Entry.Kind kind, StoredObject object) {
+    return create(workspace.newId(), name, kind, object);
+  }
+
+  Item create(long id, Entry.Name name, Entry.Kind kind, StoredObject object) {
+    workspace.stage(
+        new EntryChange.Create(
+            new Entry(name, id, kind, 0, object.toBytes()),
+            ClusterSettings.defaultEngine(entries())));
+    Claims.make(get(id), this);
+    return get(id);
+  }
+
+  Item replace(Item item, StoredObject object) {
+    return replace(item, item.entry().name(), object);
+  }
+
+  /**
+   * The staged entry keeps the position of the committed one, which later changes must name too.
+   */
+  Item replace(Item item, Entry.Name name, StoredObject object) {
+    if (item.kind() == Entry.Kind.TABLE) {
+      workspace.lock(item);
+    }
+    Claims.settle(item, entries()).forEach(workspace::stage);
+    long definedAt = item.entry().definedAt();
+    workspace.stage(
+        new EntryChange.Replace(
+            new Entry(name, item.id(), item.kind(), definedAt, object.toBytes()), definedAt));
+    Claims.make(get(item.id()), this);
+    return get(item.id());
+  }
+
+  void drop(Item item) {
+    if (item.kind() == Entry.Kind.TABLE) {
+      workspace.lock(item);
+    }
+    Claims.withdraw(item, entries()).forEach(workspace::stage);
+    Claims.settle(item, entries()).forEach(workspace::stage);
+    workspace.stage(new EntryChange.Drop(item.id(), item.entry().definedAt()));
+  }
+
+  /** Makes the commit fail if another session changes the entry first. */
+  void relyOn(Item item) {
+    if (item.entry().definedAt() != 0) {
+      workspace.stage(new EntryChange.Require(item.id(), item.entry().definedAt()));
+    }
+  }
+}

@@ -1,0 +1,164 @@
+package turntable.proxy.ddl;
+
+import java.util.EnumSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Stream;
+import turntable.catalog.api.Entry;
+import turntable.metadata.Item;
+import turntable.metadata.Rights;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.schema.Access;
+import turntable.sql.schema.Access.Privilege;
+import turntable.sql.schema.StoredObject;
+import turntable.sql.syntax.AccessChange;
+import turntable.sql.syntax.QualifiedName;
+
+/**
+ * GRANT and REVOKE. Rights are part of an object's definition, so a change reaches every cached
+ * plan and result.
+ */
+final class Grants {
+  /** The entry that holds the rights on the database itself. It is made by the first such grant. */
+  private static final Entry.Name DATABASE = new Entry.Name(Entry.Space.SETTING, 0, "database");
+
+  private static final Set<Privilege> ON_TABLES =
+      EnumSet.range(Privilege.SELECT, Privilege.TRIGGER);
+  private static final Set<Privilege> ON_SEQUENCES =
+      EnumSet.of(Privilege.SELECT, Privilege.UPDATE, Privilege.USAGE);
+  private static final Set<Privilege> ON_SCHEMAS = EnumSet.of(Privilege.USAGE, Privilege.CREATE);
+
+  private final Editor editor;
+
+  Grants(Editor editor) {
+    this.editor = editor;
+  }
+
+  static void requireCreateOnDatabase(Editor editor) {
+    Item database = editor.entries().byName(DATABASE);
+    if (!editor.rights().administrator()
+        && (database == null || !editor.rights().allows(database, Privilege.CREATE))) {
+      throw Rights.denied(
+          "permission denied for database " + editor.workspace().session().database());
+    }
+  }
+
+  static void setAccess(Item item, Access access, Editor editor) {
+    editor.replace(
+        item,
+        item.object() instanceof StoredObject.Schema schema
+            ? new StoredObject.Schema(access, schema.comment())
+            : item.rel().with(access));
+  }
+
+  void apply(AccessChange.Grant grant) {
+    List<Long> grantees =
+        grant.grantees().stream()
+            .map(name -> name.equals("public") ? Access.PUBLIC : editor.role(name).id())
+            .toList();
+    List<Long> objects =
+        grant.objects().stream()
+            .flatMap(name -> objects(grant.scope(), name))
+            .map(Item::id)
+            .toList();
+    for (long id : objects) {
+      Item item = editor.get(id);
+      editor.rights().requireOwner(item);
+      Set<Access.Grant> grants = new LinkedHashSet<>(item.access().grants());
+      for (Privilege privilege : privileges(grant, item)) {
+        for (long grantee : grantees) {
+          if (grant.revoke()
+              && grantee == item.access().owner()
+              && !new Rights(editor.entries(), grantee).administrator()) {
+            throw SqlException.unsupported("revoking a right from an object's owner");
+          }
+          if (grant.revoke()) {
+            grants.remove(new Access.Grant(grantee, privilege));
+          } else {
+            grants.add(new Access.Grant(grantee, privilege));
+          }
+        }
+      }
+      Access changed = new Access(item.access().owner(), List.copyOf(grants));
+      if (!changed.equals(item.access())) {
+        setAccess(item, changed, editor);
+      }
+    }
+  }
+
+  private Stream<Item> objects(AccessChange.Scope scope, QualifiedName name) {
+    return switch (scope) {
+      case TABLE -> {
+        Item item = editor.relation(name);
+        yield Stream.of(
+            item.kind() == Entry.Kind.INDEX ? Editor.ofKind(item, Entry.Kind.TABLE) : item);
+      }
+      case SEQUENCE -> Stream.of(Editor.ofKind(editor.relation(name), Entry.Kind.SEQUENCE));
+      case SCHEMA -> Stream.of(editor.schema(name.name()));
+      case DATABASE -> Stream.of(database(name.name()));
+      case ALL_TABLES_IN_SCHEMA ->
+          editor
+              .entries()
+              .dependents(editor.schema(name.name()).id())
+              .filter(item -> item.kind() == Entry.Kind.TABLE || item.kind() == Entry.Kind.VIEW);
+      case ALL_SEQUENCES_IN_SCHEMA ->
+          editor
+              .entries()
+              .dependents(editor.schema(name.name()).id())
+              .filter(item -> item.kind() == Entry.Kind.SEQUENCE);
+    };
+  }
+
+  private Item database(String name) {
+    if (!name.equals(editor.workspace().session().database())) {
+      throw new SqlException(
+          SqlState.INVALID_CATALOG_NAME, "database \"" + name + "\" does not exist");
+    }
+    editor.rights().requireAdministrator("change rights on the database");
+    Item database = editor.entries().byName(DATABASE);
+    return database != null
+        ? database
+        : editor.create(
+            DATABASE,
+            Entry.Kind.SETTING,
+            new StoredObject.Schema(Access.ownedBy(Access.NO_ROLE), null));
+  }
+
+  private static Set<Privilege> privileges(AccessChange.Grant grant, Item item) {
+    boolean database = grant.scope() == AccessChange.Scope.DATABASE;
+    Set<Privilege> possible =
+        database
+            ? Set.of(Privilege.CREATE)
+            : item.kind() == Entry.Kind.SCHEMA
+                ? ON_SCHEMAS
+                : item.kind() == Entry.Kind.SEQUENCE ? ON_SEQUENCES : ON_TABLES;
+    Set<Privilege> named = EnumSet.noneOf(Privilege.class);
+    for (String word : grant.privileges()) {
+      if (database
+          && Set.of("all", "connect", "temp", "temporary").contains(word)
+          && grant.revoke()
+          && grant.grantees().contains("public")) {
+        throw SqlException.unsupported("revoking CONNECT or TEMPORARY from PUBLIC");
+      }
+      if (word.equals("all")) {
+        named.addAll(possible);
+      } else if (!database || !Set.of("connect", "temp", "temporary").contains(word)) {
+        named.add(
+            possible.stream()
+                .filter(privilege -> privilege.name().equalsIgnoreCase(word))
+                .findFirst()
+                .orElseThrow(() ->
+                    new SqlException(
+                        SqlState.INVALID_GRANT_OPERATION,
+                        "invalid privilege type "
+                            + word.toUpperCase(Locale.ROOT)
+                            + " for "
+                            + (database ? "database" : item.noun()))));
+      }
+    }
+    return named;
+  }
+}

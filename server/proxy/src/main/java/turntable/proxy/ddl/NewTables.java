@@ -1,0 +1,191 @@
+package turntable.proxy.ddl;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import turntable.catalog.api.Entry;
+import turntable.metadata.Item;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.plan.BoundStatement;
+import turntable.sql.schema.Access;
+import turntable.sql.schema.Definition;
+import turntable.sql.schema.Definition.Identity;
+import turntable.sql.schema.Definition.TableColumn;
+import turntable.sql.schema.StoredObject;
+import turntable.sql.schema.StoredObject.IndexKind;
+import turntable.sql.syntax.SchemaChange.*;
+import turntable.sql.syntax.Statement;
+
+/** CREATE TABLE and CREATE TABLE AS. */
+final class NewTables {
+  private static final Set<String> STORAGE_OPTIONS =
+      Set.of(
+          "fillfactor",
+          "parallel_workers",
+          "toast_tuple_target",
+          "vacuum_truncate",
+          "vacuum_index_cleanup",
+          "log_autovacuum_min_duration",
+          "user_catalog_table");
+
+  private final Editor editor;
+
+  NewTables(Editor editor) {
+    this.editor = editor;
+  }
+
+  void create(CreateTable create) {
+    TableHeader header = create.header();
+    Item schema = editor.schemaFor(header.name(), header.temporary());
+    if (!editor.claim(schema.id(), header.name().name(), header.ifNotExists())) {
+      return;
+    }
+    TableDraft draft = TableDraft.fresh(editor, schema, header.name().name());
+    for (int index = 0; index <= create.columns().size(); index++) {
+      for (LikeTable like : create.likes()) {
+        if (like.index() == index) {
+          copyColumns(like, draft);
+        }
+      }
+      if (index < create.columns().size()) {
+        draft.addColumn(create.columns().get(index));
+      }
+    }
+    draft.checkGeneratedColumns();
+    addConstraints(create.constraints(), draft);
+    create.likes().forEach(like -> copyConstraints(like, draft));
+    finish(draft, header);
+  }
+
+  /** Returns the command tag. */
+  String createAs(CreateTableAs create) {
+    TableHeader header = create.header();
+    BoundStatement query = editor.workspace().bind(create.query().tree());
+    Item schema = editor.schemaFor(header.name(), header.temporary());
+    String name = header.name().name();
+    if (!editor.claim(schema.id(), name, header.ifNotExists())) {
+      return "CREATE TABLE AS";
+    }
+    if (create.columns().size() > query.results().size()) {
+      throw new SqlException(SqlState.SYNTAX_ERROR, "too many column names were specified");
+    }
+    // Under its own name, the new table could hide one that the query reads.
+    boolean hides = query.dependencies().stream().anyMatch(read -> read.name().equals(name));
+    TableDraft draft =
+        TableDraft.fresh(editor, schema, hides ? "pg_new_" + editor.workspace().newId() : name);
+    for (TableColumn column : Views.columns(query, create.columns())) {
+      draft.addColumn(column.name(), column.type());
+    }
+    Item table = finish(draft, header);
+    String tag =
+        create.withData()
+            ? "SELECT " + editor.workspace().fill(table, create.query().text())
+            : "CREATE TABLE AS";
+    if (hides) {
+      editor.replace(table, Editor.relationName(schema.id(), name), table.object());
+    }
+    return tag;
+  }
+
+  private Item finish(TableDraft draft, TableHeader header) {
+    Item table = draft.create(storageOptions(header.storage()));
+    if (header.onCommit() != OnCommit.PRESERVE_ROWS && !editor.isTemporary(table)) {
+      throw new SqlException(
+          SqlState.INVALID_TABLE_DEFINITION, "ON COMMIT can only be used on temporary tables");
+    }
+    switch (header.onCommit()) {
+      case PRESERVE_ROWS -> {}
+      case DROP -> editor.workspace().dropAtCommit(table);
+      case DELETE_ROWS -> throw SqlException.unsupported("ON COMMIT DELETE ROWS");
+    }
+    return table;
+  }
+
+  /**
+   * The primary key goes first, and an unnamed key that repeats another is dropped, as in
+   * PostgreSQL.
+   */
+  private static void addConstraints(List<Constraint> constraints, TableDraft draft) {
+    List<KeyConstraint> keys = new ArrayList<>();
+    for (Constraint constraint : constraints) {
+      switch (constraint) {
+        case CheckConstraint check -> draft.addCheck(check);
+        case KeyConstraint key -> keys.add(key.primary() ? 0 : keys.size(), key);
+      }
+    }
+    Set<List<String>> seen = new HashSet<>();
+    for (KeyConstraint key : keys) {
+      if (seen.add(key.columns()) || key.primary() || key.name() != null) {
+        draft.addKey(
+            key.name(),
+            key.primary() ? IndexKind.PRIMARY_KEY : IndexKind.UNIQUE_CONSTRAINT,
+            key.columns());
+      }
+    }
+  }
+
+  private void copyColumns(LikeTable like, TableDraft draft) {
+    Item source = editor.relation(like.table());
+    if (source.kind() == Entry.Kind.VIEW) {
+      editor.rights().require(source, Access.Privilege.SELECT);
+      ((Definition.View) source.rel().definition())
+          .columns()
+          .forEach(column -> draft.addColumn(column.name(), column.type()));
+      return;
+    }
+    editor.rights().require(Editor.ofKind(source, Entry.Kind.TABLE), Access.Privilege.SELECT);
+    for (TableColumn from : source.table().columns()) {
+      TableColumn column = draft.addColumn(from.name(), from.type()).withNotNull(from.notNull());
+      if (from.identity() == Identity.NONE && like.including().contains("defaults")) {
+        column = column.withDefault(from.defaultExpression(), Identity.NONE);
+      }
+      if (from.generated() && like.including().contains("generated")) {
+        column = column.withDefault(from.defaultExpression(), Identity.GENERATED);
+      }
+      if (from.isIdentity() && like.including().contains("identity")) {
+        Definition.Sequence old =
+            (Definition.Sequence)
+                StoredSequences.of(source, from, editor).getFirst().rel().definition();
+        column =
+            draft.withSequence(
+                column,
+                new SequenceOptions(null, null, old.start(), old.increment(), old.min(), old.max()),
+                from.identity());
+      }
+      draft.put(column);
+    }
+  }
+
+  private void copyConstraints(LikeTable like, TableDraft draft) {
+    Item source = editor.relation(like.table());
+    if (source.kind() == Entry.Kind.TABLE && like.including().contains("constraints")) {
+      source.table().checks().forEach(draft::addCheck);
+    }
+    for (Item item :
+        like.including().contains("indexes") ? Indexes.of(source, editor) : List.<Item>of()) {
+      StoredObject.Index index = (StoredObject.Index) item.object();
+      if (index.kind() != IndexKind.PLAIN) {
+        draft.addKey(null, index.kind(), Indexes.columnNames(source.table(), index.columnIds()));
+      }
+    }
+  }
+
+  static List<String> storageOptions(List<Statement.Option> stated) {
+    return stated.stream()
+        .map(option -> {
+          if (!STORAGE_OPTIONS.contains(option.name())
+              && !option.name().startsWith("autovacuum_")
+              && !option.name().startsWith("toast.")) {
+            throw new SqlException(
+                SqlState.INVALID_PARAMETER_VALUE,
+                "unrecognized parameter \"" + option.name() + "\"");
+          }
+          return option.name()
+              + "="
+              + (option.values().isEmpty() ? "true" : option.values().getFirst());
+        })
+        .toList();
+  }
+}

@@ -1,0 +1,136 @@
+package turntable.proxy.ddl;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import turntable.catalog.api.Entry;
+import turntable.metadata.Item;
+import turntable.proxy.spi.SystemCatalog;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.schema.Access;
+import turntable.sql.schema.Access.Privilege;
+import turntable.sql.schema.StoredObject;
+import turntable.sql.syntax.QualifiedName;
+import turntable.sql.syntax.SchemaChange;
+import turntable.sql.syntax.SchemaChange.*;
+
+/** Applies a schema change, and holds the few kinds that are too small for a class of their own. */
+public final class SchemaChanges {
+  private SchemaChanges() {}
+
+  /** Returns the command tag. */
+  public static String apply(SchemaChange change, Editor editor) {
+    return switch (change) {
+      case CreateSchema create -> {
+        createSchema(create, editor);
+        yield "CREATE SCHEMA";
+      }
+      case CreateTable create -> {
+        new NewTables(editor).create(create);
+        yield "CREATE TABLE";
+      }
+      case CreateTableAs create -> new NewTables(editor).createAs(create);
+      case CreateView create -> {
+        new Views(editor).create(create);
+        yield "CREATE VIEW";
+      }
+      case CreateIndex create -> {
+        new Indexes(editor).create(create);
+        yield "CREATE INDEX";
+      }
+      case CreateSequence create -> {
+        new StoredSequences(editor).create(create);
+        yield "CREATE SEQUENCE";
+      }
+      case Drop drop -> {
+        Drops.drop(drop, editor);
+        yield "DROP " + drop.kind();
+      }
+      case Truncate truncate -> {
+        truncate(truncate, editor);
+        yield "TRUNCATE TABLE";
+      }
+      case Comment comment -> {
+        comment(comment, editor);
+        yield "COMMENT";
+      }
+      case Alter alter -> {
+        new Alterations(editor).alter(alter);
+        yield "ALTER " + alter.kind();
+      }
+    };
+  }
+
+  /** The entry that a statement names; any relation passes for a table unless {@code exactly}. */
+  static Item named(ObjectKind kind, QualifiedName name, boolean exactly, Editor editor) {
+    if (kind == ObjectKind.SCHEMA) {
+      return editor.schema(name.name());
+    }
+    Item item = editor.relation(name);
+    return kind == ObjectKind.COLUMN || (kind == ObjectKind.TABLE && !exactly)
+        ? item
+        : Editor.ofKind(item, Entry.Kind.valueOf(kind.name()));
+  }
+
+  static void requireFreeSchemaName(String name) {
+    if (name.startsWith("pg_")) {
+      throw new SqlException(SqlState.RESERVED_NAME, "unacceptable schema name \"" + name + "\"")
+          .with('D', "The prefix \"pg_\" is reserved for system schemas.");
+    }
+  }
+
+  static boolean claimSchema(String name, boolean ifNotExists, Editor editor) {
+    requireFreeSchemaName(name);
+    return (editor.entries().schema(name) == null && !SystemCatalog.SCHEMAS.contains(name))
+        || editor.skip(
+            ifNotExists,
+            new SqlException(SqlState.DUPLICATE_SCHEMA, "schema \"" + name + "\" already exists"));
+  }
+
+  private static void createSchema(CreateSchema create, Editor editor) {
+    Grants.requireCreateOnDatabase(editor);
+    Item owner = editor.role(Objects.requireNonNullElse(create.owner(), "current_user"));
+    Roles.requireMember(owner, editor);
+    if (claimSchema(create.name(), create.ifNotExists(), editor)) {
+      editor.create(
+          new Entry.Name(Entry.Space.SCHEMA, 0, create.name()),
+          Entry.Kind.SCHEMA,
+          new StoredObject.Schema(Access.ownedBy(owner.id()), null));
+    }
+  }
+
+  private static void truncate(Truncate truncate, Editor editor) {
+    List<Item> tables = truncate.tables().stream().map(editor::table).distinct().toList();
+    tables.forEach(table -> editor.rights().require(table, Privilege.TRUNCATE));
+    for (Item table : tables) {
+      editor.workspace().truncate(table);
+      if (truncate.restartIdentity()) {
+        for (Item sequence : StoredSequences.ownedBy(table, editor)) {
+          editor.rights().requireOwner(sequence);
+          new StoredSequences(editor).restart(sequence, null);
+        }
+      }
+    }
+  }
+
+  private static void comment(Comment comment, Editor editor) {
+    Item item = named(comment.kind(), comment.name(), true, editor);
+    editor.rights().requireOwner(item);
+    String text = "".equals(comment.text()) ? null : comment.text();
+    if (item.object() instanceof StoredObject.Schema schema) {
+      editor.replace(item, new StoredObject.Schema(schema.access(), text));
+    } else if (item.object() instanceof StoredObject.Rel rel
+        && (comment.column() == null || item.kind() != Entry.Kind.SEQUENCE)) {
+      Map<Integer, String> comments = new HashMap<>(rel.comments());
+      comments.compute(
+          comment.column() == null ? 0 : Editor.column(item, comment.column()).id(),
+          (_, _) -> text);
+      editor.replace(
+          item, new StoredObject.Rel(rel.definition(), rel.access(), comments, rel.options()));
+    } else {
+      throw SqlException.unsupported("a comment on an index");
+    }
+  }
+}

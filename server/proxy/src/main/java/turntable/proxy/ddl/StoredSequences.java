@@ -1,0 +1,220 @@
+package turntable.proxy.ddl;
+
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Entry;
+import turntable.metadata.Item;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.bind.Binder;
+import turntable.sql.schema.Definition.Identity;
+import turntable.sql.schema.Definition.Sequence;
+import turntable.sql.schema.Definition.TableColumn;
+import turntable.sql.syntax.SchemaChange.*;
+import turntable.sql.syntax.SchemaChange.ChangeSequence;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.Types;
+
+/**
+ * Defines sequences. A sequence's value is its origin plus as many steps as the catalog's counter
+ * of its id has counted.
+ */
+public final class StoredSequences {
+  static final SequenceOptions NO_OPTIONS = new SequenceOptions(null, null, null, null, null, null);
+
+  private final Editor editor;
+
+  public StoredSequences(Editor editor) {
+    this.editor = editor;
+  }
+
+  static Sequence define(SequenceOptions options, SqlType type, long ownerTableId) {
+    if (!List.of(SqlType.INT2, SqlType.INT4, SqlType.INT8).contains(type)) {
+      throw invalid("a sequence's type must be smallint, integer, or bigint");
+    }
+    long typeMax = -1L >>> (Long.SIZE + 1 - Byte.SIZE * Types.length(type));
+    long increment = Objects.requireNonNullElse(options.increment(), 1L);
+    long min = Objects.requireNonNullElse(options.min(), increment > 0 ? 1 : ~typeMax);
+    long max = Objects.requireNonNullElse(options.max(), increment > 0 ? typeMax : -1);
+    long start = Objects.requireNonNullElse(options.start(), increment > 0 ? min : max);
+    if (increment == 0) {
+      throw invalid("INCREMENT must not be zero");
+    }
+    if (max > typeMax || min < ~typeMax) {
+      throw invalid(
+          "MINVALUE or MAXVALUE is out of range for sequence data type " + Types.displayName(type));
+    }
+    if (min >= max) {
+      throw invalid("MINVALUE (" + min + ") must be less than MAXVALUE (" + max + ")");
+    }
+    if (start < min || start > max) {
+      throw invalid(
+          "START value ("
+              + start
+              + ") must be between MINVALUE ("
+              + min
+              + ") and MAXVALUE ("
+              + max
+              + ")");
+    }
+    return new Sequence(start, start, increment, min, max, ownerTableId);
+  }
+
+  static List<Item> ownedBy(Item table, Editor editor) {
+    return editor
+        .entries()
+        .dependents(table.id())
+        .filter(item -> item.kind() == Entry.Kind.SEQUENCE)
+        .toList();
+  }
+
+  /** The table's own sequence behind this column, if there is one. */
+  static List<Item> of(Item table, TableColumn column, Editor editor) {
+    return ownedBy(table, editor).stream()
+        .filter(sequence -> editor.entries().drawsFrom(column, sequence))
+        .toList();
+  }
+
+  static List<Item> tablesDrawingFrom(Item sequence, Editor editor) {
+    return editor.entries().tablesWithDefault(editor.entries().nextValueOf(sequence));
+  }
+
+  /** Changes a default wherever it is used; null removes it. */
+  static void replaceDefaults(String from, @Nullable String to, Editor editor) {
+    for (Item table : editor.entries().tablesWithDefault(from)) {
+      TableDraft draft = TableDraft.of(editor, table);
+      table.table().columns().stream()
+          .filter(column -> from.equals(column.defaultExpression()))
+          .forEach(column ->
+              draft.put(column.withDefault(to, to == null ? Identity.NONE : column.identity())));
+      draft.save();
+    }
+  }
+
+  void create(CreateSequence create) {
+    Item schema = editor.schemaFor(create.name(), create.temporary());
+    if (editor.claim(schema.id(), create.name().name(), create.ifNotExists())) {
+      SqlType type =
+          create.options().type() == null
+              ? SqlType.INT8
+              : Binder.resolveType(create.options().type());
+      Item made =
+          editor.createRelation(
+              schema.id(),
+              create.name().name(),
+              define(create.options(), type, 0),
+              editor.rights().roleId(),
+              List.of());
+      if (create.owner() != null) {
+        setOwningTable(made, create.owner());
+      }
+    }
+  }
+
+  /** A null value means the start. */
+  public Item restart(Item item, @Nullable Long value) {
+    Sequence old = (Sequence) item.rel().definition();
+    return replace(item, old, value == null ? old.start() : value);
+  }
+
+  /**
+   * Changes the options that are stated. It goes on from its last value unless it is also
+   * restarted.
+   */
+  void change(Item item, ChangeSequence change) {
+    Sequence old = (Sequence) item.rel().definition();
+    SequenceOptions stated = change.options();
+    SqlType type = stated.type() == null ? old.type() : Binder.resolveType(stated.type());
+    Sequence widest =
+        define(new SequenceOptions(null, null, null, old.increment(), null, null), old.type(), 0);
+    boolean retyped = !type.equals(old.type());
+    Sequence fresh =
+        define(
+            new SequenceOptions(
+                null,
+                null,
+                Objects.requireNonNullElse(stated.start(), old.start()),
+                Objects.requireNonNullElse(stated.increment(), old.increment()),
+                limit(
+                    stated.min(),
+                    old.min(),
+                    change.unlimited().contains("minvalue")
+                        || (retyped && old.min() == widest.min() && old.min() != 1)),
+                limit(
+                    stated.max(),
+                    old.max(),
+                    change.unlimited().contains("maxvalue")
+                        || (retyped && old.max() == widest.max() && old.max() != -1))),
+            type,
+            old.ownerTableId());
+    if (change.restart() != null) {
+      replace(item, fresh, Objects.requireNonNullElse(change.restart().value(), fresh.start()));
+    } else if (fresh.increment() == old.increment()) {
+      editor.replace(item, item.rel().with(from(old.origin(), fresh)));
+    } else {
+      // Other sessions go on drawing until the commit, so its last value is not known yet.
+      throw SqlException.unsupported("changing a sequence's increment without RESTART");
+    }
+  }
+
+  private static @Nullable Long limit(@Nullable Long stated, long old, boolean lifted) {
+    return stated != null || lifted ? stated : Long.valueOf(old);
+  }
+
+  private static Sequence from(long origin, Sequence options) {
+    if (origin < options.min() || origin > options.max()) {
+      throw invalid(
+          "RESTART value ("
+              + origin
+              + ") must be between MINVALUE ("
+              + options.min()
+              + ") and MAXVALUE ("
+              + options.max()
+              + ")");
+    }
+    return new Sequence(
+        options.start(),
+        origin,
+        options.increment(),
+        options.min(),
+        options.max(),
+        options.ownerTableId());
+  }
+
+  /** A counter cannot be rolled back, so the sequence gets a new id, and with it a new counter. */
+  private Item replace(Item item, Sequence options, long origin) {
+    Sequence restarted = from(origin, options);
+    if (!Views.over(item, editor).isEmpty()) {
+      throw SqlException.unsupported("restarting a sequence that a view uses");
+    }
+    editor.drop(item);
+    return editor.create(item.entry().name(), Entry.Kind.SEQUENCE, item.rel().with(restarted));
+  }
+
+  void setOwningTable(Item item, @Nullable ColumnOf column) {
+    long tableId = 0;
+    if (column != null) {
+      Item table = editor.table(column.table());
+      Editor.column(table, column.column());
+      if (table.parent() != item.parent() || table.access().owner() != item.access().owner()) {
+        throw new SqlException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "sequence must have the same schema and owner as the table it is linked to");
+      }
+      editor.relyOn(table);
+      tableId = table.id();
+    }
+    Sequence old = (Sequence) item.rel().definition();
+    editor.replace(
+        item,
+        item.rel()
+            .with(
+                new Sequence(
+                    old.start(), old.origin(), old.increment(), old.min(), old.max(), tableId)));
+  }
+
+  private static SqlException invalid(String message) {
+    return new SqlException(SqlState.INVALID_PARAMETER_VALUE, message);
+  }
+}

@@ -1,0 +1,340 @@
+package turntable.proxy.ddl;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Entry;
+import turntable.metadata.Item;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.bind.Binder;
+import turntable.sql.parse.Identifiers;
+import turntable.sql.schema.Access;
+import turntable.sql.schema.Definition.*;
+import turntable.sql.schema.Definition.Identity;
+import turntable.sql.schema.Relation;
+import turntable.sql.schema.StoredObject;
+import turntable.sql.schema.StoredObject.IndexKind;
+import turntable.sql.syntax.SchemaChange.*;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.Texts;
+import turntable.sql.type.TypeKind;
+import turntable.sql.type.Types;
+
+/**
+ * A table's definition while a statement works on it. The entries of its indexes and sequences are
+ * staged on the way.
+ */
+final class TableDraft {
+  /** PostgreSQL's limits. */
+  private static final int MAX_COLUMNS = 1600;
+
+  private static final int MAX_KEY_COLUMNS = 32;
+
+  private static final Set<String> SYSTEM_COLUMNS =
+      Set.of("ctid", "xmin", "xmax", "cmin", "cmax", "tableoid");
+
+  private final Editor editor;
+  private final long id;
+  private final Item schema;
+  private final String name;
+  private final long owner;
+  private final List<TableColumn> columns;
+  private final List<Key> uniqueKeys;
+  private final List<Check> checks;
+  private @Nullable Key primaryKey;
+  private int nextColumnId;
+
+  private TableDraft(Editor editor, long id, Item schema, String name, long owner, Table from) {
+    this.editor = editor;
+    this.id = id;
+    this.schema = schema;
+    this.name = name;
+    this.owner = owner;
+    columns = new ArrayList<>(from.columns());
+    uniqueKeys = new ArrayList<>(from.uniqueKeys());
+    checks = new ArrayList<>(from.checks());
+    primaryKey = from.primaryKey();
+    nextColumnId = from.nextColumnId();
+  }
+
+  static TableDraft fresh(Editor editor, Item schema, String name) {
+    return new TableDraft(
+        editor,
+        editor.workspace().newId(),
+        schema,
+        name,
+        editor.rights().roleId(),
+        new Table(List.of(), null, List.of(), List.of(), 1));
+  }
+
+  static TableDraft of(Editor editor, Item table) {
+    return new TableDraft(
+        editor,
+        table.id(),
+        editor.get(table.parent()),
+        table.name(),
+        table.access().owner(),
+        table.table());
+  }
+
+  Table definition() {
+    return new Table(
+        List.copyOf(columns),
+        primaryKey,
+        List.copyOf(uniqueKeys),
+        List.copyOf(checks),
+        nextColumnId);
+  }
+
+  Relation relation() {
+    return new Relation(id, schema.name(), name, definition());
+  }
+
+  Item create(List<String> options) {
+    editor.claim(schema.id(), name, false);
+    return editor.create(
+        id,
+        Editor.relationName(schema.id(), name),
+        Entry.Kind.TABLE,
+        new StoredObject.Rel(definition(), Access.ownedBy(owner), Map.of(), options));
+  }
+
+  Item save() {
+    Item table = editor.get(id);
+    return editor.replace(table, table.rel().with(definition()));
+  }
+
+  @Nullable TableColumn findColumn(String column) {
+    return columns.stream().filter(each -> each.name().equals(column)).findFirst().orElse(null);
+  }
+
+  TableColumn addColumn(ColumnDefinition written) {
+    SqlType type = Binder.resolveType(written.type());
+    TableColumn column = addColumn(written.name(), type).withNotNull(written.notNull());
+    if (Stream.of(written.serial(), written.identity() != null, written.defaultValue() != null)
+            .filter(stated -> stated)
+            .count()
+        > 1) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR,
+          "multiple default values specified for column \""
+              + written.name()
+              + "\" of table \""
+              + name
+              + "\"");
+    }
+    if (written.generated() != null) {
+      column = column.withDefault(written.generated().text(), Identity.GENERATED);
+    } else if (written.identity() != null) {
+      column = withIdentity(column, written.identity());
+    } else if (written.serial()) {
+      column = withSequence(column, StoredSequences.NO_OPTIONS, Identity.NONE);
+    } else if (written.defaultValue() != null) {
+      column =
+          column.withDefault(Defaults.text(written.defaultValue(), column, editor), Identity.NONE);
+    }
+    return put(column);
+  }
+
+  TableColumn addColumn(String column, SqlType type) {
+    requireFreeColumnName(column);
+    if (columns.size() >= MAX_COLUMNS) {
+      throw new SqlException(
+          SqlState.TOO_MANY_COLUMNS, "tables can have at most " + MAX_COLUMNS + " columns");
+    }
+    columns.add(
+        new TableColumn(
+            nextColumnId++, column, storable(column, type), false, null, Identity.NONE, null));
+    return columns.getLast();
+  }
+
+  /** They may read later columns, so this waits until all are there. */
+  void checkGeneratedColumns() {
+    columns.stream()
+        .filter(TableColumn::generated)
+        .forEach(column -> Binder.checkGenerated(column, relation(), editor.workspace().names()));
+  }
+
+  void requireFreeColumnName(String column) {
+    if (SYSTEM_COLUMNS.contains(column)) {
+      throw new SqlException(
+          SqlState.DUPLICATE_COLUMN,
+          "column name \"" + column + "\" conflicts with a system column name");
+    }
+    if (findColumn(column) != null) {
+      throw new SqlException(
+          SqlState.DUPLICATE_COLUMN,
+          "column \"" + column + "\" of relation \"" + name + "\" already exists");
+    }
+  }
+
+  static SqlType storable(String column, SqlType type) {
+    return switch (type.kind()) {
+      case VOID, RECORD, UNKNOWN ->
+          throw new SqlException(
+              SqlState.INVALID_TABLE_DEFINITION,
+              "column \"" + column + "\" has pseudo-type " + Types.displayName(type));
+      case REGCLASS, REGPROC, REGNAMESPACE, REGTYPE ->
+          throw SqlException.unsupported("a column of type " + Types.displayName(type));
+      default -> type;
+    };
+  }
+
+  /** Replaces the column of the same id. */
+  TableColumn put(TableColumn column) {
+    columns.replaceAll(each -> each.id() == column.id() ? column : each);
+    return column;
+  }
+
+  void removeColumn(TableColumn column) {
+    columns.removeIf(each -> each.id() == column.id());
+  }
+
+  TableColumn withIdentity(TableColumn column, IdentitySpec identity) {
+    return withSequence(
+        column, identity.options(), identity.always() ? Identity.ALWAYS : Identity.BY_DEFAULT);
+  }
+
+  TableColumn withSequence(TableColumn column, SequenceOptions options, Identity identity) {
+    String sequenceName =
+        options.name() != null ? options.name() : freeRelationName(List.of(column.name()), "seq");
+    Item sequence =
+        editor.createRelation(
+            schema.id(),
+            sequenceName,
+            StoredSequences.define(options, column.type(), id),
+            owner,
+            List.of());
+    return column.withNotNull(true).withDefault(editor.entries().nextValueOf(sequence), identity);
+  }
+
+  Check addCheck(CheckConstraint written) {
+    List<TableColumn> read =
+        Binder.checkConstraint(written.condition().tree(), relation(), editor.workspace().names());
+    String chosen =
+        written.name() != null
+            ? written.name()
+            : GeneratedNames.choose(
+                name,
+                read.size() == 1 ? List.of(read.getFirst().name()) : List.of(),
+                "check",
+                this::hasConstraint);
+    return addCheck(new Check(chosen, written.condition().text()));
+  }
+
+  Check addCheck(Check check) {
+    requireFreeConstraintName(check.name());
+    checks.add(check);
+    // PostgreSQL tests them in this order, which decides the one that an error names.
+    checks.sort(Comparator.comparing(Check::name, Texts::compare));
+    return check;
+  }
+
+  Key addKey(@Nullable String stated, IndexKind kind, List<String> columnNames) {
+    boolean primary = kind == IndexKind.PRIMARY_KEY;
+    if (primary && primaryKey != null) {
+      throw new SqlException(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "multiple primary keys for table \"" + name + "\" are not allowed");
+    }
+    if (columnNames.size() > MAX_KEY_COLUMNS) {
+      throw new SqlException(
+          SqlState.TOO_MANY_COLUMNS,
+          "cannot use more than " + MAX_KEY_COLUMNS + " columns in an index");
+    }
+    List<Integer> ids = new ArrayList<>();
+    for (String columnName : columnNames) {
+      TableColumn column = keyColumn(columnName, ids);
+      ids.add(put(column.withNotNull(column.notNull() || primary)).id());
+    }
+    String chosen =
+        stated != null
+            ? stated
+            : freeRelationName(
+                primary ? List.of() : columnNames,
+                primary ? "pkey" : kind == IndexKind.UNIQUE ? "idx" : "key");
+    editor.claim(schema.id(), chosen, false);
+    requireFreeConstraintName(chosen);
+    editor.create(
+        Editor.relationName(schema.id(), chosen),
+        Entry.Kind.INDEX,
+        new StoredObject.Index(
+            id,
+            kind,
+            ids,
+            Indexes.text("btree", columnNames.stream().map(Identifiers::quote).toList())));
+    Key key = new Key(chosen, ids);
+    if (primary) {
+      primaryKey = key;
+    } else {
+      uniqueKeys.add(key);
+    }
+    return key;
+  }
+
+  boolean hasConstraint(String constraint) {
+    return Stream.concat(
+            Stream.concat(Stream.ofNullable(primaryKey), uniqueKeys.stream()).map(Key::name),
+            checks.stream().map(Check::name))
+        .anyMatch(constraint::equals);
+  }
+
+  void requireFreeConstraintName(String constraint) {
+    if (hasConstraint(constraint)) {
+      throw new SqlException(
+          SqlState.DUPLICATE_OBJECT,
+          "constraint \"" + constraint + "\" for relation \"" + name + "\" already exists");
+    }
+  }
+
+  /** Leaves a key's index entry to the caller. */
+  void removeConstraint(String constraint) {
+    if (primaryKey != null && primaryKey.name().equals(constraint)) {
+      primaryKey = null;
+    }
+    uniqueKeys.removeIf(key -> key.name().equals(constraint));
+    checks.removeIf(check -> check.name().equals(constraint));
+  }
+
+  /** Leaves a key's index entry to the caller. */
+  void renameConstraint(String from, String to) {
+    requireFreeConstraintName(to);
+    if (primaryKey != null && primaryKey.name().equals(from)) {
+      primaryKey = new Key(to, primaryKey.columnIds());
+    }
+    uniqueKeys.replaceAll(key -> key.name().equals(from) ? new Key(to, key.columnIds()) : key);
+    checks.replaceAll(
+        check -> check.name().equals(from) ? new Check(to, check.expression()) : check);
+  }
+
+  private TableColumn keyColumn(String columnName, List<Integer> earlier) {
+    TableColumn column = findColumn(columnName);
+    if (column == null) {
+      throw new SqlException(
+          SqlState.UNDEFINED_COLUMN, "column \"" + columnName + "\" named in key does not exist");
+    }
+    if (earlier.contains(column.id())) {
+      throw new SqlException(
+          SqlState.DUPLICATE_COLUMN, "column \"" + columnName + "\" appears twice in a key");
+    }
+    if (column.type().kind() == TypeKind.JSON) {
+      throw new SqlException(
+          SqlState.UNDEFINED_OBJECT,
+          "data type json has no default operator class for access method \"btree\"");
+    }
+    return column;
+  }
+
+  private String freeRelationName(List<String> columnNames, String label) {
+    return GeneratedNames.choose(
+        name,
+        columnNames,
+        label,
+        candidate -> editor.isTaken(schema.id(), candidate) || hasConstraint(candidate));
+  }
+}

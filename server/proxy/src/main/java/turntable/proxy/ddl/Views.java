@@ -1,0 +1,194 @@
+package turntable.proxy.ddl;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import turntable.catalog.api.Entry;
+import turntable.metadata.Item;
+import turntable.proxy.plan.Scope;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.parse.Parser;
+import turntable.sql.plan.BoundStatement;
+import turntable.sql.plan.Column;
+import turntable.sql.plan.Expr;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Plans;
+import turntable.sql.plan.Program;
+import turntable.sql.schema.Definition;
+import turntable.sql.schema.Definition.TableColumn;
+import turntable.sql.schema.Relation;
+import turntable.sql.syntax.Query;
+import turntable.sql.syntax.SchemaChange.CreateView;
+
+/** CREATE VIEW, and what views need of the tables under them. */
+final class Views {
+  private final Editor editor;
+
+  Views(Editor editor) {
+    this.editor = editor;
+  }
+
+  static List<Item> over(Item relation, Editor editor) {
+    return editor
+        .entries()
+        .dependents(relation.id())
+        .filter(item -> item.kind() == Entry.Kind.VIEW)
+        .toList();
+  }
+
+  /** A query's results as columns, the first of them under the given names. */
+  static List<TableColumn> columns(BoundStatement query, List<String> names) {
+    List<TableColumn> columns = new ArrayList<>();
+    Set<String> seen = new HashSet<>();
+    for (BoundStatement.ResultColumn result : query.results()) {
+      String name = columns.size() < names.size() ? names.get(columns.size()) : result.name();
+      if (!seen.add(name)) {
+        throw new SqlException(
+            SqlState.DUPLICATE_COLUMN, "column \"" + name + "\" specified more than once");
+      }
+      columns.add(
+          new TableColumn(
+              columns.size() + 1,
+              name,
+              result.type(),
+              false,
+              null,
+              Definition.Identity.NONE,
+              null));
+    }
+    return columns;
+  }
+
+  void create(CreateView create) {
+    BoundStatement query = editor.workspace().bind(create.query().tree());
+    if (!query.parameters().isEmpty()) {
+      throw new SqlException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $1");
+    }
+    if (!(query.program() instanceof Program.Read)) {
+      throw SqlException.unsupported("a view that locks rows");
+    }
+    if (create.columns().size() > query.results().size()) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "CREATE VIEW specifies more column names than columns");
+    }
+    List<Item> read =
+        query.dependencies().stream()
+            .map(relation -> editor.entries().byId(relation.id()))
+            .filter(Objects::nonNull)
+            .distinct()
+            .toList();
+    Item schema =
+        editor.schemaFor(
+            create.name(), create.temporary() || read.stream().anyMatch(editor::isTemporary));
+    List<String> path =
+        editor.workspace().scope().searchPath().stream()
+            .filter(name -> !name.equals(Scope.TEMP) || schema.name().startsWith(Scope.TEMP_PREFIX))
+            .toList();
+    Definition.View view =
+        new Definition.View(
+            create.query().text(),
+            path,
+            columns(query, create.columns()),
+            query.dependencies().stream().map(Views::asSeenNow).toList());
+    read.forEach(editor::relyOn);
+    Item old = editor.entries().byName(Editor.relationName(schema.id(), create.name().name()));
+    if (old == null || !create.orReplace()) {
+      editor.createRelation(
+          schema.id(), create.name().name(), view, editor.rights().roleId(), List.of());
+    } else {
+      replace(Editor.ofKind(old, Entry.Kind.VIEW), view);
+    }
+  }
+
+  /** The views whose answers rest on this column. */
+  List<Item> reading(Item table, TableColumn column) {
+    int field = table.table().columns().indexOf(column);
+    return over(table, editor).stream().filter(view -> reads(view, table.id(), field)).toList();
+  }
+
+  /** Tells the views that read a relation where it is now. */
+  void follow(Item relation, String schema) {
+    for (Item item : over(relation, editor)) {
+      Definition.View view = (Definition.View) item.rel().definition();
+      List<Definition.Dependency> dependencies =
+          view.dependencies().stream()
+              .map(read ->
+                  read.id() != relation.id()
+                      ? read
+                      : new Definition.Dependency(
+                          read.id(),
+                          read.schema(),
+                          read.name(),
+                          read.columns(),
+                          schema,
+                          relation.name()))
+              .toList();
+      editor.replace(
+          item,
+          item.rel()
+              .with(
+                  new Definition.View(
+                      view.query(), view.searchPath(), view.columns(), dependencies)));
+    }
+  }
+
+  private static Definition.Dependency asSeenNow(Relation relation) {
+    List<TableColumn> columns =
+        switch (relation.definition()) {
+          case Definition.Table table -> table.columns();
+          case Definition.View view -> view.columns();
+          case Definition.Sequence _, Definition.SystemView _ -> List.of();
+        };
+    return new Definition.Dependency(
+        relation.id(),
+        relation.schema(),
+        relation.name(),
+        columns.stream().collect(Collectors.toMap(TableColumn::id, TableColumn::name)),
+        relation.schema(),
+        relation.name());
+  }
+
+  private void replace(Item old, Definition.View view) {
+    editor.rights().requireOwner(old);
+    if (view.dependencies().stream().anyMatch(read -> read.id() == old.id())) {
+      throw new SqlException(
+          SqlState.INVALID_TABLE_DEFINITION, "view \"" + old.name() + "\" would read itself");
+    }
+    List<TableColumn> before = ((Definition.View) old.rel().definition()).columns();
+    if (view.columns().size() < before.size()) {
+      throw new SqlException(SqlState.INVALID_TABLE_DEFINITION, "cannot drop columns from view");
+    }
+    if (!view.columns().subList(0, before.size()).equals(before)) {
+      throw new SqlException(
+          SqlState.INVALID_TABLE_DEFINITION, "cannot change name or data type of a view column");
+    }
+    editor.replace(old, old.rel().with(view));
+  }
+
+  private boolean reads(Item view, long tableId, int field) {
+    BoundStatement bound =
+        editor
+            .workspace()
+            .bind((Query) Parser.parseStatement("SELECT * FROM " + editor.entries().sqlName(view)));
+    Plan plan = ((Program.Read<Plan>) bound.program()).query();
+    Set<Column> scanned = new HashSet<>();
+    Plans.forEach(
+        plan,
+        node -> {
+          if (node instanceof Plan.Scan scan
+              && bound.relations().get(scan.slot()).id() == tableId
+              && scan.fields().contains(field)) {
+            scanned.add(scan.output().get(scan.fields().indexOf(field)));
+          }
+        });
+    return plan.output().stream().anyMatch(scanned::contains)
+        || Plans.anyExpression(
+            plan,
+            expr ->
+                expr instanceof Expr.Reference reference && scanned.contains(reference.column()));
+  }
+}

@@ -1,0 +1,66 @@
+package turntable.proxy.ddl;
+
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Engine;
+import turntable.catalog.api.EntryChange;
+import turntable.metadata.Entries;
+import turntable.metadata.Item;
+import turntable.proxy.plan.Names;
+import turntable.proxy.plan.Scope;
+import turntable.proxy.spi.SessionInfo;
+import turntable.sql.SqlException;
+import turntable.sql.plan.BoundStatement;
+import turntable.sql.schema.Relation;
+import turntable.sql.syntax.Query;
+import turntable.sql.type.Environment;
+
+/** The session and transaction in which one statement changes the schema. */
+public interface Workspace {
+  /** With everything staged so far. */
+  Entries entries();
+
+  Scope scope();
+
+  Names names();
+
+  SessionInfo session();
+
+  Environment environment();
+
+  long newId();
+
+  void stage(EntryChange change);
+
+  void notice(SqlException notice);
+
+  /** The session's own schema, made if need be. */
+  Item temporarySchema(Editor editor);
+
+  void dropAtCommit(Item table);
+
+  /** Keeps writers off a table until the transaction ends. */
+  void lock(Item table);
+
+  void truncate(Item table);
+
+  /** Takes effect at once, or at the commit for a table that is new in this transaction. */
+  void flip(Item table, Engine to, boolean force);
+
+  /** Binds under the statement's parameter types. */
+  BoundStatement bind(Query query);
+
+  /** The one value of a query that reads no relation. */
+  @Nullable Object evaluate(BoundStatement query);
+
+  /** Whether a query over a locked table has any row. */
+  boolean anyRow(Item table, String query);
+
+  /** Inserts a query's rows, under the statement's parameters, and returns how many. */
+  long fill(Item table, String query);
+
+  /**
+   * Replaces a locked table's rows with those of a query, which reads the old rows as {@code
+   * before}.
+   */
+  void rewrite(Item table, String query, Relation before);
+}

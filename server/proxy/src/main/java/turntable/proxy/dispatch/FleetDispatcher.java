@@ -1,0 +1,263 @@
+package turntable.proxy.dispatch;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import turntable.catalog.api.Catalog;
+import turntable.catalog.api.Engine;
+import turntable.catalog.api.IdSource;
+import turntable.catalog.api.Member;
+import turntable.catalog.api.ReadPoint;
+import turntable.catalog.api.TableHead;
+import turntable.catalog.api.TableLog;
+import turntable.engineapi.EngineProtocol;
+import turntable.engineapi.Futures;
+import turntable.engineapi.Request;
+import turntable.engineapi.witness.Sample;
+import turntable.net.Address;
+import turntable.net.Deadline;
+import turntable.net.Method;
+import turntable.net.RpcException;
+import turntable.net.Transport;
+import turntable.sql.schema.Relation;
+
+/**
+ * The dispatcher over a real fleet. One serves a whole node, whose transport must be listening at
+ * {@code self}.
+ */
+public final class FleetDispatcher implements Dispatcher {
+  private static final Duration QUESTION_WAIT = Duration.ofSeconds(2);
+
+  /** Warming only saves time, so a silent node must not hold a flip up. The loading goes on. */
+  private static final Duration WARM_WAIT = Duration.ofMillis(500);
+
+  private final Links links;
+
+  public FleetDispatcher(Transport transport, Catalog catalog, IdSource ids, Address self) {
+    this.links =
+        new Links(
+            transport,
+            catalog,
+            ids,
+            self,
+            new Nodes(transport, catalog),
+            new OpenWork(transport),
+            new Admission(Admission.Limits.DEFAULT),
+            new Shipments(),
+            new ReadPointDelay());
+  }
+
+  @Override
+  public ReadPoint readPoint(long[] tableIds) {
+    return links.readPoint(tableIds, new RetryBudget());
+  }
+
+  @Override
+  public Result run(Statement statement, Invocation invocation, ReadPoint point) {
+    Relation target = statement.target();
+    return target == null
+        ? new Reading(links, statement, invocation, Scope.of(point)).run()
+        : write(statement, invocation, point, target);
+  }
+
+  /**
+   * A short write is committed by its writer. A long one comes back staged, and is committed like a
+   * transaction.
+   */
+  private Result write(
+      Statement statement, Invocation invocation, ReadPoint point, Relation target) {
+    Writing writing =
+        new Writing(
+            links,
+            statement,
+            invocation,
+            Scope.of(point),
+            Request.Mode.READ_COMMITTED,
+            links.patienceLeft());
+    LockOwner owner = new LockOwner(links);
+    try {
+      while (true) {
+        Writing.Done done = writing.run(owner, true);
+        if (done.staged() == null) {
+          return done.result();
+        }
+        StagedWork work = new StagedWork();
+        work.add(
+            owner.step(), done.target(), StagedTransaction.definitionOf(target), done.staged());
+        writing.budget().renew();
+        try {
+          new Committing(links, owner, work, writing.budget(), 0, Deadline.after(Duration.ZERO))
+              .commit();
+          return done.result();
+        } catch (LockLostException _) {
+          owner.releaseAfter(0);
+          writing.retry("the table kept changing writers");
+        }
+      }
+    } catch (TooManyLocksException _) {
+      return writeUnderTableLock(statement, invocation, point);
+    } finally {
+      owner.abort();
+    }
+  }
+
+  private Result writeUnderTableLock(Statement statement, Invocation invocation, ReadPoint point) {
+    StagedTransaction transaction =
+        new StagedTransaction(links, Transaction.Isolation.READ_COMMITTED);
+    try {
+      Result result = transaction.writeUnderTableLock(statement, invocation, point);
+      transaction.commit();
+      return result;
+    } finally {
+      transaction.rollback();
+    }
+  }
+
+  @Override
+  public Transaction begin(Transaction.Isolation isolation) {
+    return new StagedTransaction(links, isolation);
+  }
+
+  @Override
+  public void flip(long[] tableIds, Engine to, boolean force) {
+    links.flip(tableIds, to, force, new RetryBudget());
+  }
+
+  @Override
+  public void warmAndFlip(Relation table, Engine to) {
+    RetryBudget budget = new RetryBudget();
+    long position = links.readPoint(new long[0], budget).position();
+    Member writer = links.nodes().writer(to, table.id());
+    if (writer != null) {
+      Futures.awaitFor(
+          links
+              .transport()
+              .call(
+                  writer.address(),
+                  EngineProtocol.WARM,
+                  new EngineProtocol.Warm(position, List.of(table)),
+                  budget.deadline()),
+          WARM_WAIT.toNanos());
+    }
+    links.flip(new long[] {table.id()}, to, false, budget);
+  }
+
+  @Override
+  public Routing explain(Statement statement, Invocation invocation, ReadPoint point) {
+    Relation target = statement.target();
+    TableHead written = target == null ? null : point.tables().get(target.id());
+    boolean committed = Arrays.stream(statement.tableIds()).allMatch(point.tables()::containsKey);
+    Engine engine =
+        written != null
+            ? written.route().engine()
+            : committed
+                ? new Reading(links, statement, invocation, Scope.of(point)).preferredEngine()
+                : requireNonNullElse(invocation.forced(), Engine.A);
+    Shipments.ForB forB =
+        engine == Engine.B
+            ? links.shipments().forB(statement, invocation.zone())
+            : new Shipments.ForB(null, null);
+    if (forB.blocker() != null) {
+      return new Routing(
+          invocation.forced() == Engine.B ? Engine.B : Engine.A, null, forB.blocker().getMessage());
+    }
+    return new Routing(engine, forB.shipment() == null ? null : forB.shipment().rewritten(), null);
+  }
+
+  @Override
+  public Result dryRun(Statement write, Invocation invocation, ReadPoint point) {
+    return new Reading(links, write, invocation, Scope.of(point))
+        .asA(Request.Purpose.REHEARSAL)
+        .run();
+  }
+
+  @Override
+  public Sample sample(Statement statement, Invocation invocation, ReadPoint point) {
+    try (Result result =
+        new Reading(links, statement, invocation, Scope.of(point))
+            .asA(Request.Purpose.SAMPLE)
+            .run()) {
+      return Sample.CODEC.fromBytes(requireNonNull(result.next()).dataRows());
+    }
+  }
+
+  @Override
+  public Map<Engine, Long> statementCounts() {
+    Map<Engine, Long> counts = new EnumMap<>(Engine.class);
+    for (Engine engine : Engine.values()) {
+      counts.put(
+          engine, askAll(engine, EngineProtocol.STATEMENTS).mapToLong(Long::longValue).sum());
+    }
+    return counts;
+  }
+
+  @Override
+  public List<EngineProtocol.LockWait> lockWaits() {
+    return Stream.of(Engine.values())
+        .flatMap(engine -> askAll(engine, EngineProtocol.LOCK_WAITS))
+        .flatMap(node -> node.waits().stream())
+        .toList();
+  }
+
+  /** The answers of those nodes that give one in time. */
+  private <R> Stream<R> askAll(Engine engine, Method<Method.Nothing, R> question) {
+    Deadline deadline = Deadline.after(QUESTION_WAIT);
+    List<CompletableFuture<Stream<R>>> replies =
+        links.nodes().all(engine).stream()
+            .map(node ->
+                links
+                    .transport()
+                    .call(node.address(), question, Method.NOTHING, deadline)
+                    .thenApply(reply -> Stream.of(reply))
+                    .exceptionally(_ -> Stream.empty()))
+            .toList();
+    return replies.stream().flatMap(CompletableFuture::join);
+  }
+
+  @Override
+  public List<TableLog.Version> history(long tableId) {
+    RetryBudget budget = new RetryBudget();
+    while (true) {
+      ReadPoint point = links.readPoint(new long[] {tableId}, budget);
+      TableHead head = point.tables().get(tableId);
+      if (head == null) {
+        return List.of();
+      }
+      Member node = links.nodes().writer(head.route().engine(), tableId);
+      node =
+          node != null
+              ? node
+              : links
+                  .nodes()
+                  .writer(head.route().engine() == Engine.A ? Engine.B : Engine.A, tableId);
+      try {
+        if (node != null) {
+          return Transport.await(
+                  links
+                      .transport()
+                      .call(
+                          node.address(),
+                          EngineProtocol.HISTORY,
+                          new EngineProtocol.HistoryOf(tableId, point.position()),
+                          budget.deadline()))
+              .versions();
+        }
+      } catch (RpcException _) {
+        links.nodes().suspect(requireNonNull(node));
+      }
+      budget.backOff("no engine could read the table's history in time");
+    }
+  }
+
+  @Override
+  public long oldestOpenPosition() {
+    return links.open().oldestPosition();
+  }
+}

@@ -1,0 +1,93 @@
+package turntable.proxy.dispatch;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import turntable.catalog.api.Catalog;
+import turntable.catalog.api.CommitId;
+import turntable.catalog.api.Engine;
+import turntable.catalog.api.IdSource;
+import turntable.catalog.api.Outcome;
+import turntable.catalog.api.ReadPoint;
+import turntable.net.Address;
+import turntable.net.Deadline;
+import turntable.net.RpcException;
+import turntable.net.Transport;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+
+/** What every part of a dispatcher uses to reach the rest of the cluster. */
+record Links(
+    Transport transport,
+    Catalog catalog,
+    IdSource ids,
+    Address self,
+    Nodes nodes,
+    OpenWork open,
+    Admission admission,
+    Shipments shipments,
+    ReadPointDelay delay) {
+  /** A commit that takes longer is resolved, while there is time left to do so. */
+  private static final Duration COMMIT_WAIT = Duration.ofSeconds(4);
+
+  /** For a statement that has its read point. */
+  RetryBudget patienceLeft() {
+    return new RetryBudget(delay.recentNanos());
+  }
+
+  long newId() {
+    try {
+      return ids.next();
+    } catch (RpcException failure) {
+      throw unreachable(failure);
+    }
+  }
+
+  ReadPoint readPoint(long[] tableIds, RetryBudget budget) {
+    try {
+      long asked = System.nanoTime();
+      ReadPoint point = Transport.await(catalog.readPoint(tableIds, budget.deadline()));
+      delay.note(System.nanoTime() - asked);
+      return point;
+    } catch (RpcException failure) {
+      throw unreachable(failure);
+    }
+  }
+
+  private static SqlException unreachable(RpcException failure) {
+    return RetryBudget.refusal("the catalog did not answer in time")
+        .with('D', String.valueOf(failure.getMessage()));
+  }
+
+  /** Submits an entry, and returns Committed or Rejected. */
+  Outcome submit(
+      CommitId id, Function<Deadline, CompletableFuture<Outcome>> entry, RetryBudget budget) {
+    if (budget.deadline().passed()) {
+      throw RetryBudget.refusal("the commit could not be made in time");
+    }
+    Outcome outcome = entry.apply(budget.deadline().atMost(COMMIT_WAIT)).join();
+    return outcome instanceof Outcome.Unknown ? resolve(id, budget) : outcome;
+  }
+
+  /** Returns Committed, or Rejected once the id can never commit. */
+  Outcome resolve(CommitId id, RetryBudget budget) {
+    Outcome outcome = catalog.resolve(id, budget.deadlineToResolve()).join();
+    if (outcome instanceof Outcome.Unknown) {
+      throw new SqlException(
+              SqlState.TRANSACTION_RESOLUTION_UNKNOWN, "the outcome of the commit is unknown")
+          .with('H', "Check whether it took effect before you send it again.");
+    }
+    return outcome;
+  }
+
+  void flip(long[] tableIds, Engine to, boolean force, RetryBudget budget) {
+    while (true) {
+      CommitId id = new CommitId(readPoint(new long[0], budget).position(), newId());
+      if (submit(id, deadline -> catalog.flip(id, tableIds, to, force, deadline), budget)
+          instanceof Outcome.Committed) {
+        return;
+      }
+      budget.backOff("the flip could not be committed in time");
+    }
+  }
+}

@@ -1,0 +1,179 @@
+package turntable.proxy.dispatch;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Engine;
+import turntable.catalog.api.Member;
+import turntable.catalog.api.TableHead;
+import turntable.engineapi.Futures;
+import turntable.engineapi.Reply;
+import turntable.engineapi.Request;
+import turntable.net.RpcException;
+
+/**
+ * Runs one read. It goes to other nodes, at the same read point, if its node fails or falls silent
+ * before the first rows.
+ */
+final class Reading {
+  /** A node that has answered nothing for this long may be frozen, so a second one is asked too. */
+  private static final long HEDGE_AFTER_NANOS = Duration.ofMillis(200).toNanos();
+
+  private record Attempt(Exchange exchange, Engine engine, Shipment shipment) {}
+
+  private final Links links;
+  private final Statement statement;
+  private final Invocation invocation;
+  private final Scope scope;
+  private Request.Purpose purpose = Request.Purpose.CLIENT;
+  private final RetryBudget budget;
+  private final List<Attempt> attempts = new ArrayList<>(2);
+  private final @Nullable TableHead largest;
+  private boolean resend;
+
+  Reading asA(Request.Purpose other) {
+    purpose = other;
+    return this;
+  }
+
+  Reading(Links links, Statement statement, Invocation invocation, Scope scope) {
+    this(links, statement, invocation, scope, links.patienceLeft());
+  }
+
+  Reading(
+      Links links, Statement statement, Invocation invocation, Scope scope, RetryBudget budget) {
+    this.links = links;
+    this.statement = statement;
+    this.invocation = invocation;
+    this.scope = scope;
+    this.budget = budget;
+    TableHead most = null;
+    for (long id : statement.tableIds()) {
+      TableHead head = scope.head(id);
+      most = most == null || head.rows() > most.rows() ? head : most;
+    }
+    this.largest = most;
+  }
+
+  /** The engine that should run it, blockers aside. */
+  Engine preferredEngine() {
+    if (invocation.forced() != null) {
+      return invocation.forced();
+    }
+    return largest != null ? largest.route().engine() : Engine.A;
+  }
+
+  Result run() {
+    long owner = links.newId();
+    links.open().open(owner, scope.snapshot().position());
+    Result result = null;
+    try {
+      if (scope.refusable()) {
+        budget.takePlace(links.admission());
+      }
+      while (result == null) {
+        invocation.cancellation().throwIfCancelled();
+        if (attempts.isEmpty() && !startAttempt(owner)) {
+          String trouble = "no node of engine " + preferredEngine() + " is available";
+          budget.requireTimeForColdStart(trouble);
+          budget.backOff(trouble);
+        } else {
+          result = awaitSlice(owner);
+        }
+      }
+      return result;
+    } finally {
+      budget.leavePlace();
+      attempts.forEach(attempt -> attempt.exchange().cancel());
+      if (!(result instanceof StreamedResult)) {
+        links.open().close(owner);
+      }
+    }
+  }
+
+  private @Nullable Result awaitSlice(long owner) {
+    CompletableFuture<?> any =
+        attempts.size() == 1
+            ? attempts.getFirst().exchange().reply()
+            : CompletableFuture.anyOf(
+                attempts.get(0).exchange().reply(), attempts.get(1).exchange().reply());
+    if (!Futures.awaitFor(any, Exchange.SLICE_NANOS)) {
+      attempts.forEach(attempt -> attempt.exchange().tend(budget));
+      // With many nodes there is always another to ask, so only the deadline ends a run of silent
+      // ones.
+      if (attempts.size() == 1
+          && !budget.deadline().passed()
+          && attempts.getFirst().exchange().silentNanos() >= HEDGE_AFTER_NANOS) {
+        links.nodes().noteLagging(attempts.getFirst().exchange().node());
+        startAttempt(owner);
+      }
+      return null;
+    }
+    Attempt ended = attempts.remove(attempts.getFirst().exchange().reply().isDone() ? 0 : 1);
+    Reply reply;
+    try {
+      reply = ended.exchange().telling(invocation.draws()).take(budget);
+    } catch (RpcException _) {
+      reply = new Reply.Again(Reply.Why.UNAVAILABLE);
+    }
+    if (reply instanceof Reply.Again(Reply.Why why)) {
+      resend |= why == Reply.Why.NOT_CACHED;
+      if (attempts.isEmpty()) {
+        budget.backOff("no engine could read the tables in time");
+      }
+      return null;
+    }
+    if (!(reply instanceof Reply.Rows rows)) {
+      throw Exchange.errorOf(reply, invocation.cancellation());
+    }
+    scope.noteCached(statement, ended.shipment(), ended.exchange().node());
+    return rows.more()
+        ? new StreamedResult(
+            ended.exchange(),
+            rows,
+            invocation.cancellation(),
+            ended.engine(),
+            () -> links.open().close(owner))
+        : HeldResult.of(rows, rows.count(), ended.engine());
+  }
+
+  /** Any engine can read any table, so the other one stands in unless the session forbids it. */
+  private boolean startAttempt(long owner) {
+    Engine preferred = preferredEngine();
+    return startOn(preferred, owner)
+        || (invocation.forced() == null
+            && startOn(preferred == Engine.A ? Engine.B : Engine.A, owner));
+  }
+
+  private boolean startOn(Engine engine, long owner) {
+    Shipment shipment = engine == Engine.A ? links.shipments().forA(statement) : shipmentForB();
+    List<Member> avoided =
+        attempts.isEmpty() ? List.of() : List.of(attempts.getFirst().exchange().node());
+    Member node =
+        shipment == null
+            ? null
+            : links
+                .nodes()
+                .reader(engine, largest != null ? largest.id() : shipment.hash().low(), avoided);
+    if (shipment == null || node == null) {
+      return false;
+    }
+    Request.Read read =
+        new Request.Read(scope.call(statement, shipment, invocation, node, resend), purpose);
+    Request request =
+        new Request(links.newId(), owner, links.self(), read, invocation.cancellation().terms());
+    attempts.add(new Attempt(Exchange.start(links, node, request), engine, shipment));
+    return true;
+  }
+
+  private @Nullable Shipment shipmentForB() {
+    Shipments.ForB forB = links.shipments().forB(statement, invocation.zone());
+    if (forB.blocker() != null
+        && (invocation.forced() == Engine.B || links.nodes().all(Engine.A).isEmpty())) {
+      throw forB.blocker();
+    }
+    return forB.shipment();
+  }
+}

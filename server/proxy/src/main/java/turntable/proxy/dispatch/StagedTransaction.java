@@ -1,0 +1,264 @@
+package turntable.proxy.dispatch;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.EntryChange;
+import turntable.catalog.api.Member;
+import turntable.catalog.api.ReadPoint;
+import turntable.catalog.api.TableHead;
+import turntable.engineapi.Reply;
+import turntable.engineapi.Request;
+import turntable.engineapi.StagedPart;
+import turntable.net.Deadline;
+import turntable.net.RpcException;
+import turntable.sql.schema.Definition;
+import turntable.sql.schema.Relation;
+
+/**
+ * A transaction whose staged parts are held here, so that it outlives any engine node. One thread
+ * uses it at a time.
+ */
+final class StagedTransaction implements Transaction {
+  private final Links links;
+  private final boolean repeatable;
+  private final LockOwner owner;
+  private final StagedWork work = new StagedWork();
+  private final Replay replay;
+  private final @Nullable RetryBudget shared;
+  private @Nullable ReadPoint pinned;
+  private long lastPosition;
+  private Deadline lastPositionStale = Deadline.after(Duration.ZERO);
+  private boolean over;
+
+  StagedTransaction(Links links, Isolation isolation) {
+    this(links, isolation, null);
+  }
+
+  /** With {@code shared}, all its statements together have that one allowance. */
+  private StagedTransaction(Links links, Isolation isolation, @Nullable RetryBudget shared) {
+    this.shared = shared;
+    this.links = links;
+    this.repeatable = isolation == Isolation.REPEATABLE_READ;
+    this.owner = new LockOwner(links);
+    this.replay = new Replay(!repeatable);
+  }
+
+  @Override
+  public ReadPoint readPoint(long[] tableIds) {
+    return readPoint(tableIds, shared != null ? shared : new RetryBudget());
+  }
+
+  private ReadPoint readPoint(long[] tableIds, RetryBudget budget) {
+    ReadPoint point = links.readPoint(tableIds, budget);
+    lastPosition = point.position();
+    lastPositionStale = Committing.freshUntil();
+    return point;
+  }
+
+  private RetryBudget patienceLeft() {
+    return shared != null ? shared : links.patienceLeft();
+  }
+
+  private Scope scopeAt(ReadPoint point) {
+    if (over) {
+      throw new IllegalStateException("the transaction is over");
+    }
+    if (repeatable && pinned == null) {
+      owner.open(point.position());
+      pinned = point;
+    }
+    return new Scope(point, pinned != null ? pinned : point, repeatable, work);
+  }
+
+  @Override
+  public Result run(Statement statement, Invocation invocation, ReadPoint point) {
+    long started = System.nanoTime();
+    Relation target = statement.target();
+    Result result;
+    if (target == null) {
+      result = new Reading(links, statement, invocation, scopeAt(point), patienceLeft()).run();
+    } else {
+      Request.Mode shared = repeatable ? Request.Mode.REPEATABLE_READ : Request.Mode.READ_COMMITTED;
+      result =
+          write(
+              statement,
+              invocation,
+              point,
+              work.hasAlone(target.id()) ? Request.Mode.ALONE : shared);
+    }
+    if (!work.isEmpty()) {
+      replay.record(statement, invocation, point, result, System.nanoTime() - started);
+    }
+    return result;
+  }
+
+  @Override
+  public long rewrite(Statement insert, Invocation invocation, ReadPoint point) {
+    if (!work.hasAlone(requireNonNull(insert.target()).id())) {
+      throw new IllegalStateException("the table is not locked");
+    }
+    return write(insert, invocation, point, Request.Mode.REPLACE).count();
+  }
+
+  private Result write(
+      Statement statement, Invocation invocation, ReadPoint point, Request.Mode mode) {
+    int before = owner.step();
+    try {
+      Writing.Done done =
+          new Writing(links, statement, invocation, scopeAt(point), mode, patienceLeft())
+              .run(owner, false);
+      if (done.staged() != null) {
+        work.add(
+            owner.step(),
+            done.target(),
+            definitionOf(requireNonNull(statement.target())),
+            done.staged());
+      }
+      return done.result();
+    } catch (TooManyLocksException _) {
+      return writeUnderTableLock(statement, invocation, point);
+    } catch (RuntimeException failure) {
+      owner.releaseAfter(before);
+      throw failure;
+    }
+  }
+
+  /** The write gets a new read point, which shows all that was committed before the lock. */
+  Result writeUnderTableLock(Statement statement, Invocation invocation, ReadPoint bound) {
+    Savepoint before = savepoint();
+    try {
+      Relation target = requireNonNull(statement.target());
+      lockTable(target, scopeAt(bound).head(target.id()).definedAt(), invocation.cancellation());
+      ReadPoint point = readPoint(statement.tableIds());
+      if (!Scope.sameDefinitions(statement, bound, point)) {
+        throw new StalePlanException();
+      }
+      return write(statement, invocation, point, Request.Mode.ALONE);
+    } catch (RuntimeException failure) {
+      rollbackTo(before);
+      throw failure;
+    }
+  }
+
+  static Definition.Table definitionOf(Relation table) {
+    return (Definition.Table) table.definition();
+  }
+
+  @Override
+  public void stage(EntryChange change) {
+    replay.giveUp();
+    work.add(owner.nextStep(), change);
+  }
+
+  @Override
+  public void lockTable(Relation table, long definedAt, Cancellation cancellation) {
+    replay.giveUp();
+    RetryBudget budget = new RetryBudget();
+    while (!work.hasAlone(table.id())) {
+      cancellation.throwIfCancelled();
+      if (!tryLockTable(table, definedAt, cancellation, budget)) {
+        budget.backOff("the table's writer is not available");
+      }
+    }
+  }
+
+  private boolean tryLockTable(
+      Relation table, long definedAt, Cancellation cancellation, RetryBudget budget) {
+    ReadPoint point = readPoint(new long[] {table.id()}, budget);
+    TableHead head = point.tables().get(table.id());
+    if ((head == null ? 0 : head.definedAt()) != definedAt) {
+      throw new StalePlanException();
+    }
+    Request.Target target =
+        new Request.Target(new Scope(point, point, false, work).head(table.id()), point.position());
+    Member node = links.nodes().writer(target.head().route().engine(), table.id());
+    if (node == null) {
+      return false;
+    }
+    owner.open(point.position());
+    owner.accept(cancellation.terms());
+    int step = owner.nextStep();
+    try {
+      Reply reply =
+          owner
+              .send(node, links.newId(), new Request.LockTable(target, definitionOf(table), step))
+              .await(cancellation, budget);
+      if (reply instanceof Reply.Again) {
+        return false;
+      }
+      if (!(reply instanceof Reply.Written written)) {
+        throw Exchange.errorOf(reply, cancellation);
+      }
+      work.add(step, target, definitionOf(table), requireNonNull(written.staged()));
+      return true;
+    } catch (RpcException _) {
+      return false;
+    }
+  }
+
+  @Override
+  public void truncate(Relation table, long definedAt, Cancellation cancellation) {
+    lockTable(table, definedAt, cancellation);
+    StagedTable staged = work.table(table.id());
+    if (staged != null) {
+      work.add(
+          owner.nextStep(),
+          staged.target(),
+          staged.definition(),
+          StagedPart.truncation(links.newId(), staged.target().head().route().epoch()));
+    }
+  }
+
+  @Override
+  public Savepoint savepoint() {
+    return new Savepoint(owner.step());
+  }
+
+  @Override
+  public void rollbackTo(Savepoint savepoint) {
+    replay.giveUp();
+    work.undoAfter(savepoint.step());
+    owner.releaseAfter(savepoint.step());
+  }
+
+  @Override
+  public long commit() {
+    RetryBudget budget = new RetryBudget();
+    try {
+      return commitOnce(budget);
+    } catch (LockLostException lost) {
+      while (replay.possible() && budget.pause()) {
+        StagedTransaction again = new StagedTransaction(links, Isolation.READ_COMMITTED, budget);
+        try {
+          if (!replay.runOn(again)) {
+            break;
+          }
+          return again.commitOnce(budget);
+        } catch (LockLostException _) {
+          // The table has changed writers once more.
+        } finally {
+          again.rollback();
+        }
+      }
+      throw lost.error();
+    }
+  }
+
+  private long commitOnce(RetryBudget budget) {
+    try {
+      return work.isEmpty() || over
+          ? 0
+          : new Committing(links, owner, work, budget, lastPosition, lastPositionStale).commit();
+    } finally {
+      rollback();
+    }
+  }
+
+  @Override
+  public void rollback() {
+    over = true;
+    owner.abort();
+  }
+}

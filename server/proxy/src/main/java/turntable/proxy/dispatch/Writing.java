@@ -1,0 +1,276 @@
+package turntable.proxy.dispatch;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.CommitId;
+import turntable.catalog.api.Engine;
+import turntable.catalog.api.Member;
+import turntable.catalog.api.Outcome;
+import turntable.catalog.api.ReadPoint;
+import turntable.catalog.api.TableHead;
+import turntable.engineapi.Draft;
+import turntable.engineapi.Reply;
+import turntable.engineapi.Request;
+import turntable.engineapi.StagedPart;
+import turntable.net.RpcException;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.schema.Relation;
+
+/** Gets one write run by its table's writer, following the table through flips and failures. */
+final class Writing {
+  private final Links links;
+  private final Statement statement;
+  private final Invocation invocation;
+  private final Relation table;
+  private final Request.Mode mode;
+  private final RetryBudget budget;
+  private final @Nullable Supplies supplies;
+  private Scope scope;
+  private @Nullable Draft draft;
+  private boolean resend;
+
+  /** The write's answer, and its part if it is not committed yet. */
+  record Done(HeldResult result, Request.Target target, @Nullable StagedPart staged) {}
+
+  Writing(
+      Links links,
+      Statement statement,
+      Invocation invocation,
+      Scope scope,
+      Request.Mode mode,
+      RetryBudget budget) {
+    this.links = links;
+    this.statement = statement;
+    this.invocation = invocation;
+    this.scope = scope;
+    this.mode = mode;
+    this.table = requireNonNull(statement.target());
+    this.supplies = invocation.supplied() == null ? null : new Supplies(invocation.supplied());
+    this.budget = budget;
+  }
+
+  RetryBudget budget() {
+    return budget;
+  }
+
+  /** With {@code lone}, the writer may commit the change itself. */
+  Done run(LockOwner owner, boolean lone) {
+    owner.open(scope.snapshot().position());
+    owner.accept(invocation.cancellation().terms());
+    try {
+      if (scope.refusable() && draft == null && supplies == null) {
+        budget.takePlace(links.admission());
+      }
+      while (true) {
+        invocation.cancellation().throwIfCancelled();
+        Done done = attempt(owner, lone);
+        if (done != null) {
+          return done;
+        }
+      }
+    } finally {
+      budget.leavePlace();
+    }
+  }
+
+  private @Nullable Done attempt(LockOwner owner, boolean lone) {
+    Request.Target target = new Request.Target(scope.head(table.id()), scope.point().position());
+    if (draft != null && draft.epoch() < target.head().route().trustedSince()) {
+      throw Committing.distrusted();
+    }
+    Engine engine = engineFor(target.head());
+    Member node = engine == null ? null : links.nodes().writer(engine, table.id());
+    if (engine == null || node == null) {
+      String trouble = "no node of engine " + target.head().route().engine() + " is available";
+      if (engine != null && links.nodes().outageIsLong(engine)) {
+        throw RetryBudget.refusal(trouble);
+      }
+      budget.requireTimeForColdStart(trouble);
+      retry(trouble);
+      return null;
+    }
+    Shipment shipment =
+        engine == Engine.A
+            ? links.shipments().forA(statement)
+            : requireNonNull(links.shipments().forB(statement, invocation.zone()).shipment());
+    long id = links.newId();
+    CommitId commitId = lone ? new CommitId(target.position(), id) : null;
+    int step = owner.nextStep();
+    Request.Write write =
+        new Request.Write(
+            scope.call(statement, shipment, invocation, node, resend),
+            target,
+            step,
+            mode,
+            commitId,
+            draft,
+            supplies == null || draft != null ? null : supplies.first());
+    if (supplies != null) {
+      links.open().startSupplying(id, supplies);
+    }
+    Exchange exchange = owner.send(node, id, write);
+    Reply reply = await(owner, exchange, id, commitId);
+    if (lone
+        && !exchange.reply().isCompletedExceptionally()
+        && !(reply instanceof Reply.Written written && written.staged() != null)) {
+      owner.forget(node);
+    }
+    switch (reply) {
+      case Reply.Written written -> {
+        scope.noteCached(statement, shipment, node);
+        return new Done(
+            collect(exchange, written, engine, lone && written.staged() == null),
+            target,
+            written.staged());
+      }
+      case Reply.Drafted drafted -> {
+        draft = drafted.draft();
+        budget.renew();
+        refresh();
+      }
+      case Reply.Again(Reply.Why why) when why == Reply.Why.NOT_CACHED && !resend -> resend = true;
+      case Reply.Again(Reply.Why why) when why == Reply.Why.TOO_MANY_LOCKS && supplies == null ->
+          throw new TooManyLocksException();
+      case Reply.Again _ -> {
+        retry("the table's writer could not commit in time");
+      }
+      case Reply.Failed _, Reply.Drew _, Reply.InDoubt _, Reply.Rows _, Reply.Sealed _ ->
+          throw Exchange.errorOf(reply, invocation.cancellation());
+    }
+    return null;
+  }
+
+  /** Waits for a reply that leaves no doubt about a commit. */
+  private Reply await(LockOwner owner, Exchange exchange, long id, @Nullable CommitId commitId) {
+    try {
+      Reply reply = exchange.telling(invocation.draws()).await(invocation.cancellation(), budget);
+      if (!(reply instanceof Reply.InDoubt(Reply.Written answer))) {
+        return reply;
+      }
+      return links.resolve(requireNonNull(commitId), budget) instanceof Outcome.Committed
+          ? answer
+          : new Reply.Again(Reply.Why.UNAVAILABLE);
+    } catch (RpcException failure) {
+      if (commitId != null
+          && failure.reason() != RpcException.Reason.NOT_SENT
+          && exchange.mayCommit()
+          && links.resolve(commitId, budget) instanceof Outcome.Committed committed) {
+        invocation.draws().lost();
+        return recall(owner, committed);
+      }
+      return new Reply.Again(Reply.Why.UNAVAILABLE);
+    } finally {
+      if (supplies != null) {
+        links.open().stopSupplying(id);
+        supplies.stop();
+      }
+    }
+  }
+
+  /**
+   * The write committed, but its writer died before it answered. Any node can read the answer back.
+   */
+  private Reply recall(LockOwner owner, Outcome.Committed committed) {
+    do {
+      Shipment shipment = links.shipments().forA(statement);
+      Member node = links.nodes().writer(Engine.A, table.id());
+      if (node == null) {
+        shipment = links.shipments().forB(statement, invocation.zone()).shipment();
+        node = links.nodes().writer(Engine.B, table.id());
+      }
+      if (node == null || shipment == null) {
+        continue;
+      }
+      long id = links.newId();
+      Request.Recall recall =
+          new Request.Recall(
+              scope.call(statement, shipment, invocation, node, true),
+              committed.versions()[0],
+              committed.position());
+      try {
+        Reply reply = owner.send(node, id, recall).await(new Cancellation(), budget);
+        if (reply instanceof Reply.Written written && !written.returned().more()) {
+          return reply;
+        }
+        if (!(reply instanceof Reply.Again)) {
+          break;
+        }
+      } catch (RpcException _) {
+        // The node is now suspect, so the next turn asks another.
+      }
+    } while (budget.pause());
+    throw answerLost();
+  }
+
+  private static SqlException answerLost() {
+    return new SqlException(
+        SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+        "the statement was committed, but its answer was lost");
+  }
+
+  private HeldResult collect(
+      Exchange exchange, Reply.Written written, Engine engine, boolean committed) {
+    if (!written.returned().more()) {
+      return HeldResult.of(written.returned(), written.count(), engine);
+    }
+    List<Result.Chunk> chunks = new ArrayList<>();
+    try (Result rows =
+        new StreamedResult(exchange, written.returned(), new Cancellation(), engine, () -> {})) {
+      for (Result.Chunk chunk = rows.next(); chunk != null; chunk = rows.next()) {
+        chunks.add(chunk);
+      }
+    } catch (SqlException failure) {
+      throw committed ? answerLost() : failure;
+    }
+    return new HeldResult(chunks, written.count(), engine);
+  }
+
+  /**
+   * The table's owner. If that is B and cannot run the write, the table is flipped back, and this
+   * returns null.
+   */
+  private @Nullable Engine engineFor(TableHead head) {
+    SqlException blocker =
+        head.route().engine() == Engine.B
+            ? links.shipments().forB(statement, invocation.zone()).blocker()
+            : null;
+    if (blocker == null) {
+      return head.route().engine();
+    }
+
+    if (invocation.forced() != null || links.nodes().all(Engine.A).isEmpty()) {
+      throw blocker;
+    }
+    if (head.definedAt() == 0) {
+      return Engine.A;
+    }
+    links.flip(new long[] {table.id()}, Engine.A, false, budget);
+    return null;
+  }
+
+  /** Prepares for another attempt, after one that had no effect. */
+  void retry(String trouble) {
+    budget.backOff(trouble);
+    refresh();
+  }
+
+  /** Takes a new read point. A draft stays at the snapshot that it was computed on. */
+  private void refresh() {
+    ReadPoint point = links.readPoint(statement.tableIds(), budget);
+    if (!Scope.sameDefinitions(statement, scope.point(), point)) {
+      throw supplies == null
+          ? new StalePlanException()
+          : RetryBudget.refusal("the table's definition changed while it was being loaded");
+    }
+    scope =
+        new Scope(
+            point,
+            draft != null || scope.pinned() ? scope.snapshot() : point,
+            scope.pinned(),
+            scope.work());
+  }
+}

@@ -1,0 +1,103 @@
+package turntable.proxy.drift;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.LongFunction;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import turntable.catalog.api.Engine;
+import turntable.catalog.api.Entry;
+import turntable.catalog.api.EntryChange;
+import turntable.controlapi.DriftReport;
+import turntable.controlapi.Quarantine;
+import turntable.controlapi.RecordWriter;
+import turntable.metadata.Entries;
+import turntable.metadata.Item;
+import turntable.metadata.Mirror;
+import turntable.net.Deadline;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+
+/**
+ * The fleet's quarantine as this proxy's mirror has it. The mirror is at least as new as any
+ * statement's read point.
+ */
+public final class Quarantines {
+  private static final Entry.Name NAME = Quarantine.TYPE.name(Quarantine.KEY);
+  private static final Duration MAX_WAIT = Duration.ofSeconds(8);
+
+  private record Decoded(long definitionsAt, Quarantine quarantine) {}
+
+  private final Mirror mirror;
+  private final RecordWriter writer;
+  private volatile Decoded last = new Decoded(-1, Quarantine.EMPTY);
+
+  public Quarantines(Mirror mirror, RecordWriter writer) {
+    this.mirror = mirror;
+    this.writer = writer;
+  }
+
+  public static Quarantine in(Entries entries) {
+    Item item = entries.byName(NAME);
+    return item == null ? Quarantine.EMPTY : Quarantine.TYPE.read(item.entry());
+  }
+
+  /** Brings the mirror up to date, for work that has no read point of its own. */
+  Quarantine confirmed() {
+    return in(mirror.confirmed(Deadline.after(MAX_WAIT)));
+  }
+
+  Quarantine current() {
+    Entries entries = mirror.current();
+    Decoded decoded = last;
+    if (decoded.definitionsAt() != entries.definitionsAt()) {
+      decoded = new Decoded(entries.definitionsAt(), in(entries));
+      last = decoded;
+    }
+    return decoded.quarantine();
+  }
+
+  /**
+   * Applies the change to the newest quarantine, with other changes in the same commit. Nothing is
+   * committed if it changes nothing.
+   */
+  public void update(UnaryOperator<Quarantine> change, EntryChange... also) {
+    for (Deadline deadline = Deadline.after(MAX_WAIT); !deadline.passed(); ) {
+      Entries entries = mirror.confirmed(deadline);
+      Item item = entries.byName(NAME);
+      Quarantine next = change.apply(in(entries));
+      if (next.equals(in(entries))) {
+        return;
+      }
+      EntryChange own =
+          item == null
+              ? Quarantine.TYPE.create(Quarantine.KEY, writer.newId(), next)
+              : Quarantine.TYPE.replace(item.entry(), next);
+      if (writer.commit(
+          Stream.concat(Stream.of(own), Stream.of(also)).toArray(EntryChange[]::new))) {
+        mirror.confirmed(deadline);
+        return;
+      }
+    }
+    throw new SqlException(SqlState.SERIALIZATION_FAILURE, "the quarantine keeps changing");
+  }
+
+  /**
+   * Stores the report and its ban. A write's table goes back to engine A, and what B has under way
+   * on it can never commit.
+   */
+  void open(LongFunction<DriftReport> withId, long[] writtenOnB) {
+    long entryId = writer.newId();
+    DriftReport report = withId.apply(entryId);
+    update(
+        quarantine ->
+            quarantine.banOn(report.shape(), List.of()).isPresent()
+                ? quarantine
+                : quarantine.with(
+                    new Quarantine.Ban(report.id(), report.shape(), report.suspectRule())),
+        DriftReport.TYPE.create(String.valueOf(report.id()), entryId, report));
+    if (writtenOnB.length > 0) {
+      writer.flip(writtenOnB, Engine.A, true);
+    }
+  }
+}

@@ -1,0 +1,208 @@
+package turntable.proxy.plan;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Entry;
+import turntable.catalog.api.ReadPoint;
+import turntable.catalog.api.TableHead;
+import turntable.engineapi.StatementText;
+import turntable.kernel.Planner;
+import turntable.kernel.PreparedQuery;
+import turntable.kernel.Resources;
+import turntable.metadata.Entries;
+import turntable.metadata.Item;
+import turntable.proxy.dispatch.Statement;
+import turntable.proxy.wire.Replies.Field;
+import turntable.sql.plan.BoundStatement;
+import turntable.sql.plan.ConstantErrors;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Program;
+import turntable.sql.plan.SessionValues;
+import turntable.sql.plan.Source;
+import turntable.sql.schema.Definition;
+import turntable.sql.type.SqlType;
+
+/** A bound statement, with what must hold for it to be used. Safe for several threads. */
+public final class CachedPlan {
+  private final Statement statement;
+  private final Scope scope;
+  private final Object stamp = new Object();
+  private final List<Names.Lookup> lookups;
+  private final boolean readsSystemView;
+  private final boolean needsProxy;
+  private final SessionValues sessionValues;
+  private final List<Field> fields;
+  private final ConstantErrors constantErrors;
+
+  /** The stamp of the entries that last agreed, which spares most statements the look-ups. */
+  private volatile Object agreedWith;
+
+  private volatile @Nullable PreparedQuery local;
+
+  /** Takes what {@code form} was bound to, and the names that served. */
+  public CachedPlan(StatementText.Form form, BoundStatement written, Names names) {
+    this(form, written, names, new ConstantErrors(written.program()));
+  }
+
+  /**
+   * The plan of the same statement on similar tables, which shares what was worked out for this
+   * one.
+   */
+  CachedPlan on(String text, BoundStatement written, Names names) {
+    CachedPlan plan = new CachedPlan(new StatementText.Plain(text), written, names, constantErrors);
+    plan.statement.takePlanHashOf(statement);
+    return plan;
+  }
+
+  private CachedPlan(
+      StatementText.Form form, BoundStatement written, Names names, ConstantErrors constantErrors) {
+    readsSystemView =
+        written.sources().stream().anyMatch(source -> source.role() == Source.Role.SYSTEM);
+    boolean readsTable =
+        written.relations().stream()
+            .anyMatch(relation -> relation.definition() instanceof Definition.Table);
+    sessionValues =
+        readsTable && !readsSystemView
+            ? SessionValues.of(written)
+            : new SessionValues(written, List.of());
+    BoundStatement bound = sessionValues.asParameters(written.parameters().size());
+    needsProxy = readsSystemView || SessionValues.needsSession(bound);
+
+    statement =
+        switch (form) {
+          case StatementText.Plain plain -> new Statement(plain.text(), names.searchPath(), bound);
+          case StatementText.CopyInto copy ->
+              Statement.copyInto(copy.table(), copy.columns(), names.searchPath(), bound);
+          case StatementText.InsertInto insert ->
+              Statement.insertInto(insert.table(), insert.query(), names.searchPath(), bound);
+        };
+    this.constantErrors = constantErrors;
+    scope = names.scope();
+    lookups = names.lookups();
+    agreedWith = names.entries().stamp();
+    fields =
+        bound.results().stream()
+            .map(column ->
+                Field.of(
+                    column.name(),
+                    column.type(),
+                    column.slot() < 0 ? 0 : (int) bound.relations().get(column.slot()).id(),
+                    column.columnId()))
+            .toList();
+  }
+
+  public Statement statement() {
+    return statement;
+  }
+
+  public BoundStatement bound() {
+    return statement.bound();
+  }
+
+  /** As it was bound. */
+  BoundStatement written() {
+    return sessionValues.statement();
+  }
+
+  /** Stands for this plan without keeping it alive. */
+  Object stamp() {
+    return stamp;
+  }
+
+  /** Without those that stand for the session's values. */
+  public List<SqlType> parameters() {
+    return sessionValues.statement().parameters();
+  }
+
+  public SessionValues sessionValues() {
+    return sessionValues;
+  }
+
+  public ConstantErrors constantErrors() {
+    return constantErrors;
+  }
+
+  public Scope scope() {
+    return scope;
+  }
+
+  public boolean writes() {
+    return bound().program() instanceof Program.Write;
+  }
+
+  /** Whether it reads the session or the system views, which no engine has. */
+  public boolean needsProxy() {
+    return needsProxy;
+  }
+
+  public boolean readsSystemView() {
+    return readsSystemView;
+  }
+
+  /** Whether no change to the catalog could alter its answer. */
+  public boolean selfContained() {
+    return lookups.isEmpty() && !needsProxy() && !writes();
+  }
+
+  public boolean agreesWith(Entries entries) {
+    if (entries.stamp().equals(agreedWith)) {
+      return true;
+    }
+    for (Names.Lookup lookup : lookups) {
+      if (!Objects.equals(scope.find(entries, lookup.schema(), lookup.name()), lookup.found())) {
+        return false;
+      }
+    }
+    agreedWith = entries.stamp();
+    return true;
+  }
+
+  /** Whether the point has the tables as they were bound. The mirror may have moved past it. */
+  public boolean agreesWith(ReadPoint point) {
+    for (Names.Lookup lookup : lookups) {
+      Item item = lookup.found();
+      if (item != null
+          && item.kind() == Entry.Kind.TABLE
+          && item.entry().definedAt() != 0
+          && reads(item.id())) {
+        TableHead head = point.tables().get(item.id());
+        if (head == null || head.definedAt() != item.entry().definedAt()) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  /** The result's columns, in text format. */
+  public List<Field> fields() {
+    return fields;
+  }
+
+  /** The read as the proxy's own kernel runs it. */
+  public PreparedQuery local(Resources resources, IntToLongFunction estimatedRows) {
+    PreparedQuery query = local;
+    if (query == null) {
+      query = prepare(bound(), resources, estimatedRows);
+      local = query;
+    }
+    return query;
+  }
+
+  private static PreparedQuery prepare(
+      BoundStatement read, Resources resources, IntToLongFunction estimatedRows) {
+    return Planner.prepare(
+        ((Program.Read<Plan>) read.program()).query(), read.sources(), estimatedRows, resources);
+  }
+
+  private boolean reads(long tableId) {
+    for (long id : statement.tableIds()) {
+      if (id == tableId) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

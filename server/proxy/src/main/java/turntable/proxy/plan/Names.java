@@ -1,0 +1,97 @@
+package turntable.proxy.plan;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Entry;
+import turntable.metadata.Entries;
+import turntable.metadata.Item;
+import turntable.proxy.dispatch.StalePlanException;
+import turntable.proxy.spi.SystemCatalog;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.schema.Definition;
+import turntable.sql.schema.Namespace;
+import turntable.sql.schema.Relation;
+
+/** The stored and system relations under one scope. It notes each stored name that is looked up. */
+public final class Names implements Namespace {
+  /** What a name meant; null for nothing. */
+  record Lookup(String schema, String name, @Nullable Item found) {}
+
+  private final Entries entries;
+  private final Scope scope;
+  private final SystemCatalog system;
+  private final List<Relation> aliases;
+  private final Set<Lookup> lookups = new LinkedHashSet<>();
+
+  /** {@code aliases} are relations that go by another name for one statement. */
+  public Names(Entries entries, Scope scope, SystemCatalog system, List<Relation> aliases) {
+    this.entries = entries;
+    this.scope = scope;
+    this.system = system;
+    this.aliases = aliases;
+  }
+
+  @Override
+  public @Nullable Relation find(String schema, String name) {
+    if (SystemCatalog.SCHEMAS.contains(schema)) {
+      return system.find(schema, name);
+    }
+    for (Relation alias : aliases) {
+      if (alias.schema().equals(schema) && alias.name().equals(name)) {
+        return alias;
+      }
+    }
+    Item item = scope.find(entries, schema, name);
+    lookups.add(new Lookup(schema, name, item));
+    if (item != null && item.kind() == Entry.Kind.INDEX) {
+      throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is an index");
+    }
+    return item == null ? null : new Relation(item.id(), schema, name, item.rel().definition());
+  }
+
+  /** What a name in a statement means, if that is a stored table. */
+  @Nullable Relation findTable(@Nullable String schema, String name) {
+    try {
+      for (String each : schema == null ? searchPath() : List.of(schema)) {
+        Relation found = find(each, name);
+        if (found != null) {
+          return found.definition() instanceof Definition.Table ? found : null;
+        }
+      }
+    } catch (SqlException _) {
+      // Binding reports it, with its place in the text.
+    }
+    return null;
+  }
+
+  @Override
+  public List<String> searchPath() {
+    return scope.searchPath();
+  }
+
+  Entries entries() {
+    return entries;
+  }
+
+  Scope scope() {
+    return scope;
+  }
+
+  /** Makes the plan depend on a table that the binder is given directly. */
+  public void dependOn(Relation table) {
+    Item item = scope.find(entries, table.schema(), table.name());
+    if (item == null
+        || item.id() != table.id()
+        || !item.rel().definition().equals(table.definition())) {
+      throw new StalePlanException();
+    }
+    lookups.add(new Lookup(table.schema(), table.name(), item));
+  }
+
+  List<Lookup> lookups() {
+    return List.copyOf(lookups);
+  }
+}

@@ -1,0 +1,39 @@
+package turntable.proxy.plan;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import turntable.metadata.Entries;
+import turntable.metadata.Item;
+
+/**
+ * Everything about a session that decides what a name means.
+ *
+ * @param searchPath the schemas tried for a bare name, the implicit ones included
+ * @param tempSchema the stored schema that {@code pg_temp} stands for, if the session has one
+ */
+public record Scope(List<String> searchPath, @Nullable String tempSchema) {
+  public static final String TEMP = "pg_temp";
+  public static final String TEMP_PREFIX = "pg_temp_";
+  private static final String CATALOG = "pg_catalog";
+
+  /** Adds the implicit schemas to those that a session has named. */
+  public static Scope of(List<String> named, @Nullable String tempSchema) {
+    List<String> path = new ArrayList<>(named);
+    if (!path.contains(CATALOG)) {
+      path.addFirst(CATALOG);
+    }
+    if (tempSchema != null && !path.contains(TEMP)) {
+      path.addFirst(TEMP);
+    }
+    return new Scope(List.copyOf(path), tempSchema);
+  }
+
+  /** A stored relation. Other sessions' temporary tables have no name here. */
+  public @Nullable Item find(Entries entries, String schema, String name) {
+    if (schema.equals(TEMP) || schema.equals(tempSchema)) {
+      return tempSchema == null ? null : entries.relation(tempSchema, name);
+    }
+    return schema.startsWith(TEMP_PREFIX) ? null : entries.relation(schema, name);
+  }
+}

@@ -1,0 +1,134 @@
+package turntable.proxy.session;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import turntable.catalog.api.Entry;
+import turntable.engineapi.StatementText;
+import turntable.metadata.Item;
+import turntable.proxy.copy.CopyIn;
+import turntable.proxy.copy.CopyOptions;
+import turntable.proxy.copy.CopyOut;
+import turntable.proxy.copy.ParquetCopy;
+import turntable.proxy.ddl.Editor;
+import turntable.proxy.dispatch.Result.Chunk;
+import turntable.proxy.wire.Replies.Field;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.parse.Identifiers;
+import turntable.sql.schema.Definition;
+import turntable.sql.schema.Relation;
+import turntable.sql.syntax.QualifiedName;
+import turntable.sql.syntax.Statement;
+
+/** COPY FROM STDIN and COPY TO STDOUT. Each returns the number of rows. */
+final class CopyCommands {
+  private final Session session;
+  private final Planning planning;
+  private final Queries queries;
+
+  CopyCommands(Session session, Planning planning, Queries queries) {
+    this.session = session;
+    this.planning = planning;
+    this.queries = queries;
+  }
+
+  long load(Statement.CopyFrom copy, Call call) {
+    session.transaction().confirmedEntries();
+    Editor editor =
+        new Editor(new SessionWorkspace(session, planning, queries, List.of(), List.of()));
+    Item item = editor.relation(copy.table());
+    if (item.kind() != Entry.Kind.TABLE) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE, "cannot copy to " + item.noun() + " \"" + item.name() + "\"");
+    }
+    Relation table = editor.entries().asRelation(item);
+    List<Definition.TableColumn> columns = columns(item, copy.columns());
+    Planned insert =
+        planning.plan(
+            new Planned.Recipe(
+                new StatementText.CopyInto(
+                    table, columns.stream().map(Definition.TableColumn::name).toList()),
+                List.of(),
+                List.of()));
+    CopyOptions options =
+        CopyOptions.of(
+            copy.options(), true, columns.stream().map(Definition.TableColumn::name).toList());
+    CopyIn rows =
+        new CopyIn(
+            session.connection(), table.name(), columns, options, new StatementContext(session));
+    try (ParquetCopy file =
+        options.parquet()
+            ? new ParquetCopy(
+                rows,
+                table.name(),
+                columns,
+                !copy.columns().isEmpty(),
+                new StatementContext(session),
+                session.services().memory())
+            : null) {
+      return queries.write(
+          insert, new Call(List.of(), null, call.last()), file == null ? rows : file, false);
+    } catch (SqlException error) {
+      throw rows.explain(error);
+    }
+  }
+
+  long unload(Statement.CopyTo copy, Call call) {
+    Planned query =
+        copy.query() != null
+            ? planning.plan(copy.query().text(), copy.query().tree(), List.of())
+            : planning.plan(
+                Planned.Recipe.of(select(requireNonNull(copy.table()), copy.columns()), List.of()));
+    if (!query.parameters().isEmpty()) {
+      throw new SqlException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $1");
+    }
+    planning.confirmAndFix(query);
+    List<String> names = requireNonNull(query.fields()).stream().map(Field::name).toList();
+    CopyOptions options = CopyOptions.of(copy.options(), false, names);
+    try (Answer answer =
+        queries.run(query, new Call(List.of(), List.of(options.binary()), call.last()))) {
+      CopyOut out = new CopyOut(session.replies(), names, options);
+      long count = 0;
+      for (Chunk chunk = answer.rows().next(); chunk != null; chunk = answer.rows().next()) {
+        out.write(chunk.dataRows());
+        count += chunk.rows();
+      }
+      out.finish();
+      return count;
+    }
+  }
+
+  private String select(QualifiedName name, List<String> columns) {
+    session.transaction().confirmedEntries();
+    Editor editor =
+        new Editor(new SessionWorkspace(session, planning, queries, List.of(), List.of()));
+    Item item = editor.relation(name);
+    if (item.kind() != Entry.Kind.TABLE) {
+      throw new SqlException(
+              SqlState.WRONG_OBJECT_TYPE,
+              "cannot copy from " + item.noun() + " \"" + item.name() + "\"")
+          .with('H', "Try the COPY (SELECT ...) TO variant.");
+    }
+    return columns(item, columns).stream()
+        .map(column -> Identifiers.quote(column.name()))
+        .collect(Collectors.joining(", ", "SELECT ", " FROM " + editor.entries().sqlName(item)));
+  }
+
+  private static List<Definition.TableColumn> columns(Item table, List<String> names) {
+    List<Definition.TableColumn> columns =
+        names.isEmpty()
+            ? table.table().copiedColumns()
+            : names.stream().map(name -> Editor.column(table, name)).toList();
+    for (Definition.TableColumn column : columns) {
+      if (column.generated()) {
+        throw new SqlException(
+                SqlState.INVALID_COLUMN_REFERENCE,
+                "column \"" + column.name() + "\" is a generated column")
+            .with('D', "Generated columns cannot be used in COPY.");
+      }
+    }
+    return columns;
+  }
+}

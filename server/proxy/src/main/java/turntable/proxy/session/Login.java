@@ -1,0 +1,160 @@
+package turntable.proxy.session;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+import turntable.metadata.Item;
+import turntable.metadata.Numbers;
+import turntable.net.Deadline;
+import turntable.proxy.ProxySettings;
+import turntable.proxy.auth.Authenticator;
+import turntable.proxy.wire.Connection;
+import turntable.proxy.wire.ConnectionEnded;
+import turntable.proxy.wire.Message;
+import turntable.proxy.wire.Replies;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+
+/** Takes a new connection through its start-up, then serves it to its end. */
+public final class Login {
+  private static final int PROTOCOL_3 = 3 << 16;
+  private static final int CANCEL_REQUEST = 80877102;
+
+  /** PostgreSQL's authentication_timeout. */
+  private static final Duration MAX_LOGIN_TIME = Duration.ofMinutes(1);
+
+  private final Services services;
+  private final Authenticator authenticator;
+  private final Numbers sessionIds;
+  private final SecureRandom random = new SecureRandom();
+
+  /** Bounds the sockets that strangers can hold open. */
+  private final Semaphore loggingIn;
+
+  public Login(Services services) {
+    this.services = services;
+    this.authenticator = new Authenticator(services.settings().password().getBytes(UTF_8));
+    this.sessionIds = Numbers.sessionIds(services.catalog());
+    this.loggingIn =
+        new Semaphore(
+            Math.max(services.settings().maxConnections(), ProxySettings.DEFAULT_MAX_CONNECTIONS));
+  }
+
+  public void serve(Connection connection) {
+    try {
+      Map<String, String> startup = new LinkedHashMap<>();
+      Item role = identify(connection, startup);
+      if (role != null) {
+        converse(connection, role, startup);
+      }
+    } catch (ConnectionEnded ended) {
+      if (ended.reason() != null) {
+        connection.replies().fatal(ended.reason());
+      }
+    } catch (RuntimeException failure) {
+      connection.replies().fatal(Errors.forClient(failure));
+    } finally {
+      connection.close();
+    }
+  }
+
+  /** The role that the client has proved to be, or null if it wants no session. */
+  private @Nullable Item identify(Connection connection, Map<String, String> startup) {
+    if (!loggingIn.tryAcquire()) {
+      throw new SqlException(SqlState.TOO_MANY_CONNECTIONS, "sorry, too many clients already");
+    }
+    try {
+      Deadline deadline = Deadline.after(MAX_LOGIN_TIME);
+      if (!connection.await(deadline)) {
+        return null;
+      }
+      Message first = connection.take();
+      int version = first.readInt();
+      if (version == CANCEL_REQUEST) {
+        services.sessions().signal(new Sessions.Signal(first.readInt(), first.readInt(), false));
+        return null;
+      }
+      readStartup(first, version, startup, connection.replies());
+      return authenticate(connection, startup, deadline);
+    } finally {
+      loggingIn.release();
+    }
+  }
+
+  private static void readStartup(
+      Message message, int version, Map<String, String> startup, Replies replies) {
+    if (version >>> 16 != PROTOCOL_3 >>> 16) {
+      throw SqlException.unsupported(
+          "frontend protocol " + (version >>> 16) + "." + (version & 0xffff));
+    }
+    List<String> extensions = new ArrayList<>();
+    for (String name = message.readString(); !name.isEmpty(); name = message.readString()) {
+      String value = message.readString();
+      if (name.startsWith("_pq_.")) {
+        extensions.add(name);
+      } else {
+        startup.put(name, value);
+      }
+    }
+    message.requireEnd();
+    if (version != PROTOCOL_3 || !extensions.isEmpty()) {
+      replies.negotiateProtocolVersion(PROTOCOL_3, extensions);
+    }
+  }
+
+  private Item authenticate(Connection connection, Map<String, String> startup, Deadline deadline) {
+    ProxySettings.Tls tls = services.settings().tls();
+    if (tls != null && tls.required() && !connection.encrypted()) {
+      throw refused("this server requires TLS");
+    }
+    String user = startup.remove("user");
+    if (user == null || user.isEmpty()) {
+      throw refused("no PostgreSQL user name specified in startup packet");
+    }
+    Item role = services.mirror().confirmed(Services.deadline()).role(user);
+    authenticator.authenticate(connection, user, role, deadline);
+    if (!requireNonNull(role).role().login()) {
+      throw refused("role \"" + user + "\" is not permitted to log in");
+    }
+    String asked = startup.remove("database");
+    String database = asked == null || asked.isEmpty() ? user : asked;
+    if (!database.equals(services.settings().database())) {
+      throw new SqlException(
+          SqlState.INVALID_CATALOG_NAME, "database \"" + database + "\" does not exist");
+    }
+    return role;
+  }
+
+  private void converse(Connection connection, Item role, Map<String, String> startup) {
+    int processId = (int) (sessionIds.next(Services.deadline()) % Integer.MAX_VALUE);
+    Session session =
+        new Session(
+            services,
+            connection,
+            processId,
+            random.nextInt(),
+            role,
+            StartupSettings.of(role, startup, services.settings()));
+    services.sessions().add(session, role);
+    try {
+      session.roles().assumeInitialRole(session.transaction().entries());
+      connection.admit(() -> session.cancel("lost connection"));
+      new Conversation(session).run();
+    } finally {
+      services.sessions().remove(session, role);
+      session.close();
+    }
+  }
+
+  private static SqlException refused(String why) {
+    return new SqlException(SqlState.INVALID_AUTHORIZATION_SPECIFICATION, why);
+  }
+}

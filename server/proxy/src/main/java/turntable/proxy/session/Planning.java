@@ -1,0 +1,238 @@
+package turntable.proxy.session;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.ReadPoint;
+import turntable.engineapi.StatementText;
+import turntable.metadata.Entries;
+import turntable.net.EagerThreads;
+import turntable.proxy.dispatch.Runner;
+import turntable.proxy.plan.CachedPlan;
+import turntable.proxy.plan.Names;
+import turntable.proxy.plan.PlanCache;
+import turntable.proxy.session.Planned.Recipe;
+import turntable.sql.SqlException;
+import turntable.sql.bind.Binder;
+import turntable.sql.parse.Parser;
+import turntable.sql.parse.Shape;
+import turntable.sql.plan.BoundStatement;
+import turntable.sql.syntax.Query;
+import turntable.sql.syntax.Statement;
+import turntable.sql.type.SqlType;
+
+/** Binds a session's statements, through the cache, and confirms them against read points. */
+final class Planning {
+  /** A table would have to be redefined this often during one statement. */
+  private static final int MAX_ATTEMPTS = 20;
+
+  /** A plan that is right for a read point. {@code point} is null if the statement needs none. */
+  record Confirmed(CachedPlan plan, Runner runner, @Nullable ReadPoint point, Entries entries) {}
+
+  /** A confirmation that also serves the messages that had arrived before it was asked for. */
+  private record Reusable(Confirmed confirmed, long messages) {}
+
+  private final Session session;
+  private final PlanCache cache;
+  private final TransactionState transaction;
+  private @Nullable Reusable reusable;
+
+  Planning(Session session) {
+    this.session = session;
+    this.cache = session.services().plans();
+    this.transaction = session.transaction();
+  }
+
+  /**
+   * The statement, if a plan for its text is cached or it can share one with other literals. Null
+   * says to parse it.
+   */
+  @Nullable Planned find(String text, List<SqlType> declared) {
+    PlanCache.Key key = new PlanCache.Key(text, declared, session.scope());
+    CachedPlan plan = cache.find(key);
+    if (plan == null && !declared.isEmpty() && PlanCache.admits(text)) {
+      plan = cache.addLikeOthers(key, session.names(transaction.entries(), List.of()));
+    }
+    if (plan != null) {
+      // Every session that prepares it then shares one copy of the text.
+      String shared = plan.statement().text();
+      return new Planned(shared, Recipe.of(shared, declared), List.of(), plan);
+    }
+    return declared.isEmpty() ? byShape(text) : null;
+  }
+
+  /** Any error is left for the text as written to report, in its own terms. */
+  private @Nullable Planned byShape(String text) {
+    try {
+      Shape shape = Shape.of(text);
+      if (shape == null || shape.literals().isEmpty()) {
+        return null;
+      }
+      Recipe recipe = Recipe.of(shape.key().text(), shape.key().types());
+      CachedPlan plan = bind(recipe, null, transaction.entries());
+      List<Object> values = shape.values(plan.parameters(), new StatementContext(session));
+      return values == null
+          ? null
+          : new Planned(text, recipe, Collections.unmodifiableList(values), plan);
+    } catch (SqlException _) {
+      return null;
+    }
+  }
+
+  Planned plan(String text, Statement.Plannable tree, List<SqlType> declared) {
+    Recipe recipe = Recipe.of(text, declared);
+    return new Planned(text, recipe, List.of(), bind(recipe, tree));
+  }
+
+  Planned plan(Recipe recipe) {
+    return new Planned("", recipe, List.of(), bind(recipe, null));
+  }
+
+  /** Confirms a statement whose types the client is about to learn. */
+  void confirmAndFix(Planned statement) {
+    long messages = session.connection().received();
+    reusable = new Reusable(confirm(statement, true), messages);
+    statement.fixTypes();
+  }
+
+  /**
+   * Whether even a read of no table goes to an engine: it is forced there, or it starts a snapshot.
+   */
+  boolean insistsOnEngine() {
+    return transaction.repeatable() || session.settings().values().forcedEngine() != null;
+  }
+
+  /** Must be called before anything that could change what a later statement sees. */
+  void forgetReadPoint() {
+    reusable = null;
+  }
+
+  /** Binds the statement again if need be, until a newly confirmed read point agrees with it. */
+  Confirmed confirm(Planned statement, boolean last) {
+    Reusable earlier = reusable;
+    reusable = null;
+    for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
+      CachedPlan plan = current(statement);
+      Runner runner = transaction.runner(plan.writes(), last);
+      if (earlier != null
+          && earlier.confirmed().plan().equals(plan)
+          && earlier.confirmed().runner().equals(runner)
+          && session.connection().taken() <= earlier.messages()) {
+        return earlier.confirmed();
+      }
+      if (plan.selfContained() && !insistsOnEngine()) {
+        return new Confirmed(plan, runner, null, transaction.entries());
+      }
+      ReadPoint point = runner.readPoint(plan.statement().tableIds());
+      Entries entries = transaction.entriesAt(point);
+      if (plan.agreesWith(entries) && plan.agreesWith(point)) {
+        return new Confirmed(plan, runner, point, entries);
+      }
+    }
+    throw Errors.definitionChanged();
+  }
+
+  /** The statement's plan under the newest entries heard of. */
+  private CachedPlan current(Planned statement) {
+    CachedPlan held = statement.plan();
+    if (held == null
+        || !held.scope().equals(session.scope())
+        || !held.agreesWith(transaction.entries())) {
+      CachedPlan cached = cached(statement.recipe(), transaction.entries());
+      if (cached == null || !statement.adopt(cached)) {
+        rebind(statement);
+      }
+    }
+    return requireNonNull(statement.plan());
+  }
+
+  private void rebind(Planned statement) {
+    Planned fresh = statement.hasLiterals() ? byShape(statement.text()) : null;
+    if (fresh != null && statement.adopt(requireNonNull(fresh.plan()))) {
+      return;
+    }
+    if (fresh == null) {
+      fresh =
+          plan(
+              statement.hasLiterals()
+                  ? Recipe.of(statement.text(), List.of())
+                  : statement.recipe());
+    }
+    if (statement.typesFixed() && !fresh.parameters().equals(statement.parameters())) {
+      fresh =
+          plan(
+              new Recipe(
+                  statement.recipe().form(), statement.parameters(), statement.recipe().aliases()));
+    }
+    statement.become(fresh);
+  }
+
+  /** An error is believed only if it also comes from entries that a read point has confirmed. */
+  private CachedPlan bind(Recipe recipe, Statement.@Nullable Plannable tree) {
+    Entries known = transaction.entries();
+    try {
+      return bind(recipe, tree, known);
+    } catch (SqlException error) {
+      Entries confirmed = transaction.confirmedEntries();
+      if (confirmed.equals(known)) {
+        throw error;
+      }
+      return bind(recipe, tree, confirmed);
+    }
+  }
+
+  private CachedPlan bind(Recipe recipe, Statement.@Nullable Plannable tree, Entries entries) {
+    CachedPlan cached = cached(recipe, entries);
+    if (cached != null) {
+      return cached;
+    }
+    PlanCache.Key key = key(recipe);
+    CachedPlan alike =
+        key == null ? null : cache.addLikeOthers(key, session.names(entries, List.of()));
+    if (alike != null) {
+      return alike;
+    }
+    EagerThreads.giveWay();
+    Names names = session.names(entries, recipe.aliases());
+    BoundStatement bound =
+        switch (recipe.form()) {
+          case StatementText.Plain(String text) ->
+              Binder.bind(tree != null ? tree : parse(text), names, recipe.declared());
+          case StatementText.CopyInto copy -> {
+            names.dependOn(copy.table());
+            yield Binder.bindCopy(copy.table(), copy.columns(), names);
+          }
+          case StatementText.InsertInto insert ->
+              Binder.bindInsertInto(
+                  insert.table(),
+                  (Query) Parser.parseStatement(insert.query()),
+                  names,
+                  recipe.declared());
+        };
+    return key == null ? new CachedPlan(recipe.form(), bound, names) : cache.add(key, bound, names);
+  }
+
+  private Statement.Plannable parse(String text) {
+    if (Parser.parse(text, session.services().settings().database()).getFirst().tree()
+        instanceof Statement.Plannable tree) {
+      return tree;
+    }
+    throw SqlException.unsupported("a shared plan for this kind of statement");
+  }
+
+  private @Nullable CachedPlan cached(Recipe recipe, Entries entries) {
+    PlanCache.Key key = key(recipe);
+    CachedPlan plan = key == null ? null : cache.find(key);
+    return plan != null && plan.agreesWith(entries) ? plan : null;
+  }
+
+  private PlanCache.@Nullable Key key(Recipe recipe) {
+    return recipe.form() instanceof StatementText.Plain(String text)
+            && recipe.aliases().isEmpty()
+            && PlanCache.admits(text)
+        ? new PlanCache.Key(text, recipe.declared(), session.scope())
+        : null;
+  }
+}

@@ -1,0 +1,43 @@
+package turntable.proxy.session;
+
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ScheduledExecutorService;
+import turntable.catalog.api.Catalog;
+import turntable.kernel.Resources;
+import turntable.metadata.Mirror;
+import turntable.metadata.Numbers;
+import turntable.net.Deadline;
+import turntable.proxy.ProxySettings;
+import turntable.proxy.dispatch.Dispatcher;
+import turntable.proxy.drift.DriftGuard;
+import turntable.proxy.plan.PlanCache;
+import turntable.proxy.plan.ResultCache;
+import turntable.proxy.spi.Procedure;
+import turntable.proxy.spi.SystemCatalog;
+import turntable.proxy.wire.MemoryBudget;
+
+/** What all the sessions of one proxy share. */
+public record Services(
+    ProxySettings settings,
+    Catalog catalog,
+    Mirror mirror,
+    Dispatcher dispatcher,
+    DriftGuard drift,
+    PlanCache plans,
+    ResultCache results,
+    SystemCatalog system,
+    Resources kernel,
+    MemoryBudget memory,
+    Sessions sessions,
+    Tally tally,
+    Numbers entryIds,
+    Map<String, Procedure> procedures,
+    ScheduledExecutorService timer) {
+  /** Under the ten seconds that a statement may wait for a failover. */
+  private static final Duration MAX_CATALOG_WAIT = Duration.ofSeconds(9);
+
+  static Deadline deadline() {
+    return Deadline.after(MAX_CATALOG_WAIT);
+  }
+}

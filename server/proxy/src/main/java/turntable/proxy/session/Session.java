@@ -1,0 +1,361 @@
+package turntable.proxy.session;
+
+import static java.util.Objects.requireNonNull;
+
+import java.net.InetSocketAddress;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import turntable.engineapi.Terms;
+import turntable.metadata.Entries;
+import turntable.metadata.Item;
+import turntable.proxy.dispatch.Cancellation;
+import turntable.proxy.plan.Names;
+import turntable.proxy.plan.Scope;
+import turntable.proxy.settings.Settings;
+import turntable.proxy.settings.Values;
+import turntable.proxy.spi.Activity;
+import turntable.proxy.wire.Connection;
+import turntable.proxy.wire.ConnectionEnded;
+import turntable.proxy.wire.Replies;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.schema.Relation;
+import turntable.sql.type.Texts;
+
+/** One client's state. */
+final class Session {
+  /** PostgreSQL's track_activity_query_size. */
+  private static final int MAX_SHOWN_QUERY_LENGTH = 1024;
+
+  private static final long TIME_SLICE_NANOS = 2_000_000;
+
+  private final Services services;
+  private final Connection connection;
+  private final int processId;
+  private final int secret;
+  private final Settings settings;
+  private final SessionRoles roles;
+  private final Portals portals = new Portals();
+  private final PreparedStatements statements = new PreparedStatements();
+  private final DrawnValues drawn = new DrawnValues();
+  private final TransactionState transaction;
+  private final TemporarySchema temporary;
+
+  private final long startTime = now();
+  private final InetSocketAddress peer;
+
+  private @Nullable Values scopeValues;
+  private Scope scope = Scope.of(List.of(), null);
+  private @Nullable Future<?> timeout;
+  private long gaveWayAt;
+  private long tracedStatements;
+
+  /** Of the statement that ran last, which an error may follow. */
+  private Terms lastTerms = Terms.NONE;
+
+  private long runningSince;
+
+  // Other threads read these, to cancel the session or to describe it.
+  private volatile @Nullable Cancellation running;
+  private volatile @Nullable Cancellation cursorRunning;
+  private volatile String query = "";
+  private volatile long statementTime;
+  private volatile State state = State.ACTIVE;
+  private volatile boolean ending;
+
+  private enum State {
+    ACTIVE,
+    IDLE,
+    IN_TRANSACTION,
+    ABORTED
+  }
+
+  Session(
+      Services services,
+      Connection connection,
+      int processId,
+      int secret,
+      Item role,
+      Settings settings) {
+    this.services = services;
+    this.connection = connection;
+    this.processId = processId;
+    this.secret = secret;
+    this.settings = settings;
+    this.peer = connection.peer();
+    this.transaction = new TransactionState(services, settings, portals);
+    this.roles = new SessionRoles(role, settings);
+    this.temporary = new TemporarySchema(services, processId);
+  }
+
+  /** Microseconds since 1970. */
+  static long now() {
+    return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+  }
+
+  Services services() {
+    return services;
+  }
+
+  Connection connection() {
+    return connection;
+  }
+
+  Replies replies() {
+    return connection.replies();
+  }
+
+  int processId() {
+    return processId;
+  }
+
+  int secret() {
+    return secret;
+  }
+
+  Settings settings() {
+    return settings;
+  }
+
+  SessionRoles roles() {
+    return roles;
+  }
+
+  Portals portals() {
+    return portals;
+  }
+
+  PreparedStatements statements() {
+    return statements;
+  }
+
+  DrawnValues drawn() {
+    return drawn;
+  }
+
+  TransactionState transaction() {
+    return transaction;
+  }
+
+  TemporarySchema temporary() {
+    return temporary;
+  }
+
+  long statementTime() {
+    return statementTime;
+  }
+
+  Scope scope() {
+    if (!settings.values().equals(scopeValues)
+        || !Objects.equals(scope.tempSchema(), temporary.name())) {
+      scopeValues = settings.values();
+      scope = Scope.of(namedSchemas(), temporary.name());
+    }
+    return scope;
+  }
+
+  List<String> namedSchemas() {
+    return settings.values().searchPath().stream()
+        .map(name -> name.equals("$user") ? roles.currentName() : name)
+        .toList();
+  }
+
+  Names names(Entries entries, List<Relation> aliases) {
+    return new Names(entries, scope(), services.system(), aliases);
+  }
+
+  void notice(SqlException notice) {
+    if (!List.of("warning", "error").contains(settings.values().get(Settings.MIN_MESSAGES))) {
+      replies().notice("NOTICE", notice);
+    }
+  }
+
+  void warn(SqlState warning, String message) {
+    if (!settings.values().get(Settings.MIN_MESSAGES).equals("error")) {
+      replies().notice("WARNING", new SqlException(warning, message));
+    }
+  }
+
+  /** Notes the arrival of a message that starts work on a statement. */
+  void arrive(String text) {
+    query = text;
+    statementTime = now();
+    transaction.touch(statementTime);
+    boolean wasIdle = state == State.IDLE;
+    state = State.ACTIVE;
+    // The proxy may have just seen this session idle and ended it, and the client will then take
+    // the statement as not run.
+    if (wasIdle && ending) {
+      throw new ConnectionEnded(proxyIsStopping());
+    }
+  }
+
+  /** Until {@link #stopRunning}, cancel requests and the statement timeout go to this. */
+  void startRunning(Cancellation cancellation) {
+    running = cancellation;
+    gaveWayAt = System.nanoTime();
+    lastTerms = cancellation.terms();
+    if (lastTerms.traced()) {
+      runningSince = gaveWayAt;
+      lastTerms.log(
+          roles.authenticated().name().replaceAll("\\p{Cntrl}", " ")
+              + " sent "
+              + shown(query).replaceAll("\\p{Cntrl}", " "));
+      notice(
+          new SqlException(
+              SqlState.SUCCESSFUL_COMPLETION, "logged as statement " + lastTerms.trace()));
+    }
+    long millis = settings.values().statementMillis();
+    if (millis > 0) {
+      timeout =
+          services
+              .timer()
+              .schedule(
+                  () -> {
+                    if (cancellation.equals(running)) {
+                      cancel("statement timeout");
+                    }
+                  },
+                  millis,
+                  TimeUnit.MILLISECONDS);
+    }
+  }
+
+  /** Passes them on to the query under a cursor as well. */
+  void alsoRunning(Cancellation cursor) {
+    cursorRunning = cursor;
+  }
+
+  void traceFailure(SqlException error) {
+    if (lastTerms.traced()) {
+      lastTerms.log("the client gets error " + error.state().code());
+    }
+  }
+
+  void stopRunning() {
+    if (lastTerms.traced() && running != null) {
+      lastTerms.log("ended", runningSince);
+    }
+    cursorRunning = null;
+    running = null;
+    if (timeout != null) {
+      timeout.cancel(false);
+      timeout = null;
+    }
+  }
+
+  /** Also gives way, since a virtual thread that never blocks would keep other sessions waiting. */
+  void checkCancelled() {
+    Cancellation current = running;
+    if (current != null) {
+      current.throwIfCancelled();
+    }
+    if (System.nanoTime() - gaveWayAt > TIME_SLICE_NANOS) {
+      LockSupport.parkNanos(1);
+      gaveWayAt = System.nanoTime();
+    }
+  }
+
+  Cancellation newCancellation() {
+    Values values = settings.values();
+    return new Cancellation(
+        values.traced()
+            ? values.terms().tracedAs(processId + "." + ++tracedStatements)
+            : values.terms());
+  }
+
+  Cancellation cancellation() {
+    return requireNonNull(running);
+  }
+
+  /** Tells the client that it may send its next statement. */
+  void ready() {
+    lastTerms = Terms.NONE;
+    char status = transaction.status();
+    state = status == 'I' ? State.IDLE : status == 'T' ? State.IN_TRANSACTION : State.ABORTED;
+    settings.report(replies()::parameterStatus);
+    replies().readyForQuery(status);
+    if (ending && status == 'I') {
+      connection.abort(proxyIsStopping());
+    }
+  }
+
+  /** From any thread. */
+  void cancel(String cause) {
+    Stream.of(running, cursorRunning)
+        .filter(Objects::nonNull)
+        .forEach(each -> each.cancel(cancelled(cause)));
+  }
+
+  /** From any thread. */
+  void terminate() {
+    connection.abort(
+        new SqlException(
+            SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command"));
+    cancel("termination");
+  }
+
+  /** From any thread. */
+  void endWhenIdle() {
+    ending = true;
+    if (state == State.IDLE) {
+      connection.abort(proxyIsStopping());
+    }
+  }
+
+  static SqlException proxyIsStopping() {
+    return new SqlException(
+        SqlState.ADMIN_SHUTDOWN, "terminating connection because the proxy is stopping");
+  }
+
+  /** From any thread, so its parts may be from slightly different moments. */
+  Activity describe() {
+    String text = shown(query);
+    String shown =
+        switch (state) {
+          case ACTIVE -> "active";
+          case IDLE -> "idle";
+          case IN_TRANSACTION -> "idle in transaction";
+          case ABORTED -> "idle in transaction (aborted)";
+        };
+    Item role = roles.authenticated();
+    return new Activity(
+        processId,
+        services.settings().self().name(),
+        role.id(),
+        role.name(),
+        settings.values().get("application_name"),
+        peer.getHostString(),
+        peer.getPort(),
+        startTime,
+        transaction.startTime(),
+        statementTime,
+        shown,
+        text);
+  }
+
+  void close() {
+    stopRunning();
+    transaction.rollback();
+    portals.closeAll();
+    temporary.discard();
+  }
+
+  /** Whatever follows the word might be a secret. */
+  private static String shown(String query) {
+    String start = query.substring(0, Math.min(query.length(), MAX_SHOWN_QUERY_LENGTH));
+    int password = Texts.lower(start).indexOf("password");
+    return password < 0 ? start : start.substring(0, password + "password".length()) + " ...";
+  }
+
+  private static SqlException cancelled(String cause) {
+    return new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to " + cause);
+  }
+}

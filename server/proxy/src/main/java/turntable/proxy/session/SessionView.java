@@ -1,0 +1,150 @@
+package turntable.proxy.session;
+
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import turntable.metadata.Entries;
+import turntable.metadata.Item;
+import turntable.metadata.Rights;
+import turntable.proxy.settings.Settings;
+import turntable.proxy.spi.Activity;
+import turntable.proxy.spi.SessionInfo;
+import turntable.proxy.spi.SystemCatalog;
+import turntable.sql.schema.Access;
+import turntable.sql.schema.Namespace;
+
+/** A session as system views, session functions and procedures see it during one statement. */
+final class SessionView implements SessionInfo {
+  private final Session session;
+  private @Nullable Entries entries;
+
+  SessionView(Session session, @Nullable Entries confirmed) {
+    this.session = session;
+    this.entries = confirmed;
+  }
+
+  @Override
+  public @Nullable String tempSchema() {
+    return session.temporary().name();
+  }
+
+  @Override
+  public int processId() {
+    return session.processId();
+  }
+
+  @Override
+  public String database() {
+    return session.services().settings().database();
+  }
+
+  @Override
+  public Item sessionUser() {
+    return newest(session.roles().sessionUser());
+  }
+
+  @Override
+  public Item currentUser() {
+    return newest(session.roles().currentUser());
+  }
+
+  @Override
+  public Entries entries() {
+    if (entries == null) {
+      entries = session.transaction().confirmedEntries();
+    }
+    return entries;
+  }
+
+  @Override
+  public Namespace namespace() {
+    return session.names(entries(), List.of());
+  }
+
+  @Override
+  public List<String> schemas() {
+    return session.namedSchemas().stream()
+        .distinct()
+        .filter(name -> SystemCatalog.SCHEMAS.contains(name) || entries().schema(name) != null)
+        .toList();
+  }
+
+  @Override
+  public boolean allowed(Item role, Item object, Access.Privilege privilege) {
+    return new Rights(entries(), role.id()).allows(object, privilege);
+  }
+
+  @Override
+  public @Nullable String setting(String name) {
+    return new SettingCommands(session).find(name, this::entries);
+  }
+
+  @Override
+  public void set(String name, String value, boolean local) {
+    new SettingCommands(session).set(name, value, local);
+  }
+
+  @Override
+  public List<Setting> settings() {
+    return Settings.list(this::setting);
+  }
+
+  @Override
+  public List<Activity> activity() {
+    Rights rights = session.roles().rights(entries());
+    return session.services().sessions().everywhere().stream()
+        .map(each ->
+            rights.actsAs(each.userId())
+                ? each
+                : new Activity(
+                    each.processId(),
+                    each.proxy(),
+                    each.userId(),
+                    each.user(),
+                    each.application(),
+                    "",
+                    0,
+                    0,
+                    0,
+                    0,
+                    "",
+                    "<insufficient privilege>"))
+        .toList();
+  }
+
+  @Override
+  public boolean signal(int processId, boolean terminate) {
+    Sessions sessions = session.services().sessions();
+    Rights rights = session.roles().rights(entries());
+    if (!rights.administrator()) {
+      Activity target =
+          sessions.everywhere().stream()
+              .filter(each -> each.processId() == processId)
+              .findAny()
+              .orElse(null);
+      if (target == null) {
+        return false;
+      }
+      if (!rights.memberOf(target.userId())
+          || new Rights(entries(), target.userId()).administrator()) {
+        throw Rights.denied(
+            "must be an administrator, or a member of the role whose session is signalled");
+      }
+    }
+    return sessions.signal(new Sessions.Signal(processId, null, terminate));
+  }
+
+  @Override
+  public List<PreparedInfo> preparedStatements() {
+    return session.statements().list();
+  }
+
+  @Override
+  public List<CursorInfo> cursors() {
+    return session.portals().list();
+  }
+
+  private Item newest(Item role) {
+    return Objects.requireNonNullElse(entries().byId(role.id()), role);
+  }
+}

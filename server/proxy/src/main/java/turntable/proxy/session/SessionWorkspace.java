@@ -1,0 +1,220 @@
+package turntable.proxy.session;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Engine;
+import turntable.catalog.api.EntryChange;
+import turntable.engineapi.StatementText;
+import turntable.metadata.Entries;
+import turntable.metadata.Item;
+import turntable.proxy.ddl.Editor;
+import turntable.proxy.ddl.Workspace;
+import turntable.proxy.dispatch.Dispatcher;
+import turntable.proxy.dispatch.Result.Chunk;
+import turntable.proxy.plan.Names;
+import turntable.proxy.plan.Scope;
+import turntable.proxy.rows.RowFormat;
+import turntable.proxy.session.Planned.Recipe;
+import turntable.proxy.spi.SessionInfo;
+import turntable.sql.SqlException;
+import turntable.sql.bind.Binder;
+import turntable.sql.plan.BoundStatement;
+import turntable.sql.schema.Relation;
+import turntable.sql.syntax.Query;
+import turntable.sql.type.Environment;
+import turntable.sql.type.SqlType;
+
+/** A session's transaction, as one schema change uses it. */
+final class SessionWorkspace implements Workspace {
+  /** About how much larger rows are as objects than as bytes. */
+  private static final int DECODED_GROWTH = 6;
+
+  private final Session session;
+  private final TransactionState transaction;
+  private final Planning planning;
+  private final Queries queries;
+  private final boolean oldSnapshot;
+  private final List<SqlType> types;
+  private final List<@Nullable Object> parameters;
+
+  /** Held still during the statement, so that all its decisions rest on one view. */
+  private Entries entries;
+
+  SessionWorkspace(
+      Session session,
+      Planning planning,
+      Queries queries,
+      List<SqlType> types,
+      List<@Nullable Object> parameters) {
+    this.session = session;
+    this.transaction = session.transaction();
+    this.planning = planning;
+    this.queries = queries;
+    this.types = types;
+    this.parameters = parameters;
+    this.entries = transaction.entries();
+    this.oldSnapshot = transaction.repeatable() && transaction.queried();
+  }
+
+  @Override
+  public Entries entries() {
+    return entries;
+  }
+
+  @Override
+  public Scope scope() {
+    return session.scope();
+  }
+
+  @Override
+  public Names names() {
+    return session.names(entries, List.of());
+  }
+
+  @Override
+  public SessionInfo session() {
+    return new SessionView(session, entries);
+  }
+
+  @Override
+  public Environment environment() {
+    return new StatementContext(session, entries);
+  }
+
+  @Override
+  public long newId() {
+    return session.services().entryIds().next(Services.deadline());
+  }
+
+  @Override
+  public Item temporarySchema(Editor editor) {
+    return session.temporary().obtain(editor);
+  }
+
+  @Override
+  public void notice(SqlException notice) {
+    session.notice(notice);
+  }
+
+  @Override
+  public void dropAtCommit(Item table) {
+    transaction.atCommit().add(new TransactionState.Deferred(table.id(), null));
+  }
+
+  @Override
+  public @Nullable Object evaluate(BoundStatement query) {
+    return new StatementContext(session, entries).evaluate(query);
+  }
+
+  @Override
+  public BoundStatement bind(Query query) {
+    return Binder.bindAsWritten(query, names(), types);
+  }
+
+  @Override
+  public void stage(EntryChange change) {
+    transaction.requireWritable("a schema change");
+    transaction.stage(change);
+    entries = entries.with(List.of(change));
+  }
+
+  @Override
+  public void lock(Item table) {
+    transaction.requireWritable("a schema change");
+    transaction
+        .work()
+        .lockTable(entries.asRelation(table), table.entry().definedAt(), session.cancellation());
+  }
+
+  @Override
+  public void truncate(Item table) {
+    transaction.requireWritable("TRUNCATE TABLE");
+    transaction
+        .work()
+        .truncate(entries.asRelation(table), table.entry().definedAt(), session.cancellation());
+  }
+
+  @Override
+  public void flip(Item table, Engine to, boolean force) {
+    transaction.requireWritable("ALTER TABLE");
+    Dispatcher dispatcher = session.services().dispatcher();
+    if (table.entry().definedAt() == 0) {
+      transaction.atCommit().add(new TransactionState.Deferred(table.id(), to));
+      return;
+    }
+    if (force) {
+      dispatcher.flip(new long[] {table.id()}, to, true);
+    } else {
+      dispatcher.warmAndFlip(session.services().mirror().current().asRelation(table), to);
+    }
+  }
+
+  @Override
+  public boolean anyRow(Item table, String query) {
+    requireNewestRows(table);
+    try (Answer answer =
+        queries.run(planning.plan(Recipe.of(query, List.of())), new Call(List.of(), null, false))) {
+      return answer.rows().next() != null;
+    }
+  }
+
+  @Override
+  public long fill(Item table, String query) {
+    Planned read = planning.plan(Recipe.of(query, types));
+    if (requireNonNull(read.plan()).needsProxy()) {
+      return fillFromHere(table, read);
+    }
+
+    Planned insert =
+        planning.plan(
+            new Recipe(
+                new StatementText.InsertInto(entries.asRelation(table), query), types, List.of()));
+    return queries.write(insert, new Call(parameters, null, false), null, false);
+  }
+
+  @Override
+  public void rewrite(Item table, String query, Relation before) {
+    requireNewestRows(table);
+    Planned insert =
+        planning.plan(
+            new Recipe(
+                new StatementText.InsertInto(entries.asRelation(table), query),
+                List.of(),
+                List.of(before)));
+    queries.write(insert, new Call(List.of(), null, false), null, true);
+  }
+
+  /** No engine can run the query, so its rows are sent to one as in a COPY. */
+  private long fillFromHere(Item table, Planned read) {
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    try (Answer answer = queries.run(read, new Call(parameters, List.of(true), false))) {
+      RowFormat format = new RowFormat(requireNonNull(answer.fields()), environment());
+      for (Chunk chunk = answer.rows().next(); chunk != null; chunk = answer.rows().next()) {
+        session
+            .connection()
+            .reserve(
+                (long) DECODED_GROWTH * chunk.dataRows().length,
+                "the rows of a query that reads a system view");
+        rows.addAll(format.decode(chunk));
+      }
+    }
+    Planned insert =
+        planning.plan(
+            new Recipe(
+                new StatementText.CopyInto(entries.asRelation(table), List.of()),
+                List.of(),
+                List.of()));
+    return queries.write(insert, new Call(List.of(), null, false), rows.iterator(), false);
+  }
+
+  /** Rows that an older snapshot lacks would be left unchecked, or lost in a rewrite. */
+  private void requireNewestRows(Item table) {
+    if (oldSnapshot && table.entry().definedAt() != 0) {
+      throw SqlException.unsupported(
+          "checking or rewriting a table after a REPEATABLE READ transaction has taken its snapshot");
+    }
+  }
+}

@@ -1,0 +1,154 @@
+package turntable.proxy.session;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Catalog;
+import turntable.catalog.api.Member;
+import turntable.metadata.Item;
+import turntable.net.Deadline;
+import turntable.net.Method;
+import turntable.net.Transport;
+import turntable.proxy.ProxySettings;
+import turntable.proxy.spi.Activity;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+
+/** This proxy's sessions, and the way to those of the other proxies. Safe for several threads. */
+public final class Sessions {
+  /**
+   * {@code secret} is the key in a client's cancel request, or null if the sender has checked the
+   * user's rights.
+   */
+  record Signal(int processId, @Nullable Integer secret, boolean terminate) {}
+
+  record Delivered(boolean found) {}
+
+  record Listing(List<Activity> sessions) {}
+
+  private static final Method<Signal, Delivered> SIGNAL =
+      Method.of("proxy.signal", Signal.class, Delivered.class);
+  private static final Method<Method.Nothing, Listing> LIST =
+      Method.of("proxy.sessions", Method.Nothing.class, Listing.class);
+
+  /** A frozen proxy delays the others' answers by no more than this. */
+  private static final Duration MAX_PEER_WAIT = Duration.ofSeconds(2);
+
+  /** Kept back so that an administrator can get into a full proxy. */
+  private static final int RESERVED_CONNECTIONS = 3;
+
+  private final Transport transport;
+  private final Catalog catalog;
+  private final ProxySettings settings;
+  private final Map<Integer, Session> byProcessId = new ConcurrentHashMap<>();
+
+  /** Guarded by this. */
+  private final Map<Long, Integer> countByRole = new HashMap<>();
+
+  /** Guarded by this. */
+  private boolean stopping;
+
+  public Sessions(Transport transport, Catalog catalog, ProxySettings settings) {
+    this.transport = transport;
+    this.catalog = catalog;
+    this.settings = settings;
+    transport.serve(
+        SIGNAL, signal -> CompletableFuture.completedFuture(new Delivered(deliver(signal))));
+    transport.serveBlocking(LIST, _ -> new Listing(local().toList()));
+  }
+
+  /**
+   * Admits no more sessions, and has each end once it is outside a transaction. Sessions are asked
+   * {@code gap} apart.
+   */
+  public void endGradually(Duration gap) {
+    synchronized (this) {
+      stopping = true;
+    }
+    long due = System.nanoTime();
+    for (Session session : byProcessId.values()) {
+      session.endWhenIdle();
+      due += gap.toNanos();
+      LockSupport.parkNanos(due - System.nanoTime());
+    }
+  }
+
+  public int count() {
+    return byProcessId.size();
+  }
+
+  public void endAll() {
+    byProcessId.values().forEach(Session::terminate);
+  }
+
+  synchronized void add(Session session, Item role) {
+    if (stopping) {
+      throw Session.proxyIsStopping();
+    }
+    boolean administrator = role.role().administrator();
+    int limit = role.role().connectionLimit();
+    if (byProcessId.size()
+        >= settings.maxConnections() + (administrator ? RESERVED_CONNECTIONS : 0)) {
+      throw new SqlException(SqlState.TOO_MANY_CONNECTIONS, "sorry, too many clients already");
+    }
+    if (!administrator && limit >= 0 && countByRole.getOrDefault(role.id(), 0) >= limit) {
+      throw new SqlException(
+          SqlState.TOO_MANY_CONNECTIONS, "too many connections for role \"" + role.name() + "\"");
+    }
+    countByRole.merge(role.id(), 1, Integer::sum);
+    byProcessId.put(session.processId(), session);
+  }
+
+  synchronized void remove(Session session, Item role) {
+    byProcessId.remove(session.processId());
+    countByRole.merge(role.id(), -1, Integer::sum);
+  }
+
+  boolean signal(Signal signal) {
+    return deliver(signal) || askPeers(SIGNAL, signal).anyMatch(Delivered::found);
+  }
+
+  List<Activity> everywhere() {
+    return Stream.concat(
+            local(), askPeers(LIST, Method.NOTHING).flatMap(listing -> listing.sessions().stream()))
+        .toList();
+  }
+
+  private Stream<Activity> local() {
+    return byProcessId.values().stream().map(Session::describe);
+  }
+
+  private boolean deliver(Signal signal) {
+    Session session = byProcessId.get(signal.processId());
+    if (session == null || (signal.secret() != null && signal.secret() != session.secret())) {
+      return false;
+    }
+    if (signal.terminate()) {
+      session.terminate();
+    } else {
+      session.cancel("user request");
+    }
+    return true;
+  }
+
+  /** The answers of the other proxies that give one. */
+  private <Q, R> Stream<R> askPeers(Method<Q, R> method, Q request) {
+    Deadline deadline = Deadline.after(MAX_PEER_WAIT);
+    List<CompletableFuture<Optional<R>>> calls =
+        catalog.fleet().withRole(Member.Role.PROXY).stream()
+            .filter(peer -> !peer.name().equals(settings.self().name()))
+            .map(peer ->
+                transport
+                    .call(peer.address(), method, request, deadline)
+                    .handle((reply, _) -> Optional.ofNullable(reply)))
+            .toList();
+    return calls.stream().flatMap(call -> call.join().stream());
+  }
+}

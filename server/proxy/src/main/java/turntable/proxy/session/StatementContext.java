@@ -1,0 +1,125 @@
+package turntable.proxy.session;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import turntable.kernel.Planner;
+import turntable.kernel.vector.BatchStream;
+import turntable.kernel.vector.Batches;
+import turntable.metadata.Entries;
+import turntable.proxy.spi.SessionInfo;
+import turntable.proxy.spi.SessionSequences;
+import turntable.sql.bind.Binder;
+import turntable.sql.plan.BoundStatement;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Program;
+import turntable.sql.plan.SessionValues;
+import turntable.sql.schema.Relation;
+import turntable.sql.syntax.Expression;
+import turntable.sql.type.Environment;
+import turntable.sql.type.SqlType;
+
+/** What functions and codecs see during one statement in the proxy. */
+final class StatementContext implements Environment {
+  private final Session session;
+  private final SessionView view;
+  private final ZoneId zone;
+  private final long transactionTime;
+  private final long statementTime;
+  private List<Relation> drawnLater = List.of();
+
+  StatementContext(Session session) {
+    this(session, null);
+  }
+
+  /** If no entries are given, they are confirmed when first needed. */
+  StatementContext(Session session, @Nullable Entries confirmed) {
+    this.session = session;
+    this.view = new SessionView(session, confirmed);
+    this.zone = session.settings().values().zone();
+    this.transactionTime = session.transaction().startTime();
+    this.statementTime = session.statementTime();
+  }
+
+  SessionInfo session() {
+    return view;
+  }
+
+  @Override
+  public ZoneId timeZone() {
+    return zone;
+  }
+
+  @Override
+  public long transactionTime() {
+    return transactionTime;
+  }
+
+  @Override
+  public long statementTime() {
+    return statementTime;
+  }
+
+  @Override
+  public long memoryLimit() {
+    return session.settings().values().terms().memoryBytes();
+  }
+
+  @Override
+  public void checkCancelled() {
+    session.checkCancelled();
+  }
+
+  @Override
+  public long takeFromSequence(long sequenceId, int count) {
+    return new StatementSequences(session, drawnLater).take(sequenceId, count);
+  }
+
+  @Override
+  public <T> T service(Class<T> type) {
+    if (type == SessionSequences.class) {
+      return type.cast(new StatementSequences(session, drawnLater));
+    }
+    T service =
+        type == SessionInfo.class
+            ? type.cast(view)
+            : session.services().system().service(type, view);
+    return service != null ? service : Environment.super.service(type);
+  }
+
+  /** An expression's value, converted as if assigned to a column. */
+  @Nullable Object evaluate(Expression expression, String name, SqlType type) {
+    return evaluate(Binder.bindDefault(expression, name, type, view.namespace()));
+  }
+
+  /** The one value of a query that reads no relation. */
+  @Nullable Object evaluate(BoundStatement query) {
+    session.roles().rights(session.transaction().entries()).requireAll(query.uses());
+    return firstRow(((Program.Read<Plan>) query.program()).query(), List.of())[0];
+  }
+
+  /** The given arguments, then the session's values that a plan takes as its last parameters. */
+  List<@Nullable Object> withSessionValues(List<@Nullable Object> arguments, SessionValues values) {
+    drawnLater = values.statement().dependencies();
+    List<@Nullable Object> all = new ArrayList<>(arguments);
+    all.addAll(Arrays.asList(firstRow(values.row(), arguments)));
+    return all;
+  }
+
+  private @Nullable Object[] firstRow(Plan plan, List<@Nullable Object> arguments) {
+    try (BatchStream rows =
+        Planner.prepare(plan, List.of(), _ -> 0, session.services().kernel())
+            .open(
+                slot -> {
+                  throw new IllegalArgumentException("slot " + slot);
+                },
+                arguments,
+                this)) {
+      return Batches.row(requireNonNull(rows.next()), 0);
+    }
+  }
+}

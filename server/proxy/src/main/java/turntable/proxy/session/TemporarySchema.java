@@ -1,0 +1,104 @@
+package turntable.proxy.session;
+
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import turntable.catalog.api.Entry;
+import turntable.catalog.api.EntryChange;
+import turntable.metadata.Entries;
+import turntable.metadata.Item;
+import turntable.net.RpcException;
+import turntable.proxy.ddl.Claims;
+import turntable.proxy.ddl.Editor;
+import turntable.proxy.dispatch.StalePlanException;
+import turntable.proxy.dispatch.Transaction;
+import turntable.proxy.plan.Scope;
+import turntable.sql.SqlException;
+import turntable.sql.schema.Access;
+import turntable.sql.schema.StoredObject;
+
+/**
+ * The schema of a session's temporary tables. They are stored like any others, so they can move
+ * between engines. The schema's comment names its proxy, which removes what a crash left behind.
+ */
+public final class TemporarySchema {
+  private static final Logger LOG = LoggerFactory.getLogger(TemporarySchema.class);
+
+  private final Services services;
+  private final int processId;
+  private @Nullable String name;
+
+  TemporarySchema(Services services, int processId) {
+    this.services = services;
+    this.processId = processId;
+  }
+
+  /** Drops the schemas of this proxy's earlier runs. Call it before taking clients. */
+  public static void discardOrphans(Services services) {
+    Entries entries = services.mirror().current();
+    entries
+        .ofKind(Entry.Kind.SCHEMA)
+        .filter(schema ->
+            schema.name().startsWith(Scope.TEMP_PREFIX)
+                && services
+                    .settings()
+                    .self()
+                    .name()
+                    .equals(((StoredObject.Schema) schema.object()).comment()))
+        .forEach(schema -> drop(services, schema.name()));
+  }
+
+  /** Null until the session first makes something temporary. */
+  @Nullable String name() {
+    return name;
+  }
+
+  Item obtain(Editor editor) {
+    name = Scope.TEMP_PREFIX + processId;
+    Item schema = editor.entries().schema(name);
+    if (schema != null) {
+      return schema;
+    }
+    // No other session can name it, and this one may change its role.
+    Access access =
+        new Access(
+            Access.NO_ROLE,
+            Stream.of(Access.Privilege.USAGE, Access.Privilege.CREATE)
+                .map(right -> new Access.Grant(Access.PUBLIC, right))
+                .toList());
+    return editor.create(
+        new Entry.Name(Entry.Space.SCHEMA, 0, name),
+        Entry.Kind.SCHEMA,
+        new StoredObject.Schema(access, services.settings().self().name()));
+  }
+
+  void discard() {
+    if (name != null && drop(services, name)) {
+      name = null;
+    }
+  }
+
+  private static boolean drop(Services services, String name) {
+    Transaction work = services.dispatcher().begin(Transaction.Isolation.READ_COMMITTED);
+    try {
+      Entries entries = services.mirror().confirmed(Services.deadline());
+      Item schema = entries.schema(name);
+      if (schema != null) {
+        entries
+            .dependents(schema.id())
+            .flatMap(item -> Claims.withdraw(item, entries))
+            .forEach(work::stage);
+        Stream.concat(entries.dependents(schema.id()), Stream.of(schema))
+            .forEach(item -> work.stage(new EntryChange.Drop(item.id(), item.entry().definedAt())));
+        work.commit();
+      }
+      return true;
+    } catch (SqlException | RpcException | StalePlanException failure) {
+      LOG.warn("Schema {} stays until this proxy restarts: {}", name, failure.getMessage());
+      return false;
+    } finally {
+      work.rollback();
+    }
+  }
+}

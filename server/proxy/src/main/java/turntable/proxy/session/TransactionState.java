@@ -1,0 +1,338 @@
+package turntable.proxy.session;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Engine;
+import turntable.catalog.api.EntryChange;
+import turntable.catalog.api.ReadPoint;
+import turntable.metadata.Entries;
+import turntable.proxy.dispatch.Runner;
+import turntable.proxy.dispatch.Transaction;
+import turntable.proxy.settings.Settings;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+
+/**
+ * A session's transaction, as PostgreSQL's clients see it. Outside a block it is implicit, and
+ * lasts until the next Sync or the end of a simple query.
+ */
+final class TransactionState {
+  /** psql and pgJDBC can set one before each statement of a long transaction. */
+  private static final int MAX_SAVEPOINTS = 100_000;
+
+  /** What happens to a new table at the commit: it is flipped, or else dropped. */
+  record Deferred(long tableId, @Nullable Engine flipTo) {}
+
+  private enum Block {
+    NONE,
+    OPEN,
+    FAILED
+  }
+
+  private record Savepoint(
+      String name,
+      Transaction.Savepoint work,
+      int staged,
+      int deferred,
+      Settings.State settings,
+      long portals,
+      boolean readOnly) {}
+
+  private final Services services;
+  private final Settings settings;
+  private final Portals portals;
+  private final List<Savepoint> savepoints = new ArrayList<>();
+  private final List<EntryChange> staged = new ArrayList<>();
+  private final List<Deferred> atCommit = new ArrayList<>();
+
+  private Block block = Block.NONE;
+  private String isolation = "";
+  private boolean readOnly;
+  private boolean queried;
+
+  /** Zero between transactions. Read by other threads too. */
+  private volatile long startTime;
+
+  /** Begun only when needed, so that a lone statement commits in one round. */
+  private @Nullable Transaction work;
+
+  /** The staged changes laid over {@code overlayBase}. */
+  private Entries overlay = Entries.EMPTY;
+
+  private @Nullable Entries overlayBase;
+
+  TransactionState(Services services, Settings settings, Portals portals) {
+    this.services = services;
+    this.settings = settings;
+    this.portals = portals;
+  }
+
+  char status() {
+    return switch (block) {
+      case NONE -> 'I';
+      case OPEN -> 'T';
+      case FAILED -> 'E';
+    };
+  }
+
+  boolean inBlock() {
+    return block != Block.NONE;
+  }
+
+  boolean failed() {
+    return block == Block.FAILED;
+  }
+
+  long startTime() {
+    return startTime;
+  }
+
+  String isolation() {
+    return isolation;
+  }
+
+  boolean queried() {
+    return queried;
+  }
+
+  boolean readOnly() {
+    return readOnly;
+  }
+
+  boolean changesSchema() {
+    return !staged.isEmpty();
+  }
+
+  boolean repeatable() {
+    return isolation.equals("repeatable read");
+  }
+
+  /** Whether a statement that is the last before a Sync has the transaction to itself. */
+  boolean untouched() {
+    return block == Block.NONE && work == null;
+  }
+
+  /** Starts an implicit transaction if none is under way. */
+  void touch(long now) {
+    if (startTime == 0) {
+      startTime = now;
+      isolation = settings.values().defaultIsolation();
+      readOnly = settings.values().defaultReadOnly();
+    }
+  }
+
+  void openBlock() {
+    block = Block.OPEN;
+  }
+
+  void setIsolation(String level) {
+    if (!level.equals(isolation) && (queried || work != null)) {
+      throw new SqlException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "SET TRANSACTION ISOLATION LEVEL must be called before any query");
+    }
+    isolation = level;
+  }
+
+  void setReadOnly(boolean value) {
+    if (readOnly && !value && (queried || work != null)) {
+      throw new SqlException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "transaction read-write mode must be set before any query");
+    }
+    readOnly = value;
+  }
+
+  void requireWritable(String command) {
+    if (readOnly) {
+      throw new SqlException(
+          SqlState.READ_ONLY_SQL_TRANSACTION,
+          "cannot execute " + command + " in a read-only transaction");
+    }
+  }
+
+  void requireAlone(String command, boolean last) {
+    if (!last || !untouched()) {
+      throw new SqlException(
+          SqlState.ACTIVE_SQL_TRANSACTION, command + " cannot run inside a transaction block");
+    }
+  }
+
+  /** What runs a statement. {@code last} says that an implicit transaction ends with it. */
+  Runner runner(boolean writes, boolean last) {
+    queried = true;
+    boolean alone = last && block == Block.NONE;
+    boolean needsWork = repeatable() ? writes || !alone : writes && !alone;
+    return work != null || needsWork ? work() : services.dispatcher();
+  }
+
+  Transaction work() {
+    if (work == null) {
+      work =
+          services
+              .dispatcher()
+              .begin(
+                  repeatable()
+                      ? Transaction.Isolation.REPEATABLE_READ
+                      : Transaction.Isolation.READ_COMMITTED);
+    }
+    return work;
+  }
+
+  /** The newest entries heard of, with this transaction's changes. */
+  Entries entries() {
+    Entries committed = services.mirror().current();
+    if (staged.isEmpty()) {
+      return committed;
+    }
+    if (!committed.equals(overlayBase)) {
+      overlayBase = committed;
+      overlay = committed.with(staged);
+    }
+    return overlay;
+  }
+
+  Entries entriesAt(ReadPoint point) {
+    if (services.mirror().current().definitionsAt() < point.definitionsAt()) {
+      services.mirror().atLeast(point, Services.deadline());
+    }
+    return entries();
+  }
+
+  Entries confirmedEntries() {
+    services.mirror().confirmed(Services.deadline());
+    return entries();
+  }
+
+  void stage(EntryChange change) {
+    work().stage(change);
+    staged.add(change);
+    if (overlayBase != null) {
+      overlay = overlay.with(List.of(change));
+    }
+  }
+
+  List<Deferred> atCommit() {
+    return atCommit;
+  }
+
+  void savepoint(String name) {
+    if (savepoints.size() >= MAX_SAVEPOINTS) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a transaction can hold at most " + MAX_SAVEPOINTS + " savepoints");
+    }
+    savepoints.add(here(name));
+  }
+
+  void release(String name) {
+    savepoints.subList(indexOf(name), savepoints.size()).clear();
+  }
+
+  void rollbackTo(String name) {
+    savepoints.subList(indexOf(name) + 1, savepoints.size()).clear();
+    undoTo(savepoints.getLast());
+    block = Block.OPEN;
+  }
+
+  /** Gives an action that undoes whatever is staged from now on. */
+  Runnable undoPoint() {
+    Savepoint here = here("");
+    return () -> undoTo(here);
+  }
+
+  /** After an error. As in PostgreSQL, the failed work's locks are freed at once. */
+  void fail() {
+    if (block == Block.NONE) {
+      rollback();
+      return;
+    }
+    block = Block.FAILED;
+    if (savepoints.isEmpty()) {
+      discardWork();
+    } else {
+      undoTo(savepoints.getLast());
+    }
+  }
+
+  void commit() {
+    boolean committed = false;
+    try {
+      portals.beforeCommit();
+      if (work != null) {
+        work.commit();
+      }
+      committed = true;
+    } finally {
+      end(committed);
+    }
+  }
+
+  void rollback() {
+    end(false);
+  }
+
+  private void end(boolean committed) {
+    portals.endTransaction(committed);
+    discardWork();
+    settings.endTransaction(committed);
+    savepoints.clear();
+    atCommit.clear();
+    block = Block.NONE;
+    queried = false;
+    startTime = 0;
+  }
+
+  /** Commits what a lone statement has staged, and leaves its portal open. */
+  void commitWork() {
+    if (work != null) {
+      work.commit();
+      discardWork();
+    }
+  }
+
+  void discardWork() {
+    if (work != null) {
+      work.rollback();
+      work = null;
+      unstageFrom(0);
+    }
+  }
+
+  private Savepoint here(String name) {
+    return new Savepoint(
+        name,
+        work().savepoint(),
+        staged.size(),
+        atCommit.size(),
+        settings.save(),
+        portals.mark(),
+        readOnly);
+  }
+
+  private void undoTo(Savepoint savepoint) {
+    portals.closeSince(savepoint.portals());
+    work().rollbackTo(savepoint.work());
+    unstageFrom(savepoint.staged());
+    atCommit.subList(savepoint.deferred(), atCommit.size()).clear();
+    settings.restore(savepoint.settings());
+    readOnly = savepoint.readOnly();
+  }
+
+  private void unstageFrom(int count) {
+    staged.subList(count, staged.size()).clear();
+    overlayBase = null;
+    overlay = Entries.EMPTY;
+  }
+
+  private int indexOf(String name) {
+    for (int i = savepoints.size() - 1; i >= 0; i--) {
+      if (savepoints.get(i).name().equals(name)) {
+        return i;
+      }
+    }
+    throw new SqlException(
+        SqlState.INVALID_SAVEPOINT_SPECIFICATION, "savepoint \"" + name + "\" does not exist");
+  }
+}

@@ -1,0 +1,65 @@
+package turntable.proxy.spi;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import turntable.metadata.Entries;
+import turntable.metadata.Item;
+import turntable.sql.schema.Access;
+import turntable.sql.schema.Namespace;
+import turntable.sql.type.SqlType;
+
+/**
+ * A session during one statement. Also {@code Environment.service(SessionInfo.class)} in a proxy.
+ */
+public interface SessionInfo {
+  /** {@code source} is {@code default} or {@code session}. */
+  record Setting(String name, String value, String description, String source) {}
+
+  /** A named prepared statement. */
+  record PreparedInfo(String name, String text, List<SqlType> parameters) {}
+
+  record CursorInfo(
+      String name, String text, boolean holdable, boolean binary, boolean scrollable) {}
+
+  List<PreparedInfo> preparedStatements();
+
+  List<CursorInfo> cursors();
+
+  int processId();
+
+  String database();
+
+  /** The role that logged in. */
+  Item sessionUser();
+
+  /** The role whose rights count, which SET ROLE changes. */
+  Item currentUser();
+
+  /** Confirmed after the statement arrived, with the transaction's own changes on top. */
+  Entries entries();
+
+  /** Stored and system relations under this session's search path. */
+  Namespace namespace();
+
+  /** The schemas of the search path that exist, without the implicit ones. */
+  List<String> schemas();
+
+  /** The stored name of the schema of this session's temporary tables, if it has made any. */
+  @Nullable String tempSchema();
+
+  /** Whether a role has a right on a schema, table, view or sequence. */
+  boolean allowed(Item role, Item object, Access.Privilege privilege);
+
+  /** As SHOW prints it, or null if there is no such setting. */
+  @Nullable String setting(String name);
+
+  void set(String name, String value, boolean local);
+
+  List<Setting> settings();
+
+  /** The sessions of every proxy that answers, with what this user may not see left out. */
+  List<Activity> activity();
+
+  /** Cancels the statement of a session on any proxy, or ends it. False if there is none. */
+  boolean signal(int processId, boolean terminate);
+}

@@ -1,0 +1,167 @@
+package turntable.proxy.system;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Entry;
+import turntable.metadata.Entries;
+import turntable.metadata.Item;
+import turntable.metadata.Numbers;
+import turntable.metadata.Rights;
+import turntable.proxy.spi.SessionInfo;
+import turntable.sql.parse.Identifiers;
+import turntable.sql.schema.Access;
+import turntable.sql.schema.StoredObject;
+
+/** Stored and system objects together, as one statement sees them. */
+@SuppressWarnings("BadInstanceof") // A pattern names a value that may be null.
+record Directory(SessionInfo session, Entries entries, Layouts layouts) {
+  /** A role that PostgreSQL has built in. Here it owns whatever no user made. */
+  static final long SYSTEM_ROLE = 6171;
+
+  static final String SYSTEM_ROLE_NAME = "pg_database_owner";
+  static final long DATABASE_ID = 5;
+
+  Stream<SchemaInfo> schemas() {
+    return Stream.concat(
+        SchemaInfo.SYSTEM.stream(), entries.ofKind(Entry.Kind.SCHEMA).map(SchemaInfo::of));
+  }
+
+  @Nullable SchemaInfo schema(String name) {
+    Item item = entries.schema(name);
+    return item != null ? SchemaInfo.of(item) : SchemaInfo.system(name);
+  }
+
+  @Nullable SchemaInfo schema(long id) {
+    Item item = entries.byId(id);
+    return item != null && item.kind() == Entry.Kind.SCHEMA
+        ? SchemaInfo.of(item)
+        : SchemaInfo.SYSTEM.stream().filter(schema -> schema.id() == id).findFirst().orElse(null);
+  }
+
+  @Nullable RelationInfo relation(long id) {
+    return id < Numbers.FIRST_STORED_ID ? layouts.find(id) : describe(entries.byId(id));
+  }
+
+  @Nullable RelationInfo relation(SchemaInfo schema, String name) {
+    return schema.item() == null
+        ? layouts.find(schema.name(), name)
+        : describe(entries.byName(new Entry.Name(Entry.Space.RELATION, schema.id(), name)));
+  }
+
+  /** Finds a relation as a statement would: in the schema named, or else along the search path. */
+  @Nullable RelationInfo resolve(@Nullable String schemaName, String name) {
+    for (String candidate :
+        schemaName == null ? session.namespace().searchPath() : List.of(schemaName)) {
+      SchemaInfo schema = candidate.equals("pg_temp") ? tempSchema() : schema(candidate);
+      RelationInfo found = schema == null ? null : relation(schema, name);
+      if (found != null) {
+        return found;
+      }
+    }
+    return null;
+  }
+
+  @Nullable SchemaInfo tempSchema() {
+    String name = session.tempSchema();
+    return name == null ? null : schema(name);
+  }
+
+  boolean isOtherTemp(SchemaInfo schema) {
+    return schema.temporary() && !schema.name().equals(session.tempSchema());
+  }
+
+  /** The schema's relations with names from {@code lowest} on, while they pass {@code within}. */
+  Stream<RelationInfo> relationsFrom(SchemaInfo schema, String lowest, Predicate<String> within) {
+    return schema.item() == null
+        ? layouts.from(schema, lowest).takeWhile(relation -> within.test(relation.name()))
+        : entries
+            .relationsFrom(schema.id(), lowest)
+            .takeWhile(item -> within.test(item.name()))
+            .map(item -> requireNonNull(describe(item)));
+  }
+
+  /** A relation's indexes and sequences, and the views that read it. */
+  Stream<RelationInfo> dependents(RelationInfo relation, char kind) {
+    return entries
+        .dependents(relation.id())
+        .map(item -> requireNonNull(describe(item)))
+        .filter(dependent -> dependent.kind() == kind);
+  }
+
+  /** An index's table; any other relation itself. */
+  RelationInfo tableOf(RelationInfo relation) {
+    return relation.index() instanceof StoredObject.Index index
+        ? requireNonNull(relation(index.tableId()))
+        : relation;
+  }
+
+  private @Nullable RelationInfo describe(@Nullable Item item) {
+    char kind =
+        item == null
+            ? ' '
+            : switch (item.kind()) {
+              case TABLE -> 'r';
+              case VIEW -> 'v';
+              case SEQUENCE -> 'S';
+              case INDEX -> 'i';
+              case SCHEMA, ROLE, SETTING, RECORD -> ' ';
+            };
+    if (item == null || kind == ' ') {
+      return null;
+    }
+    Item defining =
+        item.object() instanceof StoredObject.Index index
+            ? requireNonNull(entries.byId(index.tableId()))
+            : item;
+    return new RelationInfo(
+        item.id(),
+        SchemaInfo.of(requireNonNull(entries.byId(item.parent()))),
+        item.name(),
+        kind,
+        defining.rel().definition(),
+        item);
+  }
+
+  boolean isOnSearchPath(RelationInfo relation) {
+    return resolve(null, relation.name()) instanceof RelationInfo found
+        && found.id() == relation.id();
+  }
+
+  /** The name as regclass shows it: with its schema only if that is needed. */
+  String shortestName(RelationInfo relation) {
+    return isOnSearchPath(relation) ? Identifiers.quote(relation.name()) : relation.qualifiedName();
+  }
+
+  Access access(RelationInfo relation) {
+    return tableOf(relation).item() instanceof Item item ? item.access() : Access.ownedBy(0);
+  }
+
+  /** Whether the standard views show it: the user must have some right on it. */
+  boolean isDisclosed(RelationInfo relation) {
+    Item item = tableOf(relation).item();
+    Rights rights = new Rights(entries, session.currentUser().id());
+    return item == null
+        || (!isOtherTemp(relation.schema())
+            && Stream.of(Access.Privilege.values())
+                .anyMatch(privilege -> rights.allows(item, privilege)));
+  }
+
+  static long ownerId(Access access) {
+    return access.owner() == 0 ? SYSTEM_ROLE : access.owner();
+  }
+
+  String ownerName(RelationInfo relation) {
+    return roleName(ownerId(access(relation)));
+  }
+
+  String roleName(long id) {
+    Item role = entries.byId(id);
+    return role != null && role.kind() == Entry.Kind.ROLE
+        ? role.name()
+        : id == SYSTEM_ROLE ? SYSTEM_ROLE_NAME : "unknown (OID=" + id + ")";
+  }
+}

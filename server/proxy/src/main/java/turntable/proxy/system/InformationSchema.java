@@ -1,0 +1,298 @@
+package turntable.proxy.system;
+
+import static java.util.Objects.requireNonNull;
+import static turntable.proxy.system.Contents.PER_COLUMN;
+import static turntable.proxy.system.Contents.PER_RELATION;
+
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import turntable.metadata.Item;
+import turntable.proxy.spi.SessionInfo;
+import turntable.sql.schema.Access;
+import turntable.sql.schema.Definition;
+import turntable.sql.type.IntervalModifier;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeKind;
+import turntable.sql.type.Types;
+
+/** The SQL standard's views. They show only what the user has some right to. */
+@SuppressWarnings("BadInstanceof") // A pattern names a value that may be null.
+final class InformationSchema {
+  /** What PostgreSQL reports as the most bytes in a text. */
+  private static final int UNLIMITED_OCTETS = 1 << 30;
+
+  private record KeyColumn(ConstraintInfo key, int position) {
+    String name() {
+      return requireNonNull(key.table().column(key.columnIds().get(position))).name();
+    }
+  }
+
+  private record TableGrant(RelationInfo table, Access.Grant grant) {}
+
+  private InformationSchema() {}
+
+  static void register(BiConsumer<String, Contents<?>> add) {
+    add.accept(
+        "schemata",
+        new Contents<>(Contents.PER_SCHEMA, InformationSchema::schemas)
+            .database("catalog_name")
+            .key("schema_name", Seek.Key.SCHEMA_NAME, SchemaInfo::name)
+            .with(
+                "schema_owner",
+                (schema, directory) -> directory.roleName(Directory.ownerId(schema.access()))));
+    add.accept(
+        "tables",
+        ofTables(new Contents<>(PER_RELATION, seek -> relations(seek, "rv")), r -> r)
+            .with(
+                "table_type",
+                r ->
+                    r.schema().temporary()
+                        ? "LOCAL TEMPORARY"
+                        : r.kind() == 'r' ? "BASE TABLE" : "VIEW")
+            .with("is_insertable_into", RelationInfo::isStoredTable)
+            .constant("is_typed", false));
+    add.accept(
+        "views",
+        ofTables(new Contents<>(PER_RELATION, seek -> relations(seek, "v")), r -> r)
+            .with("view_definition", ViewText::of)
+            .constant("check_option", "NONE")
+            .constant(
+                "is_updatable is_insertable_into is_trigger_updatable is_trigger_deletable is_trigger_insertable_into",
+                false));
+    add.accept("columns", columns());
+    add.accept(
+        "sequences",
+        new Contents<>(PER_RELATION, seek -> relations(seek, "S"))
+            .database("sequence_catalog")
+            .named("sequence_schema", "sequence_name", r -> r)
+            .with("data_type", r -> Types.displayName(RelationCatalogs.sequence(r).type()))
+            .with("numeric_precision", r -> precision(RelationCatalogs.sequence(r).type()))
+            .constant("numeric_precision_radix", 2)
+            .constant("numeric_scale", 0)
+            .constant("cycle_option", false)
+            .with("start_value", r -> Long.toString(RelationCatalogs.sequence(r).start()))
+            .with("increment", r -> Long.toString(RelationCatalogs.sequence(r).increment()))
+            .with("minimum_value", r -> Long.toString(RelationCatalogs.sequence(r).min()))
+            .with("maximum_value", r -> Long.toString(RelationCatalogs.sequence(r).max())));
+    registerConstraints(add);
+    add.accept("table_privileges", grants());
+    add.accept("role_table_grants", grants());
+  }
+
+  private static void registerConstraints(BiConsumer<String, Contents<?>> add) {
+    add.accept(
+        "table_constraints",
+        ofTables(
+                ofConstraints(new Contents<>(PER_RELATION, InformationSchema::constraints), c -> c),
+                ConstraintInfo::table)
+            .with("constraint_type", ConstraintInfo::typeName)
+            .constant("is_deferrable initially_deferred", false)
+            .constant("enforced", true)
+            .with("nulls_distinct", c -> c.kind() == 'u' ? Boolean.TRUE : null));
+    add.accept(
+        "check_constraints",
+        ofConstraints(
+                new Contents<>(
+                    PER_RELATION, seek -> constraints(seek).filter(c -> c.kind() == 'c')),
+                c -> c)
+            .with("check_clause", c -> c.id() == 0 ? c.body() : "(" + c.condition(false) + ")"));
+    add.accept("key_column_usage", keyColumns().with("ordinal_position", k -> k.position() + 1));
+    add.accept("constraint_column_usage", keyColumns());
+  }
+
+  private static <R> Contents<R> ofTables(Contents<R> contents, Function<R, RelationInfo> table) {
+    return contents.database("table_catalog").named("table_schema", "table_name", table);
+  }
+
+  private static <R> Contents<R> ofConstraints(
+      Contents<R> contents, Function<R, ConstraintInfo> constraint) {
+    return contents
+        .database("constraint_catalog")
+        .key(
+            "constraint_schema",
+            Seek.Key.SCHEMA_NAME,
+            row -> constraint.apply(row).table().schema().name())
+        .with("constraint_name", row -> constraint.apply(row).name());
+  }
+
+  private static Contents<KeyColumn> keyColumns() {
+    Contents<KeyColumn> contents =
+        new Contents<>(
+            PER_RELATION,
+            seek ->
+                constraints(seek)
+                    .flatMap(key ->
+                        IntStream.range(0, key.columnIds().size())
+                            .mapToObj(i -> new KeyColumn(key, i))));
+    return ofTables(ofConstraints(contents, KeyColumn::key), k -> k.key().table())
+        .with("column_name", KeyColumn::name)
+        .seeking("constraint_name", Seek.Key.NAME);
+  }
+
+  private static Contents<TableGrant> grants() {
+    Contents<TableGrant> contents =
+        new Contents<>(
+            PER_COLUMN,
+            seek ->
+                relations(seek, "rv")
+                    .flatMap(r ->
+                        Grants.all(seek.directory().access(r), r.kind())
+                            .map(grant -> new TableGrant(r, grant))));
+    return ofTables(contents, TableGrant::table)
+        .with("grantor", (g, directory) -> directory.ownerName(g.table()))
+        .with(
+            "grantee",
+            (g, directory) ->
+                g.grant().grantee() == Access.PUBLIC
+                    ? "PUBLIC"
+                    : directory.roleName(g.grant().grantee()))
+        .with("privilege_type", g -> g.grant().privilege().name())
+        .with("with_hierarchy", g -> g.grant().privilege() == Access.Privilege.SELECT)
+        .with(
+            "is_grantable",
+            (g, directory) ->
+                g.grant().grantee() == Directory.ownerId(directory.access(g.table())));
+  }
+
+  private static Contents<ColumnInfo> columns() {
+    return ofTables(
+            new Contents<>(PER_COLUMN, seek -> relations(seek, "rv").flatMap(ColumnInfo::of)),
+            ColumnInfo::relation)
+        .with("column_name", c -> c.column().name())
+        .with("ordinal_position", c -> c.column().id())
+        .with("dtd_identifier", c -> Integer.toString(c.column().id()))
+        .with(
+            "column_default",
+            (c, directory) -> c.column().generated() ? null : c.defaultText(directory))
+        .with("is_nullable", c -> !c.column().notNull())
+        .with(
+            "data_type", c -> c.type().array() ? "ARRAY" : Types.displayName(c.type().unmodified()))
+        .with(
+            "character_maximum_length",
+            c ->
+                isText(c.type()) && c.type().hasModifier()
+                    ? Integer.valueOf(c.type().length())
+                    : null)
+        .with(
+            "character_octet_length",
+            c ->
+                isText(c.type())
+                    ? Integer.valueOf(
+                        c.type().hasModifier() ? 4 * c.type().length() : UNLIMITED_OCTETS)
+                    : null)
+        .with("numeric_precision", ofScalar(InformationSchema::precision))
+        .with("numeric_precision_radix", ofScalar(InformationSchema::radix))
+        .with("numeric_scale", ofScalar(InformationSchema::scale))
+        .with("datetime_precision", ofScalar(InformationSchema::secondDigits))
+        .database("udt_catalog")
+        .constant("udt_schema", "pg_catalog")
+        .with("udt_name", c -> Types.catalogName(c.type()))
+        .with("is_identity", c -> c.column().isIdentity())
+        .with(
+            "identity_generation",
+            c -> !c.column().isIdentity() ? null : c.column().identity().name().replace('_', ' '))
+        .with("identity_start", ofIdentity(Definition.Sequence::start))
+        .with("identity_increment", ofIdentity(Definition.Sequence::increment))
+        .with("identity_maximum", ofIdentity(Definition.Sequence::max))
+        .with("identity_minimum", ofIdentity(Definition.Sequence::min))
+        .constant("is_self_referencing identity_cycle", false)
+        .with("is_generated", c -> c.column().generated() ? "ALWAYS" : "NEVER")
+        .with(
+            "generation_expression",
+            (c, directory) -> c.column().generated() ? c.defaultText(directory) : null)
+        .with("is_updatable", c -> c.relation().isStoredTable());
+  }
+
+  private static Contents.Getter<ColumnInfo> ofScalar(Function<SqlType, @Nullable Integer> fact) {
+    return (c, _) -> c.type().array() ? null : fact.apply(c.type());
+  }
+
+  private static Contents.Getter<ColumnInfo> ofIdentity(ToLongFunction<Definition.Sequence> fact) {
+    return (c, directory) ->
+        c.column().isIdentity() && c.sequence(directory) instanceof RelationInfo sequence
+            ? Long.toString(fact.applyAsLong(RelationCatalogs.sequence(sequence)))
+            : null;
+  }
+
+  private static boolean isText(SqlType type) {
+    return Types.category(type) == 'S' && type.kind() != TypeKind.NAME;
+  }
+
+  private static @Nullable Integer precision(SqlType type) {
+    return switch (type.kind()) {
+      case INT2, INT4, INT8 -> Byte.SIZE * Types.length(type);
+      case FLOAT4 -> Float.PRECISION;
+      case FLOAT8 -> Double.PRECISION;
+      case NUMERIC -> type.hasModifier() ? Integer.valueOf(type.precision()) : null;
+      default -> null;
+    };
+  }
+
+  private static @Nullable Integer radix(SqlType type) {
+    return type.kind() == TypeKind.NUMERIC
+        ? Integer.valueOf(10)
+        : precision(type) == null ? null : Integer.valueOf(2);
+  }
+
+  private static @Nullable Integer scale(SqlType type) {
+    return switch (type.kind()) {
+      case INT2, INT4, INT8 -> 0;
+      case NUMERIC -> type.hasModifier() ? Integer.valueOf(type.scale()) : null;
+      default -> null;
+    };
+  }
+
+  private static @Nullable Integer secondDigits(SqlType type) {
+    int stated =
+        type.kind() == TypeKind.INTERVAL
+            ? IntervalModifier.of(type.typmod()).digits()
+            : type.typmod();
+    return switch (type.kind()) {
+      case DATE -> 0;
+      case TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> stated < 0 ? 6 : stated;
+      default -> null;
+    };
+  }
+
+  private static Stream<SchemaInfo> schemas(Seek seek) {
+    SessionInfo session = seek.directory().session();
+    return seek.schemas()
+        .filter(schema ->
+            !(schema.item() instanceof Item item)
+                || Stream.of(Access.Privilege.USAGE, Access.Privilege.CREATE)
+                    .anyMatch(right -> session.allowed(session.currentUser(), item, right)));
+  }
+
+  private static Stream<RelationInfo> relations(Seek seek, String kinds) {
+    return seek.relations()
+        .filter(r -> kinds.indexOf(r.kind()) >= 0 && seek.directory().isDisclosed(r));
+  }
+
+  /** The standard counts each NOT NULL as a CHECK. */
+  private static Stream<ConstraintInfo> constraints(Seek seek) {
+    return relations(seek, "r")
+        .flatMap(table ->
+            Stream.concat(
+                ConstraintInfo.of(table, seek.directory()),
+                table.columns().stream()
+                    .filter(Definition.TableColumn::notNull)
+                    .map(column ->
+                        new ConstraintInfo(
+                            0,
+                            table,
+                            table.schema().id()
+                                + "_"
+                                + table.id()
+                                + "_"
+                                + column.id()
+                                + "_not_null",
+                            'c',
+                            List.of(),
+                            column.name() + " IS NOT NULL"))));
+  }
+}

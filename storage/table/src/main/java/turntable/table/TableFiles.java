@@ -1,0 +1,26 @@
+package turntable.table;
+
+import java.util.List;
+import turntable.blob.BlobStore;
+import turntable.catalog.api.TableLog;
+import turntable.table.cache.FileStore;
+import turntable.table.cache.SharedCache;
+import turntable.table.format.FileName;
+import turntable.table.upkeep.Reachable;
+
+/** Names the files that a table needs. Any thread may use it. */
+public final class TableFiles {
+  private static final long CACHE_BYTES = 16 << 20;
+
+  private final FileStore store;
+
+  public TableFiles(BlobStore blobs) {
+    store = new FileStore(blobs, new SharedCache(CACHE_BYTES));
+  }
+
+  /** What clean-up would keep with its horizon at the log's own position. */
+  public List<String> of(TableLog log) {
+    return new Reachable(store, log, log.position())
+        .files(store).stream().map(FileName::toString).sorted().toList();
+  }
+}

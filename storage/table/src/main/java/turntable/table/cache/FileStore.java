@@ -1,0 +1,235 @@
+package turntable.table.cache;
+
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+import turntable.blob.BlobStore;
+import turntable.table.format.Decompressors;
+import turntable.table.format.FileIndex;
+import turntable.table.format.FileName;
+import turntable.table.format.Manifest;
+import turntable.table.format.ParquetWriter;
+import turntable.table.format.Segment;
+import turntable.table.layer.Layer;
+import turntable.table.layer.Run;
+import turntable.table.read.FileWalk;
+import turntable.table.read.KeyRange;
+import turntable.table.read.Pruner;
+
+/**
+ * Table files in the blob store, behind the cache. They never change, so no entry is ever stale.
+ */
+public final class FileStore {
+  /** A file up to this size is fetched whole, and kept compressed. */
+  static final int SMALL_FILE_BYTES = 128 << 10;
+
+  /**
+   * The slower the store answers, the larger a file is worth fetching whole to save a request. This
+   * is 100 MB/s.
+   */
+  private static final int NANOS_PER_BYTE = 10;
+
+  private static final int MAX_WHOLE_FILE_BYTES = 8 << 20;
+
+  /** From a store that takes this long, a read opens its first few files side by side. */
+  private static final long SLOW_NANOS = Duration.ofMillis(5).toNanos();
+
+  private static final int FILES_AHEAD = 3;
+
+  private static final int MANIFESTS_AT_ONCE = 16;
+
+  private final BlobStore blobs;
+  private final SharedCache cache;
+  private final Decompressors decompressors = new Decompressors();
+  private final SecureRandom random = new SecureRandom();
+
+  /**
+   * How long a request takes. It falls at once and rises slowly, so that a busy node is not taken
+   * for a distant store.
+   */
+  private final AtomicLong requestNanos = new AtomicLong(-1);
+
+  public FileStore(BlobStore blobs, SharedCache cache) {
+    this.blobs = blobs;
+    this.cache = cache;
+  }
+
+  public SharedCache cache() {
+    return cache;
+  }
+
+  public Decompressors decompressors() {
+    return decompressors;
+  }
+
+  public FileName newName(long tableId, long position, FileName.Kind kind) {
+    return new FileName(tableId, position, random.nextLong(), kind);
+  }
+
+  public void put(FileName file, byte[] contents) {
+    blobs.put(file.toString(), contents);
+  }
+
+  /** Stores a data file and keeps it open, so that a flush leaves nothing cold. */
+  public void put(ParquetWriter.Written file) {
+    Segment segment = file.segment();
+    put(segment.file(), file.contents());
+    DataFile open = new DataFile(this, segment.file(), file.index());
+    cache.put(
+        segment.file(), segment.bytes() <= SMALL_FILE_BYTES ? open.holding(file.contents()) : open);
+  }
+
+  public byte[] get(FileName file, int offset, int length) {
+    return get(file, new int[] {offset}, new int[] {length});
+  }
+
+  public byte[] get(FileName file, int[] offsets, int[] lengths) {
+    long start = System.nanoTime();
+    byte[] bytes = blobs.get(file.toString(), offsets, lengths);
+    requestNanos.accumulateAndGet(
+        System.nanoTime() - start,
+        (usual, took) ->
+            usual < 0 || took < usual ? took : usual + Math.min(took - usual, usual) / 8);
+    return bytes;
+  }
+
+  public List<Segment> entries(Segment manifest) {
+    return manifest(manifest).entries();
+  }
+
+  public CachedManifest manifest(Segment manifest) {
+    return cache.get(
+        manifest.file(),
+        CachedManifest.class,
+        () ->
+            new CachedManifest(
+                Manifest.STORED.unwrap(get(manifest.file(), 0, manifest.bytes())).entries(),
+                manifest.bytes()));
+  }
+
+  public DataFile open(Segment data) {
+    return open(
+        data,
+        Math.clamp(requestNanos.get() / NANOS_PER_BYTE, SMALL_FILE_BYTES, MAX_WHOLE_FILE_BYTES));
+  }
+
+  /** For a reader that will want every page. */
+  DataFile openWhole(Segment data) {
+    return open(data, MAX_WHOLE_FILE_BYTES);
+  }
+
+  private DataFile open(Segment data, int wholeBytes) {
+    return cache.get(
+        data.file(),
+        DataFile.class,
+        () -> {
+          if (data.bytes() > wholeBytes) {
+            return new DataFile(
+                this,
+                data.file(),
+                FileIndex.STORED.unwrap(get(data.file(), data.indexAt(), data.indexBytes())));
+          }
+          byte[] contents = get(data.file(), 0, data.indexAt() + data.indexBytes());
+          return new DataFile(
+                  this,
+                  data.file(),
+                  FileIndex.STORED.unwrap(contents, data.indexAt(), data.indexBytes()))
+              .holding(contents);
+        });
+  }
+
+  /**
+   * The data files under a segment that may hold wanted rows, in order. Manifests are read as they
+   * are reached.
+   */
+  public Supplier<@Nullable Segment> dataFiles(Segment root, KeyRange range, Pruner pruner) {
+    return new FileWalk(this, root, range, pruner);
+  }
+
+  public boolean isSlow() {
+    return requestNanos.get() >= SLOW_NANOS;
+  }
+
+  /**
+   * Opens the files in which a read starts side by side, where the read itself would ask for one at
+   * a time.
+   */
+  public void openAhead(List<? extends Layer> layers, KeyRange range) {
+
+    List<Segment> roots = new ArrayList<>();
+    for (Layer layer : layers) {
+      if (layer instanceof Run run && range.overlaps(run.root())) {
+        roots.add(run.root());
+      }
+    }
+    openAhead(range, roots);
+  }
+
+  private void openAhead(KeyRange range, List<Segment> segments) {
+    List<Segment> cold = new ArrayList<>();
+    segments.forEach(segment -> collectCold(segment, range, cold));
+    if (!cold.isEmpty()) {
+      cold.stream()
+          .gather(
+              Gatherers.mapConcurrent(
+                  cold.size(),
+                  segment -> {
+                    if (segment.isData()) {
+                      open(segment);
+                    } else {
+                      openAhead(range, first(entries(segment), range));
+                    }
+                    return segment;
+                  }))
+          .forEach(_ -> {});
+    }
+  }
+
+  private void collectCold(Segment segment, KeyRange range, List<Segment> cold) {
+    Weighed cached = cache.peek(segment.file(), Weighed.class);
+    if (cached == null) {
+      cold.add(segment);
+    } else if (cached instanceof CachedManifest manifest) {
+      first(manifest.entries(), range).forEach(entry -> collectCold(entry, range, cold));
+    }
+  }
+
+  private static List<Segment> first(List<Segment> entries, KeyRange range) {
+    List<Segment> wanted = range.overlapping(entries);
+    return wanted.subList(
+        0, Math.min(wanted.size(), entries.getFirst().isData() ? FILES_AHEAD : 1));
+  }
+
+  /** Loads some manifests side by side. */
+  public void prefetch(List<Segment> manifests) {
+    List<Segment> lacking =
+        manifests.stream()
+            .filter(manifest -> cache.peek(manifest.file(), CachedManifest.class) == null)
+            .toList();
+    lacking.stream()
+        .gather(Gatherers.mapConcurrent(MANIFESTS_AT_ONCE, this::entries))
+        .forEach(_ -> {});
+  }
+
+  /** Loads the top of a run, which every read of it starts from. */
+  public void openRoot(Run run) {
+    if (run.root().isData()) {
+      open(run.root());
+    } else {
+      entries(run.root());
+    }
+  }
+
+  /** Visits a segment and all under it, except under those for which the visitor says false. */
+  public void walk(Segment segment, Predicate<Segment> visitor) {
+    if (visitor.test(segment) && !segment.isData()) {
+      entries(segment).forEach(entry -> walk(entry, visitor));
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package turntable.table.format;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+import turntable.net.Codec;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+
+/** Wraps stored metadata in a format version and a checksum. */
+public final class Envelope<T> {
+  private static final int VERSION = 1;
+  private static final int HEADER_BYTES = 1 + Integer.BYTES;
+
+  private final Codec<T> codec;
+  private final String what;
+
+  public Envelope(Class<T> type, String what) {
+    this.codec = Codec.of(type);
+    this.what = what;
+  }
+
+  public byte[] wrap(T value) {
+    ByteBuf out = Unpooled.buffer(256).writeByte(VERSION).writeInt(0);
+    codec.write(value, out);
+    byte[] bytes = ByteBufUtil.getBytes(out);
+    ByteBuffer.wrap(bytes).putInt(1, checksum(bytes, 0, bytes.length));
+    return bytes;
+  }
+
+  public T unwrap(byte[] bytes) {
+    return unwrap(bytes, 0, bytes.length);
+  }
+
+  public T unwrap(byte[] bytes, int start, int length) {
+    if (length < HEADER_BYTES
+        || ByteBuffer.wrap(bytes).getInt(start + 1) != checksum(bytes, start, length)) {
+      throw new SqlException(SqlState.DATA_CORRUPTED, "a stored " + what + " fails its checksum");
+    }
+    if (bytes[start] != VERSION) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "a stored %s has format version %d, and this release reads version %d; upgrade this node"
+              .formatted(what, bytes[start], VERSION));
+    }
+    return codec.read(Unpooled.wrappedBuffer(bytes, start + HEADER_BYTES, length - HEADER_BYTES));
+  }
+
+  private static int checksum(byte[] bytes, int start, int length) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes, start + HEADER_BYTES, length - HEADER_BYTES);
+    return (int) crc.getValue();
+  }
+}

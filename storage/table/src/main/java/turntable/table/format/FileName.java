@@ -1,0 +1,53 @@
+package turntable.table.format;
+
+import java.util.HexFormat;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A table's object in the blob store. Clean-up may take it once the horizon has passed {@code
+ * position} and nothing refers to it.
+ */
+public record FileName(long tableId, long position, long unique, Kind kind) {
+  public enum Kind {
+    PARQUET,
+    MANIFEST,
+    HISTORY,
+    LEASE,
+    /** With JSON, what describes an export. */
+    AVRO,
+    JSON
+  }
+
+  public static final String PREFIX = "tables/";
+  private static final Pattern FORM =
+      Pattern.compile(
+          PREFIX
+              + "(\\p{XDigit}{16})/(\\p{XDigit}{16})-(\\p{XDigit}{16})\\.(parquet|manifest|history|lease|avro|json)");
+
+  public static @Nullable FileName parse(String name) {
+    Matcher parts = FORM.matcher(name);
+    return parts.matches()
+        ? new FileName(
+            HexFormat.fromHexDigitsToLong(parts.group(1)),
+            HexFormat.fromHexDigitsToLong(parts.group(2)),
+            HexFormat.fromHexDigitsToLong(parts.group(3)),
+            Kind.valueOf(parts.group(4).toUpperCase(Locale.ROOT)))
+        : null;
+  }
+
+  @Override
+  public String toString() {
+    HexFormat hex = HexFormat.of();
+    return PREFIX
+        + hex.toHexDigits(tableId)
+        + "/"
+        + hex.toHexDigits(position)
+        + "-"
+        + hex.toHexDigits(unique)
+        + "."
+        + kind.name().toLowerCase(Locale.ROOT);
+  }
+}

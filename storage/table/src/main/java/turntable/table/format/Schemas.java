@@ -1,0 +1,29 @@
+package turntable.table.format;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.List;
+import turntable.sql.schema.Definition;
+
+/**
+ * Makes schemas. Tables with the same columns share their parts, which then stay in the processor's
+ * cache.
+ */
+public final class Schemas {
+  private static final int MAX_KEPT = 1_000;
+
+  /** All that storage takes from a definition. */
+  private record Likeness(List<Definition.TableColumn> columns, List<Integer> keyIds) {}
+
+  private final Cache<Likeness, Schema> shared =
+      Caffeine.newBuilder().maximumSize(MAX_KEPT).executor(Runnable::run).build();
+
+  public Schema of(Definition.Table definition) {
+    Definition.Key key = definition.primaryKey();
+    return shared
+        .get(
+            new Likeness(definition.columns(), key == null ? List.of() : key.columnIds()),
+            _ -> new Schema(definition))
+        .sharedWith(definition);
+  }
+}

@@ -1,0 +1,30 @@
+package turntable.table.layer;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Chunks in key order, with no key twice. The reader owns each, and may write over it. */
+public interface Cursor {
+  Cursor EMPTY = () -> null;
+
+  /** The next chunk, which is never empty, or null at the end. */
+  @Nullable Chunk next();
+
+  default Cursor withoutDeletes() {
+    return () -> {
+      for (Chunk chunk = next(); chunk != null; chunk = next()) {
+        Chunk live = chunk.withoutDeletes();
+        if (live.size() > 0) {
+          return live;
+        }
+      }
+      return null;
+    };
+  }
+
+  default void forEach(Consumer<Chunk> action) {
+    for (Chunk chunk = next(); chunk != null; chunk = next()) {
+      action.accept(chunk);
+    }
+  }
+}

@@ -1,0 +1,106 @@
+package turntable.table.layer;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import turntable.kernel.vector.Batches;
+import turntable.kernel.vector.VectorBuilder;
+import turntable.kernel.vector.Vectors;
+import turntable.table.format.KeyOrder;
+import turntable.table.format.RowLayout;
+import turntable.table.format.Schema;
+import turntable.table.format.Values;
+import turntable.table.read.KeyRanges;
+import turntable.table.read.Projection;
+
+/** Rows from the log's tail, or staged ones, that share a layout. */
+public record MemoryLayer(RowLayout layout, KeyOrder order, RowTree tree) implements Layer {
+  /** A scan starts with few rows, because a LIMIT may end it. */
+  private static final int FIRST_CHUNK_ROWS = 128;
+
+  MemoryLayer(RowLayout layout) {
+    this(layout, new KeyOrder(layout.keyTypes()), new RowTree());
+  }
+
+  @Override
+  public long rows() {
+    return tree.size();
+  }
+
+  @Override
+  public List<Integer> keyIds() {
+    return layout.keyIds();
+  }
+
+  MemoryLayer with(List<byte[]> rows) {
+    RowTree grown = tree;
+    for (byte[] row : rows) {
+      grown = grown.put(order, layout.key(row), row);
+    }
+    return new MemoryLayer(layout, order, grown);
+  }
+
+  public @Nullable Chunk find(Object[] key, Projection projection) {
+    byte[] row = tree.get(order, key);
+    return row == null ? null : decode(List.of(row), projection);
+  }
+
+  public Cursor scan(KeyRanges ranges, Projection projection) {
+    return new Cursor() {
+      private @Nullable KeyRanges rest = ranges;
+      private int limit = FIRST_CHUNK_ROWS;
+
+      @Override
+      public @Nullable Chunk next() {
+        List<byte[]> rows = new ArrayList<>();
+        while (rest != null && rows.size() < limit) {
+          tree.collect(rest.first(), limit, rows);
+          rest =
+              rows.size() < limit
+                  ? skipToRows(rest.afterFirst())
+                  : rest.from(layout.key(rows.getLast()), false);
+        }
+        limit = Batches.ROWS;
+        return rows.isEmpty() ? null : decode(rows, projection);
+      }
+    };
+  }
+
+  /** Jumps over the ranges before the next row, as there may be far more ranges than rows. */
+  private @Nullable KeyRanges skipToRows(@Nullable KeyRanges ranges) {
+    if (ranges == null) {
+      return null;
+    }
+    List<byte[]> next = new ArrayList<>(1);
+    tree.collect(ranges.hull(), 1, next);
+    return next.isEmpty() ? null : ranges.from(layout.key(next.getFirst()), true);
+  }
+
+  public Chunk decode(List<byte[]> rows, Projection projection) {
+    ChunkBuilder out = new ChunkBuilder(projection, rows.size());
+    Schema.Field[] fields = projection.columns();
+    @Nullable VectorBuilder[] targets = new VectorBuilder[layout.columnIds().size() + 2];
+    int needed = 0;
+    for (int i = 0; i < fields.length; i++) {
+      int index = layout.indexOf(fields[i].id());
+      if (index < 0) {
+        out.column(i)
+            .append(
+                Vectors.constant(fields[i].type(), fields[i].missingValue(), rows.size()),
+                0,
+                rows.size());
+      } else {
+        targets[index] = out.column(i);
+        needed = Math.max(needed, index + 1);
+      }
+    }
+    for (byte[] row : rows) {
+      for (int i = 0, at = RowLayout.VALUES_START; i < needed; i++) {
+        VectorBuilder target = targets[i];
+        at = target == null ? Values.after(row, at) : Values.readInto(row, at, target);
+      }
+      out.endRows(1, RowLayout.isDelete(row));
+    }
+    return out.build();
+  }
+}

@@ -1,0 +1,207 @@
+package turntable.table.layer;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import turntable.table.format.KeyOrder;
+import turntable.table.read.KeyRange;
+
+/**
+ * An immutable B+tree from keys to encoded rows. A put copies one path, so versions share the rest.
+ */
+public final class RowTree {
+  private static final int MAX_ENTRIES = 32;
+
+  /** The hashes of a leaf's rows under one unique key, and then under any others. */
+  private record Hashes(Object uniqueKey, int[] values, @Nullable Hashes others) {}
+
+  /** A leaf holds rows. An inner node holds nodes, and its first key is never consulted. */
+  private static final class Node {
+    private final NodeKeys keys;
+    private final Object[] entries;
+    private final boolean leaf;
+
+    /** Filled in at first use. Threads that race do the same work twice. */
+    private volatile @Nullable Hashes hashes;
+
+    Node(NodeKeys keys, Object[] entries, boolean leaf) {
+      this.keys = keys;
+      this.entries = entries;
+      this.leaf = leaf;
+    }
+
+    int[] hashes(Object uniqueKey, Function<List<byte[]>, int[]> hasher) {
+      for (Hashes known = hashes; known != null; known = known.others()) {
+        if (known.uniqueKey().equals(uniqueKey)) {
+          return known.values();
+        }
+      }
+      Hashes made =
+          new Hashes(
+              uniqueKey,
+              hasher.apply(Arrays.stream(entries).map(byte[].class::cast).toList()),
+              hashes);
+      hashes = made;
+      return made.values();
+    }
+
+    Node child(int index) {
+      return (Node) entries[index];
+    }
+
+    /** The place of a key in a leaf, or the complement of where it belongs. */
+    int search(KeyOrder order, Object[] key) {
+      int index = KeyOrder.countWhile(0, entries.length, i -> keys.compare(i, key, order) < 0);
+      return index < entries.length && keys.compare(index, key, order) == 0 ? index : ~index;
+    }
+
+    int childFor(KeyOrder order, Object[] key) {
+      return KeyOrder.countWhile(1, entries.length, i -> keys.compare(i, key, order) <= 0) - 1;
+    }
+
+    /** The first key from {@code start} on that is not below a range. */
+    int firstIn(KeyRange range, int start) {
+      return KeyOrder.countWhile(
+          start, entries.length, i -> range.isBelow(keys.compare(i, range.low(), range.order())));
+    }
+
+    Node replace(int index, Object entry) {
+      Object[] copy = entries.clone();
+      copy[index] = entry;
+      return new Node(keys, copy, leaf);
+    }
+
+    Node insert(int index, Object[] key, Object entry) {
+      return new Node(
+          entries.length == 0 ? NodeKeys.of(key) : keys.insert(index, key),
+          inserted(entries, index, entry),
+          leaf);
+    }
+
+    Node part(int start, int end) {
+      return new Node(keys.part(start, end), Arrays.copyOfRange(entries, start, end), leaf);
+    }
+
+    Node splitChild(int index) {
+      Node full = child(index);
+      Node right = full.part(MAX_ENTRIES / 2, full.entries.length);
+      return replace(index, full.part(0, MAX_ENTRIES / 2))
+          .insert(index + 1, right.keys.get(0), right);
+    }
+  }
+
+  private final Node root;
+  private final int size;
+  private final long bytes;
+
+  RowTree() {
+    this(new Node(new NodeKeys.General(new Object[0][]), new Object[0], true), 0, 0);
+  }
+
+  private RowTree(Node root, int size, long bytes) {
+    this.root = root;
+    this.size = size;
+    this.bytes = bytes;
+  }
+
+  int size() {
+    return size;
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  byte @Nullable [] get(KeyOrder order, Object[] key) {
+    Node node = root;
+    while (!node.leaf) {
+      node = node.child(node.childFor(order, key));
+    }
+    int index = node.search(order, key);
+    return index < 0 ? null : (byte[]) node.entries[index];
+  }
+
+  RowTree put(KeyOrder order, Object[] key, byte[] row) {
+    byte[] replaced = get(order, key);
+    Node top = put(root, order, key, row);
+    if (top.entries.length > MAX_ENTRIES) {
+      top = new Node(top.keys.part(0, 1), new Object[] {top}, false).splitChild(0);
+    }
+    return replaced == null
+        ? new RowTree(top, size + 1, bytes + row.length)
+        : new RowTree(top, size, bytes + row.length - replaced.length);
+  }
+
+  private static Node put(Node node, KeyOrder order, Object[] key, byte[] row) {
+    if (node.leaf) {
+      int index = node.search(order, key);
+      return index < 0 ? node.insert(~index, key, row) : node.replace(index, row);
+    }
+    int index = node.childFor(order, key);
+    Node child = put(node.child(index), order, key, row);
+    Node changed = node.replace(index, child);
+    return child.entries.length > MAX_ENTRIES ? changed.splitChild(index) : changed;
+  }
+
+  /**
+   * Adds the keys of the rows that have this hash. Each leaf remembers its rows' hashes, and
+   * versions share most leaves.
+   */
+  public void collectByHash(
+      Object uniqueKey, Function<List<byte[]>, int[]> hasher, int hash, List<Object[]> out) {
+    collectByHash(root, uniqueKey, hasher, hash, out);
+  }
+
+  private static void collectByHash(
+      Node node,
+      Object uniqueKey,
+      Function<List<byte[]>, int[]> hasher,
+      int hash,
+      List<Object[]> out) {
+    if (node.leaf) {
+      int[] hashes = node.hashes(uniqueKey, hasher);
+      for (int i = 0; i < hashes.length; i++) {
+        if (hashes[i] == hash) {
+          out.add(node.keys.get(i));
+        }
+      }
+    } else {
+      for (Object child : node.entries) {
+        collectByHash((Node) child, uniqueKey, hasher, hash, out);
+      }
+    }
+  }
+
+  /** Adds the first rows of a range, up to a limit. */
+  void collect(KeyRange range, int limit, List<byte[]> out) {
+    collect(root, range, limit, out);
+  }
+
+  private static boolean collect(Node node, KeyRange range, int limit, List<byte[]> out) {
+    if (node.leaf) {
+      int count = node.entries.length;
+      int start = node.firstIn(range, 0);
+      int end =
+          KeyOrder.countWhile(
+              start, count, i -> !range.isAbove(node.keys.compare(i, range.high(), range.order())));
+      for (int i = start; i < end && out.size() < limit; i++) {
+        out.add((byte[]) node.entries[i]);
+      }
+      return end == count && out.size() < limit;
+    }
+    for (int i = node.firstIn(range, 1) - 1; i < node.entries.length; i++) {
+      if (!collect(node.child(i), range, limit, out)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  static <T> T[] inserted(T[] array, int index, T element) {
+    T[] longer = Arrays.copyOf(array, array.length + 1);
+    System.arraycopy(array, index, longer, index + 1, array.length - index);
+    longer[index] = element;
+    return longer;
+  }
+}

@@ -1,0 +1,113 @@
+package turntable.table.read;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.SqlException;
+import turntable.table.cache.FileStore;
+import turntable.table.format.Schema;
+import turntable.table.format.Segment;
+import turntable.table.layer.Chunk;
+import turntable.table.layer.Cursor;
+import turntable.table.layer.Layer;
+import turntable.table.layer.MemoryLayer;
+import turntable.table.layer.Run;
+
+/**
+ * Reads a stack of layers, newest first, as one. Unless {@code keep}, what it decodes stays out of
+ * the cache.
+ */
+public record LayerReader(FileStore store, Projection projection, boolean keep) {
+  /** The newest row with this key, which may be a delete. */
+  @Nullable Chunk find(List<? extends Layer> layers, Object[] key) {
+    KeyRange point = new KeyRange(projection.order(), key, true, key, true);
+    openAhead(layers, point);
+    for (int i = 0; i < layers.size(); i++) {
+      Chunk row =
+          switch (requireKey(layers.get(i), projection.schema())) {
+            case MemoryLayer memory -> memory.find(key, projection);
+            case Run run -> find(run, point, i == layers.size() - 1);
+          };
+      if (row != null) {
+        return row;
+      }
+    }
+    return null;
+  }
+
+  private @Nullable Chunk find(Run run, KeyRange point, boolean likely) {
+    Segment file =
+        !point.overlaps(run.root())
+            ? null
+            : run.root().isData()
+                ? run.root()
+                : store.dataFiles(run.root(), point, Pruner.none(projection.schema())).get();
+    return file == null
+        ? null
+        : new PageReader(store.open(file), projection, keep).find(point.low(), likely);
+  }
+
+  void openAhead(List<? extends Layer> layers, KeyRange range) {
+    if (store.isSlow()) {
+      layers.forEach(layer -> requireKey(layer, projection.schema()));
+      store.openAhead(layers, range);
+    }
+  }
+
+  /** Each key's newest row, deletes included. */
+  public Cursor merge(List<? extends Layer> layers, KeyRange range) {
+    return merge(layers, KeyRanges.of(range), Pruner.none(projection.schema()));
+  }
+
+  /**
+   * Only the oldest layer is pruned: skipping a newer row would bring back the one that it hides.
+   */
+  Cursor merge(List<? extends Layer> layers, KeyRanges ranges, Pruner pruner) {
+    List<Cursor> cursors = new ArrayList<>(layers.size());
+    for (int i = 0; i < layers.size(); i++) {
+      switch (requireKey(layers.get(i), projection.schema())) {
+        case MemoryLayer memory -> cursors.add(memory.scan(ranges, projection));
+        case Run run -> {
+          if (ranges.hull().overlaps(run.root())) {
+            cursors.add(
+                new RunCursor(
+                    store,
+                    run,
+                    projection,
+                    ranges,
+                    i == layers.size() - 1 ? pruner : Pruner.none(projection.schema()),
+                    keep));
+          }
+        }
+      }
+    }
+    if (cursors.size() < 2) {
+      return cursors.isEmpty() ? Cursor.EMPTY : cursors.getFirst();
+    }
+    // The oldest layer has most of the rows, so they go through only one merge.
+    return new Overlay(
+        cursors.removeLast(),
+        overlay(cursors, Overlay.Tie.NEWER_WINS),
+        projection.order(),
+        Overlay.Tie.NEWER_WINS);
+  }
+
+  /** Merges one or more cursors, newest first, as a balanced tree. */
+  public Cursor overlay(List<Cursor> cursors, Overlay.Tie tie) {
+    int half = Math.ceilDiv(cursors.size(), 2);
+    return cursors.size() == 1
+        ? cursors.getFirst()
+        : new Overlay(
+            overlay(cursors.subList(half, cursors.size()), tie),
+            overlay(cursors.subList(0, half), tie),
+            projection.order(),
+            tie);
+  }
+
+  public static Layer requireKey(Layer layer, Schema schema) {
+    if (!layer.keyIds().equals(schema.layout().keyIds())) {
+      throw SqlException.unsupported("reading rows that were written under another primary key");
+    }
+    return layer;
+  }
+}

@@ -1,0 +1,257 @@
+package turntable.table.read;
+
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import turntable.kernel.vector.Batch;
+import turntable.kernel.vector.Vector;
+import turntable.kernel.vector.Vectors;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.table.cache.DataFile;
+import turntable.table.cache.PackedColumn;
+import turntable.table.cache.PackedPage;
+import turntable.table.cache.SharedCache;
+import turntable.table.cache.SharedCache.Place;
+import turntable.table.format.FileIndex;
+import turntable.table.format.KeyOrder;
+import turntable.table.format.PageDecoder;
+import turntable.table.format.Schema;
+import turntable.table.layer.Chunk;
+
+/** Reads some columns of one data file, page by page, for one thread. */
+public final class PageReader {
+  /** Reading ahead stops at this many bytes a request. */
+  private static final int MAX_FETCH_BYTES = 2 << 20;
+
+  /**
+   * Stored bytes: for each of the reader's columns that has a start, its pages from {@code first}
+   * to {@code end}.
+   */
+  private record Fetched(byte[] bytes, int[] starts, int first, int end) {}
+
+  private final DataFile file;
+  private final FileIndex index;
+  private final Schema.Field[] fields;
+  private final KeyOrder order;
+  private final boolean keep;
+
+  /** The file's column for each field, then the one that marks deletes; -1 where it has none. */
+  private final int[] columns;
+
+  private @Nullable Fetched fetched;
+
+  /** Unless {@code keep}, decoded pages stay out of the cache. */
+  public PageReader(DataFile file, Projection projection, boolean keep) {
+    this.file = file;
+    this.keep = keep;
+    index = file.index();
+    fields = projection.columns();
+    order = projection.order();
+    columns = new int[fields.length + 1];
+    for (int i = 0; i < fields.length; i++) {
+      columns[i] = index.columnOf(fields[i].id());
+      if (columns[i] < 0 && fields[i].id() < index.nextColumnId()) {
+        throw new SqlException(
+            SqlState.SERIALIZATION_FAILURE,
+            "column \"" + fields[i].name() + "\" was dropped while the statement was starting");
+      }
+    }
+    columns[fields.length] = index.columnOf(Schema.DELETED);
+  }
+
+  /** Reads from a whole file's bytes, and never from the store. */
+  public PageReader over(byte[] contents) {
+    int[] starts = new int[columns.length];
+    Arrays.setAll(starts, i -> columns[i] < 0 ? -1 : start(columns[i], 0));
+    fetched = new Fetched(contents, starts, 0, index.pages());
+    return this;
+  }
+
+  /**
+   * The row with this key, which may be a delete. With {@code likely}, one request brings the key
+   * and the rest.
+   */
+  @Nullable Chunk find(Object[] key, boolean likely) {
+    int page = file.pageOf(key, order);
+    PackedPage keys = load(cached(page), likely ? columns.length : order.width(), page, page + 1);
+    int row = KeyOrder.countWhile(0, keys.rows(), i -> compare(keys, i, key) < 0);
+    if (row == keys.rows() || compare(keys, row, key) != 0) {
+      return null;
+    }
+    return chunk(likely ? keys : load(keys, columns.length, page, page + 1), row, null, 1);
+  }
+
+  /**
+   * A page's rows in some ranges, or all if they are null. A fetch may read ahead up to {@code
+   * aheadTo}.
+   */
+  public @Nullable Chunk read(int page, @Nullable KeyRanges ranges, int aheadTo) {
+    PackedPage packed = load(cached(page), columns.length, page, aheadTo);
+    if (ranges == null) {
+      return chunk(packed, 0, null, packed.rows());
+    }
+    IntArrayList picks = new IntArrayList();
+    int end = 0;
+    for (KeyRanges left = ranges; left != null && end < packed.rows(); left = left.afterFirst()) {
+      KeyRange range = left.first();
+      int start =
+          KeyOrder.countWhileNear(
+              end, packed.rows(), row -> range.isBelow(compare(packed, row, range.low())));
+      end =
+          KeyOrder.countWhileNear(
+              start, packed.rows(), row -> !range.isAbove(compare(packed, row, range.high())));
+      if (picks.isEmpty() && end > start && (left.isOneRange() || end == packed.rows())) {
+        return chunk(packed, start, null, end - start);
+      }
+      for (int row = start; row < end; row++) {
+        picks.add(row);
+      }
+    }
+    return picks.isEmpty() ? null : chunk(packed, 0, picks.elements(), picks.size());
+  }
+
+  /** Brings a page into the cache, and returns its size there. */
+  public int preload(int page) {
+    return load(
+            PackedPage.of(index, page, file.page(page).glance()),
+            columns.length,
+            page,
+            index.pages())
+        .bytes()
+        .length;
+  }
+
+  private int compare(PackedPage page, int row, Object[] key) {
+    int side = 0;
+    for (int i = 0; side == 0 && i < key.length; i++) {
+      side =
+          key[i] instanceof Long number
+              ? Long.compare(page.number(columns[i], row), number)
+              : order.compare(i, requireNonNull(page.slice(columns[i], row, 1).get(0)), key[i]);
+    }
+    return side;
+  }
+
+  /** The listed rows, or without a list those from {@code first} on. */
+  private Chunk chunk(PackedPage page, int first, int @Nullable [] picks, int count) {
+    Vector[] vectors = new Vector[fields.length];
+    for (int i = 0; i < vectors.length; i++) {
+      vectors[i] =
+          columns[i] < 0
+              ? Vectors.constant(fields[i].type(), fields[i].missingValue(), count)
+              : vector(page, columns[i], first, picks, count);
+    }
+    int deleted = columns[fields.length];
+    return new Chunk(
+        new Batch(vectors, count),
+        deleted < 0
+            ? null
+            : ((Vector.Booleans) vector(page, deleted, first, picks, count)).values());
+  }
+
+  private static Vector vector(
+      PackedPage page, int column, int first, int @Nullable [] picks, int count) {
+    return picks == null ? page.slice(column, first, count) : page.gather(column, picks, count);
+  }
+
+  private PackedPage cached(int page) {
+    Place<byte[]> place = file.page(page);
+    return PackedPage.of(index, page, keep ? place.use() : place.glance());
+  }
+
+  private boolean lacks(PackedPage packed, int i) {
+    return columns[i] >= 0 && !packed.has(columns[i]);
+  }
+
+  private boolean isComplete(PackedPage packed, int count) {
+    for (int i = 0; i < count; i++) {
+      if (lacks(packed, i)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** The page with the first {@code count} of the reader's columns. */
+  private PackedPage load(PackedPage known, int count, int page, int aheadTo) {
+    if (isComplete(known, count)) {
+      return known;
+    }
+    Place<byte[]> place = file.page(page);
+    SharedCache cache = file.store().cache();
+    Supplier<PackedPage> latest = () -> PackedPage.of(index, page, place.glance());
+    return cache.inTurn(
+        place,
+        () -> Optional.of(latest.get()).filter(packed -> isComplete(packed, count)),
+        () -> {
+          PackedPage grown = decode(latest.get(), count, page, aheadTo);
+          if (keep) {
+            cache.fill(place, grown.bytes(), grown.bytes().length);
+          }
+          return grown;
+        });
+  }
+
+  private PackedPage decode(PackedPage packed, int count, int page, int aheadTo) {
+    int[] missing = IntStream.range(0, count).filter(i -> lacks(packed, i)).toArray();
+    Fetched source = source(missing, page, aheadTo);
+    @Nullable PackedColumn[] added = new PackedColumn[index.columnIds().length];
+    for (int i : missing) {
+      int at = source.starts[i] + start(columns[i], page) - start(columns[i], source.first);
+      added[columns[i]] =
+          PageDecoder.decode(
+              index, columns[i], page, source.bytes, at, file.store().decompressors());
+    }
+    return packed.with(added);
+  }
+
+  private Fetched source(int[] missing, int page, int aheadTo) {
+    Fetched held = fetched;
+    if (held == null
+        || page < held.first
+        || page >= held.end
+        || Arrays.stream(missing).anyMatch(i -> held.starts[i] < 0)) {
+      byte[] whole = file.contents();
+      if (whole != null) {
+        over(whole);
+      } else {
+        fetch(missing, page, aheadTo);
+      }
+    }
+    return requireNonNull(fetched);
+  }
+
+  private void fetch(int[] missing, int page, int aheadTo) {
+    int end =
+        KeyOrder.countWhile(
+            page + 1,
+            aheadTo,
+            last ->
+                Arrays.stream(missing).mapToLong(i -> span(columns[i], page, last)).sum()
+                    <= MAX_FETCH_BYTES);
+    int[] offsets = new int[missing.length];
+    int[] lengths = new int[missing.length];
+    int[] starts = new int[columns.length];
+    Arrays.fill(starts, -1);
+    for (int k = 0, at = 0; k < missing.length; at += lengths[k], k++) {
+      offsets[k] = start(columns[missing[k]], page);
+      lengths[k] = span(columns[missing[k]], page, end - 1);
+      starts[missing[k]] = at;
+    }
+    fetched = new Fetched(file.store().get(file.name(), offsets, lengths), starts, page, end);
+  }
+
+  private int start(int column, int page) {
+    return index.starts()[index.slot(column, page)];
+  }
+
+  private int span(int column, int first, int last) {
+    return start(column, last) + index.lengths()[index.slot(column, last)] - start(column, first);
+  }
+}

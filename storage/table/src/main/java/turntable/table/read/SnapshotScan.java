@@ -1,0 +1,86 @@
+package turntable.table.read;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import turntable.kernel.vector.Batch;
+import turntable.kernel.vector.BatchStream;
+import turntable.table.layer.Chunk;
+import turntable.table.layer.ChunkBuilder;
+import turntable.table.layer.Contents;
+import turntable.table.layer.Cursor;
+
+/**
+ * The live rows of some key ranges. It knows how far it has got, so it can carry on in other files.
+ */
+final class SnapshotScan implements BatchStream {
+  /** Many short ranges give many short chunks, which are joined up to this size. */
+  private static final int MIN_BATCH_ROWS = 512;
+
+  private final Base base;
+  private final Contents staged;
+  private final LayerReader reader;
+  private final KeyRanges ranges;
+  private final Pruner pruner;
+
+  private @Nullable Chunk last;
+  private boolean ended;
+  private Cursor cursor = Cursor.EMPTY;
+  private @Nullable Contents cursorContents;
+
+  SnapshotScan(Base base, Contents staged, LayerReader reader, KeyRanges ranges, Pruner pruner) {
+    this.base = base;
+    this.staged = staged;
+    this.reader = reader;
+    this.ranges = ranges;
+    this.pruner = pruner;
+  }
+
+  @Override
+  public @Nullable Batch next() {
+    List<Chunk> chunks = new ArrayList<>(1);
+    for (int rows = 0; !ended && rows < (ranges.isOneRange() ? 1 : MIN_BATCH_ROWS); ) {
+      Chunk chunk =
+          base.<@Nullable Chunk>read(contents ->
+              ranges.isOneRange() && ranges.first().isOneKey()
+                  ? lookUp(contents)
+                  : advance(contents));
+      if (chunk != null) {
+        chunks.add(chunk);
+        rows += chunk.size();
+      }
+    }
+    return chunks.isEmpty()
+        ? null
+        : reader.projection().output(ChunkBuilder.concat(reader.projection(), chunks));
+  }
+
+  private @Nullable Chunk lookUp(Contents contents) {
+    Chunk row = reader.find(staged.over(contents), ranges.first().low());
+    ended = true;
+    return row == null || row.isDelete(0) ? null : row;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Contents are replaced whole, and comparing them is dear.
+  private @Nullable Chunk advance(Contents contents) {
+    if (cursorContents != contents) {
+      KeyRanges rest =
+          last == null
+              ? ranges
+              : ranges.from(reader.projection().order().key(last, last.size() - 1), false);
+      cursor =
+          rest == null
+              ? Cursor.EMPTY
+              : reader.merge(staged.over(contents), rest, pruner).withoutDeletes();
+    }
+    // A cursor that throws is not used again.
+    cursorContents = null;
+    last = cursor.next();
+    cursorContents = contents;
+    ended = last == null;
+    if (ended) {
+      cursor = Cursor.EMPTY;
+    }
+    return last;
+  }
+}

@@ -1,0 +1,160 @@
+package turntable.table.read;
+
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import turntable.kernel.Restriction;
+import turntable.kernel.vector.Batch;
+import turntable.kernel.vector.Batches;
+import turntable.sql.schema.Definition;
+import turntable.sql.type.TypeCodec;
+import turntable.sql.type.Types;
+import turntable.table.Row;
+import turntable.table.cache.DataFile;
+import turntable.table.cache.FileStore;
+import turntable.table.cache.Weighed;
+import turntable.table.format.FileName;
+import turntable.table.format.KeyOrder;
+import turntable.table.format.Schema;
+import turntable.table.format.Segment;
+import turntable.table.layer.Chunk;
+import turntable.table.layer.Layer;
+import turntable.table.layer.MemoryLayer;
+import turntable.table.layer.Run;
+import turntable.table.write.RunWriter;
+
+/**
+ * Finds rows by a unique key other than the primary one. No index of it is stored: each data file's
+ * is built in the cache at first use, and rows in memory keep their hashes beside them.
+ */
+final class UniqueProbe {
+  private static final long ROW_MASK = RunWriter.FILE_ROWS - 1;
+
+  private record IndexKey(FileName file, List<Integer> columnIds) {}
+
+  /** Sorted. Each entry is a hash whose low bits are replaced by the number of its row. */
+  private record Hashes(long[] entries) implements Weighed {
+    @Override
+    public long weight() {
+      return (long) Long.BYTES * entries.length;
+    }
+  }
+
+  private final FileStore store;
+  private final List<Integer> columnIds;
+  private final int[] fields;
+  private final TypeCodec[] codecs;
+  private final Projection projection;
+  private final Pruner pruner;
+  private final List<Object> values;
+
+  UniqueProbe(FileStore store, Schema schema, Definition.Key constraint, List<Object> values) {
+    this.store = store;
+    this.values = values;
+    columnIds = constraint.columnIds();
+    fields = schema.indexesOf(columnIds);
+    codecs =
+        Arrays.stream(fields)
+            .mapToObj(field -> Types.codec(schema.field(field).type()))
+            .toArray(TypeCodec[]::new);
+    projection = new Projection(schema, fields);
+    pruner =
+        new Pruner(
+            schema,
+            IntStream.range(0, fields.length)
+                .<Restriction>mapToObj(
+                    i -> new Restriction.OneOf(fields[i], List.of(values.get(i))))
+                .toList());
+  }
+
+  boolean matches(Row row) {
+
+    for (int i = 0; i < codecs.length; i++) {
+      Object value = row.values()[fields[i]];
+      if (value == null || codecs[i].compare(value, values.get(i)) != 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** The primary keys of the rows, live or not, that may have the values. */
+  List<Object[]> candidates(List<Layer> layers) {
+    List<Object[]> keys = new ArrayList<>();
+    KeyRange all = KeyRange.all(projection.order());
+    for (Layer layer : layers) {
+      LayerReader.requireKey(layer, projection.schema());
+      switch (layer) {
+        case MemoryLayer memory ->
+            memory
+                .tree()
+                .collectByHash(
+                    columnIds,
+                    rows -> shortHashes(memory.decode(rows, projection)),
+                    Long.hashCode(hash(values.toArray())),
+                    keys);
+        case Run run -> {
+          Supplier<@Nullable Segment> files = store.dataFiles(run.root(), all, pruner);
+          for (Segment file = files.get(); file != null; file = files.get()) {
+            probe(store.open(file), keys);
+          }
+        }
+      }
+    }
+    return keys;
+  }
+
+  private int[] shortHashes(Chunk chunk) {
+    Batch rows = projection.output(chunk);
+    return IntStream.range(0, rows.size())
+        .map(row -> Long.hashCode(hash(Batches.row(rows, row))))
+        .toArray();
+  }
+
+  private void probe(DataFile file, List<Object[]> keys) {
+    long[] entries =
+        store
+            .cache()
+            .get(new IndexKey(file.name(), columnIds), Hashes.class, () -> index(file))
+            .entries();
+    long wanted = hash(values.toArray());
+    int pageRows = file.index().pageRows();
+    for (int i = KeyOrder.countWhile(0, entries.length, at -> entries[at] < wanted);
+        i < entries.length && (entries[i] & ~ROW_MASK) == wanted;
+        i++) {
+      int row = (int) (entries[i] & ROW_MASK);
+      Chunk page =
+          requireNonNull(new PageReader(file, projection, true).read(row / pageRows, null, 0));
+      keys.add(projection.order().key(page, row % pageRows));
+    }
+  }
+
+  private Hashes index(DataFile file) {
+    PageReader reader = new PageReader(file, projection, false);
+    long[] entries = new long[file.index().rows()];
+    int pages = file.index().pages();
+    for (int page = 0, done = 0; page < pages; page++) {
+      Batch rows = projection.output(requireNonNull(reader.read(page, null, pages)));
+      for (int row = 0; row < rows.size(); row++, done++) {
+        entries[done] = hash(Batches.row(rows, row)) | done;
+      }
+    }
+    Arrays.sort(entries);
+    return new Hashes(entries);
+  }
+
+  private long hash(@Nullable Object[] key) {
+    long hash = 0;
+    for (int i = 0; i < key.length; i++) {
+      Object value = key[i];
+      hash = HashCommon.murmurHash3(31 * hash + (value == null ? 1 : codecs[i].hash(value)));
+    }
+    return hash & ~ROW_MASK;
+  }
+}

@@ -1,0 +1,67 @@
+package turntable.table.upkeep;
+
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs one kind of upkeep on a few threads of its own, with each table queued at most once. */
+public final class Background implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Background.class);
+
+  /** Each commit asks again, so a table whose upkeep failed is left alone for this long. */
+  private static final Duration REST_AFTER_FAILURE = Duration.ofSeconds(1);
+
+  private final String job;
+  private final ScheduledExecutorService threads;
+  private final Set<Long> queued = ConcurrentHashMap.newKeySet();
+
+  @SuppressWarnings("ThreadPriorityCheck")
+  public // Only the latency of short statements depends on it.
+  Background(String job, int threadCount) {
+    this.job = job;
+    threads =
+        Executors.newScheduledThreadPool(
+            threadCount,
+            Thread.ofPlatform()
+                .daemon()
+                .priority(Thread.MIN_PRIORITY)
+                .name(job + "-", 0)
+                .factory());
+  }
+
+  public void request(long tableId, Runnable work) {
+    if (queued.add(tableId)) {
+      schedule(() -> run(tableId, work), Duration.ZERO);
+    }
+  }
+
+  private void run(long tableId, Runnable work) {
+    try {
+      work.run();
+      queued.remove(tableId);
+    } catch (RuntimeException e) {
+      LOG.warn(
+          "The {} of table {} failed, and will be tried again: {}", job, tableId, e.toString());
+      schedule(() -> queued.remove(tableId), REST_AFTER_FAILURE);
+    }
+  }
+
+  private void schedule(Runnable task, Duration delay) {
+    try {
+      var _ = threads.schedule(task, delay.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (RejectedExecutionException closed) {
+      LOG.debug("No {} starts while the node is stopping", job);
+    }
+  }
+
+  @Override
+  public void close() {
+    threads.shutdownNow();
+  }
+}

@@ -1,0 +1,195 @@
+package turntable.table.upkeep;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+import turntable.blob.BlobStore;
+import turntable.catalog.api.Catalog;
+import turntable.catalog.api.ReadPoint;
+import turntable.catalog.api.TableLog;
+import turntable.net.Transport;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.schema.StoredObject;
+import turntable.table.TableHistory;
+import turntable.table.cache.DataFile;
+import turntable.table.cache.FileStore;
+import turntable.table.cache.SharedCache;
+import turntable.table.format.Edits;
+import turntable.table.format.FileIndex;
+import turntable.table.format.FileName;
+import turntable.table.format.History;
+import turntable.table.format.KeyOrder;
+import turntable.table.format.Schema;
+import turntable.table.format.Segment;
+import turntable.table.layer.Chunk;
+import turntable.table.layer.Run;
+import turntable.table.read.PageReader;
+import turntable.table.read.Projection;
+
+/**
+ * Reads every file that a retained version needs, and compares what it holds with what its parent
+ * says.
+ */
+public final class TableCheck {
+  /** {@code rows} counts those stored in files, in every retained version. */
+  public record Report(int tables, long files, long rows, List<String> problems) {}
+
+  private static final int TABLES_AT_ONCE = 8;
+  private static final long CACHE_BYTES = 16 << 20;
+
+  private final Catalog catalog;
+  private final BlobStore blobs;
+
+  public TableCheck(Catalog catalog, BlobStore blobs) {
+    this.catalog = catalog;
+    this.blobs = blobs;
+  }
+
+  public Report checkAll() {
+    TableHistory history =
+        new TableHistory(catalog, new FileStore(blobs, new SharedCache(CACHE_BYTES)));
+    ReadPoint all = Transport.await(catalog.allTables(TableHistory.deadline()));
+    long horizon = history.horizon();
+    List<Report> tables =
+        all.tables().keySet().stream()
+            .sorted()
+            .gather(
+                Gatherers.mapConcurrent(
+                    TABLES_AT_ONCE, tableId -> check(history, tableId, all.position(), horizon)))
+            .toList();
+    return new Report(
+        tables.size(),
+        tables.stream().mapToLong(Report::files).sum(),
+        tables.stream().mapToLong(Report::rows).sum(),
+        tables.stream().flatMap(table -> table.problems().stream()).toList());
+  }
+
+  private static Report check(TableHistory history, long tableId, long position, long horizon) {
+    Report first = new OneTable(history, tableId).check(position, horizon);
+    // Clean-up may have taken a file under our feet; a real fault shows again.
+    return first.problems().isEmpty()
+        ? first
+        : new OneTable(history, tableId).check(history.position(), history.horizon());
+  }
+
+  private static final class OneTable {
+    private final TableHistory history;
+    private final FileStore store;
+    private final long tableId;
+    private final Set<FileName> seen = new HashSet<>();
+    private final List<String> problems = new ArrayList<>();
+    private long rows;
+
+    OneTable(TableHistory history, long tableId) {
+      this.history = history;
+      this.store = history.store();
+      this.tableId = tableId;
+    }
+
+    Report check(long position, long horizon) {
+      attempt(
+          "its history",
+          () -> history.findLog(tableId, 0, position).ifPresent(log -> check(log, horizon)));
+      return new Report(1, seen.size(), rows, problems);
+    }
+
+    private void check(TableLog log, long horizon) {
+      Schema schema = new Schema(StoredObject.tableDefinition(log.definition()));
+      Reachable reachable = new Reachable(store, log, horizon);
+      for (History each : reachable.histories()) {
+        seen.add(each.file());
+        attempt(
+            each.file(),
+            () -> each.commits(store).forEach(commit -> Edits.fromBytes(commit.change())));
+      }
+      for (Run run : reachable.runs()) {
+        // A run from before the primary key changed can be fetched, but not put in order.
+        check(run.root(), run.keyIds().equals(schema.layout().keyIds()) ? schema : null);
+      }
+    }
+
+    private void check(Segment segment, @Nullable Schema schema) {
+      if (!seen.add(segment.file())) {
+        return;
+      }
+      attempt(
+          segment.file(),
+          () -> {
+            if (!segment.isData()) {
+              List<Segment> entries = store.entries(segment);
+              expect(
+                  entries.stream().mapToLong(Segment::rows).sum() == segment.rows(),
+                  "its files do not add up to its row count");
+              for (int i = 1; schema != null && i < entries.size(); i++) {
+                expect(
+                    schema
+                            .order()
+                            .compare(
+                                schema.order().key(entries.get(i - 1).lastKey()),
+                                schema.order().key(entries.get(i).firstKey()))
+                        < 0,
+                    "its files overlap");
+              }
+              entries.forEach(entry -> check(entry, schema));
+              return;
+            }
+            byte[] contents = store.get(segment.file(), 0, segment.bytes());
+            DataFile file =
+                new DataFile(
+                    store,
+                    segment.file(),
+                    FileIndex.STORED.unwrap(contents, segment.indexAt(), segment.indexBytes()));
+            expect(file.index().rows() == segment.rows(), "its row count is not its manifest's");
+            rows += segment.rows();
+            if (schema != null) {
+              checkRows(file, contents, segment, schema);
+            }
+          });
+    }
+
+    private static void checkRows(DataFile file, byte[] contents, Segment segment, Schema schema) {
+      KeyOrder order = schema.order();
+      PageReader reader = new PageReader(file, Projection.all(schema), false).over(contents);
+      Object[] last = null;
+      for (int page = 0; page < file.index().pages(); page++) {
+        Chunk chunk = requireNonNull(reader.read(page, null, 0));
+        Object[] first = order.key(chunk, 0);
+        expect(
+            order.compare(first, file.index().firstKey(page, order)) == 0,
+            "its page index is wrong");
+        expect(
+            last == null
+                ? order.compare(first, order.key(segment.firstKey())) == 0
+                : order.compare(last, first) < 0,
+            "a page starts at the wrong key");
+        for (int row = 1; row < chunk.size(); row++) {
+          expect(order.compare(chunk, row - 1, chunk, row) < 0, "its keys are out of order");
+        }
+        last = order.key(chunk, chunk.size() - 1);
+      }
+      expect(
+          last != null && order.compare(last, order.key(segment.lastKey())) == 0,
+          "it ends at the wrong key");
+    }
+
+    private static void expect(boolean holds, String otherwise) {
+      if (!holds) {
+        throw new SqlException(SqlState.DATA_CORRUPTED, otherwise);
+      }
+    }
+
+    private void attempt(Object what, Runnable check) {
+      try {
+        check.run();
+      } catch (RuntimeException e) {
+        problems.add("table " + tableId + ", " + what + ": " + e.getMessage());
+      }
+    }
+  }
+}

@@ -1,0 +1,138 @@
+package turntable.table.upkeep;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import turntable.blob.BlobException;
+import turntable.blob.BlobStore;
+import turntable.catalog.api.Catalog;
+import turntable.catalog.api.Tails;
+import turntable.net.Transport;
+import turntable.sql.SqlException;
+import turntable.table.TableHistory;
+import turntable.table.cache.FileStore;
+import turntable.table.cache.SharedCache;
+import turntable.table.format.Checkpoint;
+
+/**
+ * Keeps the catalog's tails short where no writer does: on quiet tables, and when many small tails
+ * add up. Compactions that it starts run in the background.
+ */
+public final class TailFlusher implements AutoCloseable {
+  /** A node that opens the table replays its tail, which at this size takes a few milliseconds. */
+  public static final long TABLE_BYTES = 512 << 10;
+
+  /** A third of what the catalog allows for all tails, which leaves room for bursts. */
+  public static final long DEFAULT_TOTAL_BYTES = 64 << 20;
+
+  private static final Logger LOG = LoggerFactory.getLogger(TailFlusher.class);
+  private static final int TABLES_PER_ROUND = 2000;
+  private static final int TABLES_AT_ONCE = 4;
+
+  /** A flush is mostly round trips, so more run at once for each this many bytes of backlog. */
+  private static final long BACKLOG_BYTES_PER_FLUSH = 1 << 20;
+
+  private static final int MOST_TABLES_AT_ONCE = 64;
+  private static final long CACHE_BYTES = 32 << 20;
+
+  private final TableHistory history;
+  private final Upkeep upkeep;
+  private final long totalBytes;
+  private final Background compactions = new Background("compaction", 1);
+
+  public TailFlusher(Catalog catalog, BlobStore blobs, long totalBytes) {
+    FileStore store = new FileStore(blobs, new SharedCache(CACHE_BYTES));
+    history = new TableHistory(catalog, store);
+    upkeep = new Upkeep(history, store);
+    this.totalBytes = totalBytes;
+  }
+
+  /**
+   * Flushes the tails that are too long, and then the largest until the total is low enough.
+   * Returns how many.
+   */
+  public int flushLargest() {
+    Tails tails =
+        Transport.await(history.catalog().largestTails(TABLES_PER_ROUND, TableHistory.deadline()));
+    List<Long> due = new ArrayList<>();
+    long left = tails.totalBytes();
+    for (int i = 0;
+        i < tails.tableIds().length && (left > totalBytes || tails.bytes()[i] >= TABLE_BYTES);
+        i++) {
+      due.add(tails.tableIds()[i]);
+      left -= tails.bytes()[i];
+    }
+    long backlog = tails.totalBytes() - totalBytes;
+    return flush(
+        due, Math.clamp(backlog / BACKLOG_BYTES_PER_FLUSH, TABLES_AT_ONCE, MOST_TABLES_AT_ONCE));
+  }
+
+  /** One table's failure does not hold up the others, unless it is the whole store's. */
+  public int flush(List<Long> tableIds) {
+    return flush(tableIds, TABLES_AT_ONCE);
+  }
+
+  private int flush(List<Long> tableIds, int atOnce) {
+    if (tableIds.isEmpty()) {
+      return 0;
+    }
+    long position = history.position();
+    Semaphore places = new Semaphore(atOnce);
+    AtomicInteger flushed = new AtomicInteger();
+    Queue<RuntimeException> failures = new ConcurrentLinkedQueue<>();
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (long tableId : tableIds) {
+        places.acquireUninterruptibly();
+        // Files go to different nodes, so a few failures do not show that the store is down.
+        if (failures.size() >= atOnce + flushed.get() || Thread.currentThread().isInterrupted()) {
+          break;
+        }
+        threads.execute(() -> {
+          try {
+            flushed.addAndGet(flush(tableId, position) ? 1 : 0);
+          } catch (RuntimeException e) {
+            failures.add(e);
+          } finally {
+            places.release();
+          }
+        });
+      }
+    }
+    if (!failures.isEmpty() && flushed.get() == 0) {
+      throw failures.remove();
+    }
+    if (!failures.isEmpty()) {
+      LOG.warn("Could not flush {} tables: {}", failures.size(), failures.element().toString());
+    }
+    return flushed.get();
+  }
+
+  private boolean flush(long tableId, long position) {
+    try {
+      Optional<Checkpoint> flushed = history.findLog(tableId, 0, position).flatMap(upkeep::flush);
+      if (flushed.isPresent() && Upkeep.needsCompaction(flushed.get().runs())) {
+        compactions.request(tableId, () -> upkeep.compact(tableId, position));
+      }
+      return flushed.isPresent();
+    } catch (BlobException | SqlException e) {
+      if (e instanceof BlobException blob && blob.reason() != BlobException.Reason.MISSING) {
+        throw e;
+      }
+      LOG.warn("Could not flush table {}: {}", tableId, e.getMessage());
+      return false;
+    }
+  }
+
+  @Override
+  public void close() {
+    compactions.close();
+  }
+}

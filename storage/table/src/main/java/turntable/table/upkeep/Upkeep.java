@@ -1,0 +1,153 @@
+package turntable.table.upkeep;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import turntable.catalog.api.TableLog;
+import turntable.net.Transport;
+import turntable.sql.schema.StoredObject;
+import turntable.table.TableHistory;
+import turntable.table.cache.FileStore;
+import turntable.table.format.Checkpoint;
+import turntable.table.format.Edit;
+import turntable.table.format.Edits;
+import turntable.table.format.FileName;
+import turntable.table.format.History;
+import turntable.table.format.Schema;
+import turntable.table.layer.Layer;
+import turntable.table.layer.MemoryLayer;
+import turntable.table.layer.Run;
+import turntable.table.write.RunMerger;
+
+/**
+ * Swaps a table's checkpoint for one with the same rows. A flush touches only small layers, so it
+ * is quick; a compaction touches only large runs, so flushes go on while it works.
+ */
+public record Upkeep(TableHistory history, FileStore store) {
+  /** A flush merges runs up to this size, which takes some tens of milliseconds. */
+  private static final int SMALL_RUN_ROWS = 1 << 17;
+
+  /** A swap fails only when another has just succeeded. */
+  private static final int MAX_SWAP_ATTEMPTS = 10;
+
+  /** Moves the whole tail of this log into files. Empty if another upkeep got there first. */
+  public Optional<Checkpoint> flush(TableLog log) {
+    Checkpoint previous = Checkpoint.of(log);
+    if (log.tail().isEmpty()) {
+      return Optional.of(previous);
+    }
+    List<Layer> layers = previous.contents().with(log.tail()).layers();
+    RunMerger merger = merger(log);
+    List<Run> runs = new ArrayList<>();
+    for (int start = 0; start < layers.size(); ) {
+      List<Layer> small = layers.stream().skip(start).takeWhile(Upkeep::isSmall).toList();
+      int count = RunMerger.countToMerge(small);
+      if (count == 0) {
+        runs.add((Run) layers.get(start++));
+      } else {
+        start += count;
+        runs.addAll(merger.merge(small.subList(0, count), start == layers.size()));
+      }
+    }
+    FileName name = store.newName(log.head().id(), log.position(), FileName.Kind.HISTORY);
+    History commits =
+        History.write(
+            store, name, new History.Link(previous, Edits.runsAddedBy(log.tail())), log.tail());
+    TableLog.Version last = log.tail().getLast();
+    Checkpoint next = new Checkpoint(last.version(), last.position(), runs, commits);
+    return swap(log, next, log.position()) ? Optional.of(next) : Optional.empty();
+  }
+
+  private static boolean isSmall(Layer layer) {
+    return layer instanceof MemoryLayer || layer.rows() <= SMALL_RUN_ROWS;
+  }
+
+  public static boolean needsCompaction(List<? extends Layer> layers) {
+    return RunMerger.countToMerge(largeRuns(layers)) > 0;
+  }
+
+  /** Whether a tail, however short, has emptied the table or left runs that should be merged. */
+  static boolean isUntidy(TableLog log) {
+    List<Run> runs = new ArrayList<>(Checkpoint.of(log).runs());
+    for (TableLog.Version commit : log.tail()) {
+      for (Edit step : Edits.fromBytes(commit.change()).steps()) {
+        if (step instanceof Edit.Clear && !runs.isEmpty()) {
+          return true;
+        }
+        if (step instanceof Edit.Add add) {
+          runs.addFirst(add.run());
+        }
+      }
+    }
+    return runs.size() > Checkpoint.of(log).runs().size()
+        ? RunMerger.countToMerge(runs) > 0
+        : needsCompaction(runs);
+  }
+
+  /** The runs from the newest large one down. */
+  private static List<Run> largeRuns(List<? extends Layer> layers) {
+    return layers.stream()
+        .dropWhile(Upkeep::isSmall)
+        .filter(Run.class::isInstance)
+        .map(Run.class::cast)
+        .toList();
+  }
+
+  /**
+   * Merges the checkpoint's large runs if they have grown too alike in size. False if nothing
+   * changed.
+   */
+  public boolean compact(long tableId, long position) {
+    TableLog start = history.log(tableId, Long.MAX_VALUE, position);
+    List<Run> large = largeRuns(Checkpoint.of(start).runs());
+    List<Run> inputs = large.subList(0, RunMerger.countToMerge(large));
+    if (inputs.isEmpty()) {
+      return false;
+    }
+    List<Run> merged = merger(start).merge(inputs, inputs.size() == large.size());
+    for (int attempt = 0; attempt < MAX_SWAP_ATTEMPTS; attempt++) {
+      TableLog log = history.log(tableId, Long.MAX_VALUE, start.position());
+      Checkpoint current = Checkpoint.of(log);
+      int index = Collections.indexOfSubList(roots(current.runs()), roots(inputs));
+      if (index < 0) {
+        return false;
+      }
+      List<Run> runs = new ArrayList<>(current.runs());
+      runs.subList(index, index + inputs.size()).clear();
+      runs.addAll(index, merged);
+      if (swap(
+          log,
+          new Checkpoint(current.version(), current.position(), runs, current.history()),
+          start.position())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static List<FileName> roots(List<Run> runs) {
+    return runs.stream().map(run -> run.root().file()).toList();
+  }
+
+  private RunMerger merger(TableLog log) {
+    return new RunMerger(
+        store,
+        log.head().id(),
+        log.position(),
+        new Schema(StoredObject.tableDefinition(log.definition())));
+  }
+
+  private boolean swap(TableLog expected, Checkpoint checkpoint, long oldestFilePosition) {
+    return Transport.await(
+        history
+            .catalog()
+            .swapCheckpoint(
+                expected.head().id(),
+                expected.checkpoint(),
+                checkpoint.version(),
+                checkpoint.toBytes(),
+                oldestFilePosition,
+                TableHistory.deadline()));
+  }
+}

@@ -1,0 +1,97 @@
+package turntable.table.write;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import turntable.table.cache.FileStore;
+import turntable.table.format.Schema;
+import turntable.table.format.Segment;
+import turntable.table.layer.Cursor;
+import turntable.table.layer.Layer;
+import turntable.table.layer.MemoryLayer;
+import turntable.table.layer.Run;
+import turntable.table.read.KeyRange;
+import turntable.table.read.LayerReader;
+import turntable.table.read.Projection;
+
+/** Merges neighbouring layers into one run, and says when that is worth doing. */
+public record RunMerger(FileStore store, long tableId, long position, Schema schema) {
+  /**
+   * Each run must outweigh all the newer ones by this much, so 10 million rows make five runs at
+   * most.
+   */
+  private static final int SIZE_RATIO = 4;
+
+  /** A run or file this small is cheaper to rewrite than to keep apart. */
+  private static final int TINY_ROWS = 8192;
+
+  /**
+   * How many of these layers, from the newest, should become one run. Rows in memory always must.
+   */
+  public static int countToMerge(List<? extends Layer> layers) {
+    int count = 0;
+    long above = 0;
+    for (int i = 0; i < layers.size(); i++) {
+      Layer layer = layers.get(i);
+      if (layer instanceof MemoryLayer
+          || (i > 0 && layer.rows() <= Math.max(TINY_ROWS, SIZE_RATIO * above))) {
+        count = i + 1;
+      }
+      above += layer.rows();
+    }
+    return count;
+  }
+
+  /**
+   * With {@code oldest}, nothing lies underneath, so deletes are dropped. The result has one run,
+   * or none.
+   */
+  public List<Run> merge(List<? extends Layer> layers, boolean oldest) {
+    Projection projection = Projection.all(schema);
+    LayerReader reader = new LayerReader(store, projection, false);
+    RunWriter writer = new RunWriter(store, tableId, position, projection);
+    Consumer<KeyRange> rewrite =
+        range -> {
+          Cursor rows = reader.merge(layers, range);
+          (oldest ? rows.withoutDeletes() : rows).forEach(writer::add);
+        };
+    KeyRange rest = KeyRange.all(schema.order());
+    for (Segment file : untouchedFiles(layers, oldest)) {
+      KeyRange covered = KeyRange.of(schema.order(), file);
+      rewrite.accept(rest.to(covered.low(), false));
+      writer.reuse(file);
+      rest = rest.from(covered.high(), false);
+    }
+    rewrite.accept(rest);
+    Run merged = writer.finish();
+    return merged == null ? List.of() : List.of(merged);
+  }
+
+  /** The files, in key order, among whose keys no other layer has one. */
+  private List<Segment> untouchedFiles(List<? extends Layer> layers, boolean oldest) {
+    LayerReader keys = new LayerReader(store, new Projection(schema, new int[0]), false);
+    List<Segment> untouched = new ArrayList<>();
+    for (int i = 0; i < layers.size(); i++) {
+      if (layers.get(i) instanceof Run run) {
+        LayerReader.requireKey(run, schema);
+        List<Layer> others = new ArrayList<>(layers);
+        others.remove(i);
+        store.walk(
+            run.root(),
+            segment -> {
+              if (segment.isData()
+                  && segment.rows() > TINY_ROWS
+                  && !(oldest && segment.deletes() > 0)
+                  && keys.merge(others, KeyRange.of(schema.order(), segment)).next() == null) {
+                untouched.add(segment);
+              }
+              return true;
+            });
+      }
+    }
+    untouched.sort(
+        Comparator.comparing(file -> schema.order().key(file.firstKey()), schema.order()::compare));
+    return untouched;
+  }
+}

@@ -1,0 +1,146 @@
+package turntable.table.write;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+import turntable.kernel.vector.Batches;
+import turntable.net.Transport;
+import turntable.sql.type.Types;
+import turntable.table.cache.FileStore;
+import turntable.table.format.Bounds;
+import turntable.table.format.FileName;
+import turntable.table.format.Manifest;
+import turntable.table.format.ParquetWriter;
+import turntable.table.format.Schema;
+import turntable.table.format.Segment;
+import turntable.table.layer.Chunk;
+import turntable.table.layer.ChunkBuilder;
+import turntable.table.layer.Run;
+import turntable.table.read.Projection;
+
+/**
+ * Writes rows that come in key order as one run. Full files are encoded and stored in the
+ * background.
+ */
+public final class RunWriter {
+  /** A file's columns then stay small enough for the collector's ordinary regions. */
+  public static final int FILE_ROWS = 1 << 16;
+
+  /** The most heap that one file's rows may take. */
+  static final long FILE_BYTES = 24 << 20;
+
+  private static final int MAX_FILES_UNDER_WAY = 2;
+
+  private final FileStore store;
+  private final long tableId;
+  private final long position;
+  private final Projection projection;
+  private final List<CompletableFuture<Segment>> files = new ArrayList<>();
+  private final List<Chunk> pending = new ArrayList<>();
+  private int pendingRows;
+  private long pendingBytes;
+
+  public RunWriter(FileStore store, long tableId, long position, Projection projection) {
+    this.store = store;
+    this.tableId = tableId;
+    this.position = position;
+    this.projection = projection;
+  }
+
+  /** The chunk must not change afterwards. */
+  public void add(Chunk chunk) {
+    long bytes = Batches.bytes(chunk.rows());
+    if (pendingRows + chunk.size() > FILE_ROWS || pendingBytes + bytes > FILE_BYTES) {
+      startFile(Thread::startVirtualThread);
+    }
+    pending.add(chunk);
+    pendingRows += chunk.size();
+    pendingBytes += bytes;
+  }
+
+  /** Adds a data file that is already stored. */
+  public void reuse(Segment file) {
+    startFile(Thread::startVirtualThread);
+    files.add(CompletableFuture.completedFuture(file));
+  }
+
+  private void startFile(Executor executor) {
+    if (pending.isEmpty()) {
+      return;
+    }
+    if (files.size() >= MAX_FILES_UNDER_WAY) {
+      Transport.await(files.get(files.size() - MAX_FILES_UNDER_WAY));
+    }
+    List<Chunk> chunks = List.copyOf(pending);
+    files.add(CompletableFuture.supplyAsync(() -> writeFile(chunks), executor));
+    pending.clear();
+    pendingRows = 0;
+    pendingBytes = 0;
+  }
+
+  private Segment writeFile(List<Chunk> chunks) {
+    ParquetWriter.Written file =
+        new ParquetWriter(projection, ChunkBuilder.concat(projection, chunks))
+            .write(store.newName(tableId, position, FileName.Kind.PARQUET));
+    store.put(file);
+    return file.segment();
+  }
+
+  /** Returns once every file is durable; null if there were no rows. */
+  public @Nullable Run finish() {
+    startFile(Runnable::run);
+    List<Segment> level = files.stream().map(Transport::await).toList();
+    while (level.size() > 1) {
+      level =
+          level.stream()
+              .gather(Gatherers.windowFixed(Manifest.MAX_ENTRIES))
+              .map(this::writeManifest)
+              .toList();
+    }
+    return level.isEmpty()
+        ? null
+        : new Run(projection.schema().layout().keyIds(), level.getFirst().withoutBounds());
+  }
+
+  private Segment writeManifest(List<Segment> entries) {
+    FileName name = store.newName(tableId, position, FileName.Kind.MANIFEST);
+    byte[] contents = Manifest.STORED.wrap(new Manifest(entries));
+    store.put(name, contents);
+    ByteBuf bounds = Unpooled.buffer();
+    for (Schema.Field field : projection.columns()) {
+      Bounds union = union(entries, field);
+      if (union != null) {
+        union.write(field.id(), bounds);
+      }
+    }
+    return new Segment(
+        name,
+        contents.length,
+        entries.getFirst().height() + 1,
+        0,
+        0,
+        entries.stream().mapToLong(Segment::rows).sum(),
+        entries.stream().mapToLong(Segment::deletes).sum(),
+        entries.getFirst().firstKey(),
+        entries.getLast().lastKey(),
+        ByteBufUtil.getBytes(bounds));
+  }
+
+  private static @Nullable Bounds union(List<Segment> entries, Schema.Field field) {
+    Bounds union = null;
+    for (Segment entry : entries) {
+      Bounds bounds = Bounds.of(entry, field.id());
+      if (bounds == null) {
+        return null;
+      }
+      union = union == null ? bounds : union.union(bounds, Types.codec(field.type()));
+    }
+    return union;
+  }
+}

@@ -1,0 +1,202 @@
+package turntable.table.write;
+
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import turntable.kernel.vector.Batch;
+import turntable.kernel.vector.Batches;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.schema.Definition;
+import turntable.sql.type.Environment;
+import turntable.sql.type.Types;
+import turntable.table.Change;
+import turntable.table.ChangeWriter;
+import turntable.table.Failures;
+import turntable.table.StoredTables;
+import turntable.table.cache.FileStore;
+import turntable.table.format.KeyOrder;
+import turntable.table.format.Schema;
+import turntable.table.layer.Chunk;
+import turntable.table.layer.ChunkBuilder;
+import turntable.table.layer.Cursor;
+import turntable.table.layer.Run;
+import turntable.table.read.KeyRange;
+import turntable.table.read.LayerReader;
+import turntable.table.read.Projection;
+
+/**
+ * Sorts a file's worth of rows at a time. While each lot follows the last, they go straight into
+ * one run; otherwise the runs are merged at the end, and clean-up takes the leftovers.
+ */
+public final class SortingWriter implements ChangeWriter {
+  /** Each run being merged holds a few megabytes. */
+  private static final int MAX_MERGE_WIDTH = 32;
+
+  private final FileStore store;
+  private final long tableId;
+  private final long position;
+  private final Projection projection;
+  private final KeyOrder order;
+  private final StoredTables.Settings settings;
+  private final Deque<Run> finished = new ArrayDeque<>();
+  private ChunkBuilder buffer;
+  private long bufferBytes;
+  private long duplicateId;
+  private RunWriter run;
+  private Object @Nullable [] lastKey;
+
+  public SortingWriter(
+      FileStore store, long tableId, long position, Schema schema, StoredTables.Settings settings) {
+    this.store = store;
+    this.tableId = tableId;
+    this.position = position;
+    this.settings = settings;
+    projection = Projection.all(schema);
+    order = schema.order();
+    buffer = new ChunkBuilder(projection, 0);
+    run = new RunWriter(store, tableId, position, projection);
+  }
+
+  @Override
+  public void add(Batch rows, boolean deleted) {
+    Failures.run(() -> collect(rows, deleted));
+  }
+
+  private void collect(Batch rows, boolean deleted) {
+    for (int start = 0; start < rows.size(); start += Batches.ROWS) {
+      Batch part =
+          projection.input(Batches.slice(rows, start, Math.min(Batches.ROWS, rows.size() - start)));
+      long bytes = Batches.bytes(part);
+      if (buffer.size() > 0
+          && (buffer.size() + part.size() > RunWriter.FILE_ROWS
+              || bufferBytes + bytes > RunWriter.FILE_BYTES)) {
+        int expectedRows = buffer.size();
+        spill();
+        buffer = new ChunkBuilder(projection, expectedRows);
+      }
+      for (int i = 0; i < part.columns().length; i++) {
+        buffer.column(i).append(part.columns()[i], 0, part.size());
+      }
+      buffer.endRows(part.size(), deleted);
+      bufferBytes += bytes;
+    }
+  }
+
+  private void spill() {
+    Chunk chunk = sorted(buffer.build());
+    bufferBytes = 0;
+    if (lastKey != null && order.compare(lastKey, order.key(chunk, 0)) >= 0) {
+      endRun();
+    }
+    run.add(chunk);
+    lastKey = order.key(chunk, chunk.size() - 1);
+  }
+
+  private void endRun() {
+    finished.add(requireNonNull(run.finish()));
+    run = new RunWriter(store, tableId, position, projection);
+  }
+
+  private Chunk sorted(Chunk chunk) {
+    int inOrder = 1;
+    while (inOrder < chunk.size() && order.compare(chunk, inOrder - 1, chunk, inOrder) < 0) {
+      inOrder++;
+    }
+    if (inOrder >= chunk.size()) {
+      return chunk;
+    }
+    int[] rows = IntStream.range(0, chunk.size()).toArray();
+    IntArrays.quickSort(rows, (left, right) -> order.compare(chunk, left, chunk, right));
+    int count = 1;
+    for (int i = 1; i < rows.length; i++) {
+      if (order.compare(chunk, rows[count - 1], chunk, rows[i]) != 0) {
+        rows[count++] = rows[i];
+      } else if (secondWins(chunk, rows[count - 1], chunk, rows[i])) {
+        rows[count - 1] = rows[i];
+      }
+    }
+    return chunk.gather(rows, count);
+  }
+
+  private boolean secondWins(Chunk first, int firstRow, Chunk second, int secondRow) {
+    if (!first.isDelete(firstRow) && !second.isDelete(secondRow)) {
+      duplicateId =
+          Math.max(projection.row(first, firstRow).id(), projection.row(second, secondRow).id());
+      throw duplicate(order.key(second, secondRow));
+    }
+    return first.isDelete(firstRow);
+  }
+
+  @Override
+  public long duplicateId() {
+    return duplicateId;
+  }
+
+  private RuntimeException duplicate(Object[] key) {
+    Definition.Key primaryKey = projection.schema().definition().primaryKey();
+    if (primaryKey == null) {
+      return new IllegalStateException("two rows have the id " + key[0]);
+    }
+    StringJoiner names = new StringJoiner(", ");
+    StringJoiner values = new StringJoiner(", ");
+    for (int i = 0; i < key.length; i++) {
+      Schema.Field field = projection.columns()[i];
+      names.add(field.name());
+      values.add(Types.codec(field.type()).toText(key[i], new InUtc(ZoneOffset.UTC, 0, 0)));
+    }
+    return new SqlException(
+        SqlState.UNIQUE_VIOLATION,
+        "duplicate key value violates unique constraint \"" + primaryKey.name() + "\"",
+        Map.of(
+            'n', primaryKey.name(), 'D', "Key (" + names + ")=(" + values + ") already exists."));
+  }
+
+  private record InUtc(ZoneId timeZone, long transactionTime, long statementTime)
+      implements Environment {}
+
+  @Override
+  public Change finish() {
+    if (buffer.size() == 0
+        || (lastKey == null
+            && buffer.size() <= settings.inlineRows()
+            && bufferBytes <= settings.inlineBytes())) {
+      Chunk chunk = sorted(buffer.build());
+      return new Change.Rows(
+          IntStream.range(0, chunk.size()).mapToObj(row -> projection.row(chunk, row)).toList());
+    }
+    return Failures.translate(this::finishFiles);
+  }
+
+  private Change finishFiles() {
+    spill();
+    endRun();
+    LayerReader reader = new LayerReader(store, projection, false);
+    while (finished.size() > 1) {
+      List<Cursor> cursors = new ArrayList<>();
+      while (cursors.size() < MAX_MERGE_WIDTH && !finished.isEmpty()) {
+        cursors.add(reader.merge(List.of(finished.remove()), KeyRange.all(order)));
+      }
+      reader.overlay(cursors, this::secondWins).forEach(run::add);
+      endRun();
+    }
+    Run whole = finished.remove();
+    return new Change.Files(Run.STORED.wrap(whole), position, whole.rows());
+  }
+
+  /** Writers never delete: what an unfinished change stored is left to clean-up. */
+  @Override
+  public void close() {
+    buffer = new ChunkBuilder(projection, 0);
+  }
+}

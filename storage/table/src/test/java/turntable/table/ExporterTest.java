@@ -1,0 +1,191 @@
+package turntable.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import turntable.sql.schema.Definition;
+import turntable.sql.type.SqlType;
+import turntable.table.cache.FileStore;
+import turntable.table.cache.SharedCache;
+import turntable.table.export.Export;
+import turntable.table.export.Exporter;
+import turntable.table.upkeep.TableCleanUp;
+import turntable.table.upkeep.Upkeep;
+
+/** DuckDB reads the exported files, knowing only Parquet and the rule for deleted positions. */
+final class ExporterTest {
+  private static final int ROWS = 140_000;
+
+  @TempDir Path directory;
+
+  private final Fixture fixture =
+      new Fixture(Fixture.table(List.of(1), SqlType.INT8, SqlType.INT8));
+  private final StoredTables node = fixture.node();
+  private final Exporter exporter = new Exporter(fixture.catalog, fixture.blobs, "root/", 16 << 20);
+  private final TableCleanUp cleanUp = new TableCleanUp(fixture.catalog, fixture.blobs);
+
+  @AfterEach
+  void close() {
+    fixture.close();
+  }
+
+  /**
+   * A node that has not read the table starts no upkeep of its own, which would race with the
+   * tests'.
+   */
+  private void write(long first, long count, long value) {
+    fixture.commit(
+        fixture.node(),
+        fixture.write(
+            node,
+            LongStream.range(first, first + count)
+                .mapToObj(key -> new Object[] {key, value, key, value})));
+  }
+
+  private Export export() {
+    return exporter.export(Fixture.TABLE, fixture.now().position(), _ -> {});
+  }
+
+  /** Moves the log on, and then the horizon up to a position. */
+  private void sweep(long position) {
+    fixture.flip();
+    cleanUp.sweep(position);
+  }
+
+  private static List<String> filesOf(Export export) {
+    return export.parts().stream()
+        .flatMap(part ->
+            Stream.concat(Stream.of(part.data()), Stream.ofNullable(part.deletedPositions())))
+        .map(Export.File::name)
+        .toList();
+  }
+
+  private String local(Export.File file) throws IOException {
+    return "'"
+        + Files.write(
+            Files.createTempFile(directory, "", ".parquet"), fixture.blobs.getWhole(file.name()))
+        + "'";
+  }
+
+  private long sum(Export export, String column) throws IOException, SQLException {
+    long sum = 0;
+    try (Connection duck = DriverManager.getConnection("jdbc:duckdb:")) {
+      for (Export.Part part : export.parts()) {
+        String live =
+            part.deletedPositions() == null
+                ? "true"
+                : "file_row_number NOT IN (SELECT pos FROM "
+                    + local(part.deletedPositions())
+                    + " WHERE file_path = 'root/"
+                    + part.data().name()
+                    + "')";
+        ResultSet row =
+            duck.createStatement()
+                .executeQuery(
+                    "SELECT sum("
+                        + column
+                        + ") FROM read_parquet("
+                        + local(part.data())
+                        + ", file_row_number = true) WHERE "
+                        + live);
+        row.next();
+        sum += row.getLong(1);
+      }
+    }
+    return sum;
+  }
+
+  @Test
+  void storedFilesAreUsedWhereTheyLieAndOnlyChangesAreWritten() throws Exception {
+    write(0, ROWS, 1);
+    write(70_000, 1_000, 2);
+    List<String> stored = fixture.files();
+    Export first = export();
+    assertThat(first.parts()).allMatch(part -> stored.contains(part.data().name()));
+    assertThat(sum(first, "c2")).isEqualTo(ROWS + 1_000);
+
+    write(5, 1, 11);
+    long before = fixture.bytesPut.get();
+    Export second = export();
+    assertThat(fixture.bytesPut.get() - before).isLessThan(5_000);
+    assertThat(filesOf(second)).containsAll(filesOf(first));
+    assertThat(sum(second, "c2")).isEqualTo(ROWS + 1_010);
+  }
+
+  @Test
+  void aTableWithMoreFilesThanFitInMemoryIsRefused() {
+    write(0, ROWS, 1);
+    Exporter small = new Exporter(fixture.catalog, fixture.blobs, "root/", 5_000);
+    assertThatThrownBy(() -> small.export(Fixture.TABLE, fixture.now().position(), _ -> {}))
+        .hasMessageContaining("too many files");
+  }
+
+  @Test
+  void filesOutliveCompactionUntilTheHorizonPassesTheExport() throws Exception {
+    write(0, ROWS, 1);
+    node.upkeep(Fixture.TABLE, true);
+    write(10_000, ROWS, 2);
+    new Upkeep(
+            new TableHistory(
+                fixture.catalog, new FileStore(fixture.blobs, new SharedCache(1 << 20))),
+            new FileStore(fixture.blobs, new SharedCache(1 << 20)))
+        .flush(fixture.catalog.tableLog(Fixture.TABLE, 0, 0, Fixture.soon()).join().orElseThrow());
+    fixture.redefine(fixture.definition);
+    Export export = export();
+    node.upkeep(Fixture.TABLE, true);
+    assertThat(fixture.checkpoint().runs()).hasSize(1);
+
+    sweep(export.position());
+    assertThat(sum(export, "c2")).isEqualTo(10_000 + 2 * ROWS);
+
+    sweep(export.position() + 1);
+    assertThat(fixture.files())
+        .containsExactlyInAnyOrderElementsOf(
+            new TableFiles(fixture.blobs)
+                .of(
+                    fixture
+                        .catalog
+                        .tableLog(Fixture.TABLE, 0, 0, Fixture.soon())
+                        .join()
+                        .orElseThrow()));
+  }
+
+  @Test
+  void copiesThatHoldADefaultAreKeptWhileTheyLastAndThenMadeAgain() throws Exception {
+    write(0, 1_000, 1);
+    fixture.redefine(
+        new Definition.Table(
+            Stream.concat(
+                    fixture.definition.columns().stream(),
+                    Stream.of(Fixture.column(3, SqlType.INT8, 7L)))
+                .toList(),
+            fixture.definition.primaryKey(),
+            List.of(),
+            List.of(),
+            4));
+    Export first = export();
+    fixture.flip();
+    Export second = export();
+    assertThat(filesOf(second)).isEqualTo(filesOf(first));
+
+    sweep(second.position());
+    assertThat(sum(second, "c3")).isEqualTo(7_000);
+
+    sweep(second.position() + 1);
+    assertThat(fixture.files()).doesNotContainAnyElementsOf(filesOf(first));
+    assertThat(sum(export(), "c3")).isEqualTo(7_000);
+  }
+}

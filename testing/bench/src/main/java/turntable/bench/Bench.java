@@ -1,0 +1,306 @@
+package turntable.bench;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.HdrHistogram.Histogram;
+import turntable.bench.check.Audit;
+import turntable.bench.check.Books;
+import turntable.bench.check.WrongAnswer;
+import turntable.bench.client.Client;
+import turntable.bench.data.Dataset;
+import turntable.bench.data.Loader;
+import turntable.bench.work.Operation.Kind;
+import turntable.bench.work.Share;
+import turntable.bench.work.Workload;
+import turntable.client.Endpoint;
+import turntable.client.Move;
+import turntable.client.Progress;
+
+/** One run: load, connect, send traffic before, during and after a move, and audit. */
+public final class Bench {
+  private static final long FLIP_WINDOW_MICROS = 1_000_000;
+  private static final int SETTLE_SECONDS = 5;
+  private static final double KEEPING_UP = 0.95;
+
+  /** Something that the caller does in the course of a run. */
+  public interface Step {
+    void run() throws SQLException, IOException;
+  }
+
+  private record Period(String name, long fromMicros, long untilMicros) implements LongPredicate {
+    @Override
+    public boolean test(long micros) {
+      return micros >= fromMicros && micros < untilMicros;
+    }
+  }
+
+  private final Endpoint endpoint;
+  private final BenchOptions options;
+  private final Progress progress = new Progress();
+  private final Samples samples = new Samples();
+  private final Findings findings = new Findings();
+  private final List<Period> periods = new ArrayList<>();
+  private final List<Double> moveSeconds = new ArrayList<>();
+
+  public Bench(Endpoint endpoint, BenchOptions options) {
+    options.validate();
+    this.endpoint = endpoint;
+    this.options = options;
+  }
+
+  /** {@code afterMove} runs under traffic, once the tables have moved. */
+  public Report run(Step afterMove) throws SQLException, IOException {
+    Loader.Loaded loaded =
+        Loader.ensure(
+            endpoint,
+            new Dataset(options.schema, options.tables, options.rows, options.seed),
+            counting("Loading tables", options.tables));
+    List<Books> tables = loaded.dataset().tables().stream().map(Books::new).toList();
+    Share share = Share.parse(options.share);
+    // Generators must agree on which tables are popular, and so on who owns each.
+    Workload workload =
+        new Workload(
+            options.mix, tables, share.of() > 1 ? loaded.dataset().seed() : options.seed, share);
+    List<Books> own = tables.stream().filter(workload::owns).toList();
+    if (loaded.reused()) {
+      endpoint.forEach(own, counting("Reading tables", own.size()), Audit::adopt);
+    }
+    List<String> setUp =
+        options.resultCache ? List.of() : List.of("SET turntable.result_cache = off");
+    List<Client> clients =
+        IntStream.range(0, options.connections)
+            .mapToObj(number -> new Client(endpoint, number, setUp, !options.unnamed))
+            .toList();
+    Traffic traffic = new Traffic(clients, samples, findings);
+    try {
+      endpoint.forEach(
+          clients, counting("Connecting", clients.size()), (_, client) -> client.connection());
+      try (traffic) {
+        awaitStart();
+        workload
+            .jobs(options.jobSeconds)
+            .forEach(job -> traffic.repeat(job, new Client(endpoint, 0, setUp, !options.unnamed)));
+        traffic.setRate(Math.max(1, options.rate / 20.0));
+        traffic.start(workload, options.seed + share.number() - 1);
+        runPhases(traffic, afterMove);
+      }
+
+    } finally {
+      clients.forEach(Client::close);
+    }
+    endpoint.forEach(own, counting("Auditing tables", own.size()), this::audit);
+    Predicate<Samples.Sample> nearFlip = nearFlip(tables, !moveSeconds.isEmpty() || share.of() > 1);
+    Report report = report(nearFlip, traffic);
+    if (options.json != null) {
+      new ObjectMapper().writerWithDefaultPrettyPrinter().writeValue(options.json.toFile(), report);
+    }
+    if (options.timeline != null) {
+      Files.write(options.timeline, timeline());
+    }
+    if (options.histograms != null) {
+      Files.write(options.histograms, Histograms.of(samples, nearFlip));
+    }
+    return report;
+  }
+
+  private void awaitStart() {
+    while (options.startAt != null && Instant.now().isBefore(options.startAt)) {
+      LockSupport.parkNanos(Duration.between(Instant.now(), options.startAt).toNanos());
+    }
+  }
+
+  private IntConsumer counting(String step, int total) {
+    return done -> progress.show(step, done, total, "");
+  }
+
+  private void runPhases(Traffic traffic, Step afterMove) throws SQLException, IOException {
+    for (int second = 1; second <= options.warmUp; second++) {
+      traffic.setRate(options.rate * Math.min(1, 2.0 * second / options.warmUp));
+      tick("Warming up", second, options.warmUp, traffic);
+    }
+    boolean moving = options.move != BenchOptions.Destination.NONE;
+    hold(moving ? "Before the move" : "Steady", options.before, options.rate, traffic);
+    if (moving) {
+      move(traffic);
+      afterMove.run();
+      hold("After the move", options.after, options.rate, traffic);
+    }
+    if (options.overload > 0) {
+      hold("Overloaded", options.overload, options.rate * 2.0, traffic);
+      hold("Recovering", 10, options.rate, traffic);
+      hold("Recovered", 10, options.rate, traffic);
+    }
+    for (int rate : options.furtherRates) {
+      traffic.setRate(rate);
+      for (int second = 1; second <= SETTLE_SECONDS; second++) {
+        tick("Rising to " + rate, second, SETTLE_SECONDS, traffic);
+      }
+      long served = traffic.served();
+      long arrived = traffic.arrived();
+      hold("At " + rate + "/s", options.before, rate, traffic);
+      if (traffic.served() - served < KEEPING_UP * (traffic.arrived() - arrived)) {
+        break;
+      }
+    }
+  }
+
+  private void hold(String name, int seconds, double rate, Traffic traffic) {
+    traffic.setRate(rate);
+    long from = traffic.nowMicros();
+    for (int second = 1; second <= seconds; second++) {
+      tick(name, second, seconds, traffic);
+    }
+    if (seconds > 0) {
+      periods.add(new Period(name, from, traffic.nowMicros()));
+    }
+  }
+
+  private void tick(String name, int second, int seconds, Traffic traffic) {
+    LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
+    progress.show(name, second, seconds, checked(traffic));
+  }
+
+  private String checked(Traffic traffic) {
+    return String.format(
+        Locale.ROOT,
+        "%,d answers checked, %d wrong, %d failed",
+        traffic.served(),
+        findings.count(Findings.Kind.WRONG),
+        findings.count(Findings.Kind.FAILED));
+  }
+
+  private void move(Traffic traffic) throws SQLException {
+    String destination = options.move.name().toLowerCase(Locale.ROOT);
+    long from = traffic.nowMicros();
+    try (Connection connection = endpoint.connect()) {
+      moveTo(destination, connection, traffic);
+      while (traffic.nowMicros() - from < TimeUnit.SECONDS.toMicros(options.during)) {
+        moveTo(destination.equals("a") ? "b" : "a", connection, traffic);
+        moveTo(destination, connection, traffic);
+      }
+    }
+    periods.add(new Period("During the move", from, traffic.nowMicros()));
+  }
+
+  private void moveTo(String engine, Connection connection, Traffic traffic) throws SQLException {
+    long from = traffic.nowMicros();
+    Move.Status end =
+        Move.run(
+            connection,
+            engine,
+            options.schema + ".*",
+            status ->
+                progress.show(
+                    "Moving to " + engine, status.moved(), status.total(), checked(traffic)));
+    moveSeconds.add((traffic.nowMicros() - from) / 1e6);
+    if (!end.state().equals("done") || end.moved() != end.total()) {
+      findings.add(Findings.Kind.FAILED, "the move ended as " + end);
+    }
+  }
+
+  private void audit(Connection connection, Books books) throws SQLException {
+    try {
+      Audit.verify(connection, books);
+    } catch (WrongAnswer e) {
+      findings.add(Findings.Kind.WRONG, e.getMessage());
+    }
+  }
+
+  private Report report(Predicate<Samples.Sample> nearFlip, Traffic traffic) {
+    return new Report(
+        options.seed,
+        periods.stream().map(this::phase).toList(),
+        samples.waits(nearFlip),
+        moveSeconds,
+        samples.waits(sample -> sample.kind() == Kind.JOB),
+        traffic.longestWaitMillis(),
+        traffic.served(),
+        findings.count(Findings.Kind.WRONG),
+        findings.count(Findings.Kind.FAILED),
+        findings.count(Findings.Kind.REFUSED),
+        findings.count(Findings.Kind.IN_DOUBT),
+        findings.count(Findings.Kind.UNSERVED),
+        findings.examples());
+  }
+
+  private Report.Phase phase(Period period) {
+    Function<Kind, Report.Waits> ofKind =
+        kind -> samples.waits(sample -> sample.kind() == kind && period.test(sample.dueMicros()));
+    double seconds = (period.untilMicros() - period.fromMicros()) / 1e6;
+    return new Report.Phase(
+        period.name(),
+        seconds,
+        samples.waits(sample -> period.test(sample.dueMicros())).count() / seconds,
+        samples.waits(sample -> sample.isShort() && period.test(sample.dueMicros())),
+        ofKind.apply(Kind.READ),
+        ofKind.apply(Kind.WRITE),
+        ofKind.apply(Kind.DASHBOARD),
+        ofKind.apply(Kind.CATALOG));
+  }
+
+  private Predicate<Samples.Sample> nearFlip(List<Books> tables, boolean mayHaveMoved)
+      throws SQLException {
+    if (!mayHaveMoved) {
+      return _ -> false;
+    }
+    try (Connection connection = endpoint.connect()) {
+      Map<String, List<Long>> byName = Move.flipTimes(connection, options.schema);
+      List<List<Long>> flips =
+          tables.stream()
+              .map(books -> byName.getOrDefault(books.table().name(), List.of()))
+              .toList();
+      return sample ->
+          sample.isShort()
+              && Stream.concat(
+                      flips.get(sample.table() - 1).stream(),
+                      flips.get(sample.otherTable() - 1).stream())
+                  .anyMatch(flip -> Math.abs(flip - sample.dueMicros()) <= FLIP_WINDOW_MICROS);
+    }
+  }
+
+  private List<String> timeline() {
+    Map<Long, Histogram> seconds = new TreeMap<>();
+    samples.forEach(sample -> {
+      if (sample.isShort()) {
+        seconds
+            .computeIfAbsent(sample.dueMicros() / 1_000_000, _ -> new Histogram(2))
+            .recordValue(sample.waitMicros());
+      }
+    });
+    List<String> lines = new ArrayList<>(List.of("time,phase,statements,p50_ms,p99_ms,worst_ms"));
+    seconds.forEach((second, waits) ->
+        lines.add(
+            String.format(
+                Locale.ROOT,
+                "%s,%s,%d,%.2f,%.2f,%.2f",
+                Instant.ofEpochSecond(second),
+                periods.stream()
+                    .filter(period -> period.test(second * 1_000_000))
+                    .map(Period::name)
+                    .findFirst()
+                    .orElse(""),
+                waits.getTotalCount(),
+                waits.getValueAtPercentile(50) / 1e3,
+                waits.getValueAtPercentile(99) / 1e3,
+                waits.getMaxValue() / 1e3)));
+    return lines;
+  }
+}

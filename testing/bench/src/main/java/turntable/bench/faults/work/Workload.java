@@ -1,0 +1,288 @@
+package turntable.bench.faults.work;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import turntable.bench.faults.history.Call;
+import turntable.bench.faults.history.Event;
+import turntable.bench.faults.history.History;
+import turntable.bench.faults.history.Ledger;
+import turntable.client.Endpoint;
+
+/** Runs the clients, in a schema of their own, and then records the state that they left. */
+public final class Workload implements AutoCloseable {
+  private static final Duration RECOVERY = Duration.ofMinutes(2);
+  private static final Duration RECONNECT = Duration.ofMillis(100);
+  private static final Duration CLIENT_PAUSE = Duration.ofMillis(10);
+  private static final Duration BATCH_PAUSE = Duration.ofMillis(600);
+  private static final Duration MIGRATE_PAUSE = Duration.ofSeconds(2);
+  private static final Duration ALTER_PAUSE = Duration.ofMillis(500);
+  private static final Duration SILENCE = Duration.ofSeconds(1);
+  private static final List<String> ENGINES = List.of("auto", "a", "b");
+
+  /** Each of the proxies is a host:port. */
+  public record Settings(
+      Endpoint endpoint,
+      List<String> proxies,
+      long seed,
+      int clients,
+      Duration flipPause,
+      boolean alters) {}
+
+  /** Chooses a client's next operation. A refused one is run again. */
+  private interface Script {
+    Function<Session, Event> next(RandomGenerator random);
+  }
+
+  private final Settings settings;
+  private final History history;
+  private final String schema = "faults_" + UUID.randomUUID().toString().substring(0, 8);
+  private final Keys keys = new Keys();
+  private final AtomicInteger sessions = new AtomicInteger();
+  private final SplittableRandom seeds;
+  private final ExecutorService clients =
+      Executors.newThreadPerTaskExecutor(Thread.ofPlatform().daemon().factory());
+  private volatile boolean running = true;
+
+  public Workload(Settings settings, History history) {
+    this.settings = settings;
+    this.history = history;
+    this.seeds = new SplittableRandom(settings.seed());
+  }
+
+  static String label(Enum<?> kind) {
+    return kind.name().toLowerCase(Locale.ROOT).replace('_', ' ');
+  }
+
+  public static void pause(Duration time) {
+    try {
+      Thread.sleep(time);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException("interrupted", e);
+    }
+  }
+
+  /** The cluster must be healthy until this returns. */
+  public void start() throws SQLException {
+    createTables();
+    List<Writes.Kind> small =
+        Stream.of(Writes.Kind.values()).filter(kind -> !label(kind).contains("batch")).toList();
+    List<Writes.Kind> large =
+        Stream.of(Writes.Kind.values()).filter(kind -> !small.contains(kind)).toList();
+    List<Reads.Kind> reads =
+        Stream.of(Reads.Kind.values()).filter(kind -> kind != Reads.Kind.READ_BATCHES).toList();
+    for (int i = 0; i < settings.clients(); i++) {
+      // Those that only read go on while writers are stuck, which is when a stale answer is
+      // likeliest.
+      boolean writes = i % 4 != 3;
+      launch(
+          CLIENT_PAUSE,
+          random ->
+              writes && random.nextInt(3) > 0
+                  ? write(any(small, random), random)
+                  : read(any(reads, random), random));
+    }
+    for (int i = 0; i < 2; i++) {
+      launch(
+          BATCH_PAUSE,
+          random ->
+              random.nextBoolean()
+                  ? write(any(large, random), random)
+                  : read(Reads.Kind.READ_BATCHES, random));
+    }
+    for (Ledger ledger : Ledger.values()) {
+      launch(
+          settings.flipPause(), random -> session -> Flips.flip(session, schema, ledger, random));
+    }
+    if (settings.alters()) {
+      launch(
+          ALTER_PAUSE,
+          random -> session -> Flips.alter(session, any(List.of(Ledger.values()), random), random));
+    }
+    launch(MIGRATE_PAUSE, random -> session -> Flips.migrate(session, schema, random));
+  }
+
+  private static <T> T any(List<T> choices, RandomGenerator random) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+
+  private Function<Session, Event> write(Writes.Kind kind, RandomGenerator random) {
+    return session -> new Writes(session, keys, random).run(kind);
+  }
+
+  private Function<Session, Event> read(Reads.Kind kind, RandomGenerator random) {
+    return session -> new Reads(session, keys).run(kind, random);
+  }
+
+  private Session connect(String proxy) throws SQLException {
+    return new Session(sessions.incrementAndGet(), settings.endpoint(), proxy, schema, history);
+  }
+
+  private void createTables() throws SQLException {
+    try (Session session = connect(settings.proxies().getFirst())) {
+      session.execute("CREATE SCHEMA " + schema);
+      for (Ledger ledger : Ledger.values()) {
+        session.execute(
+            "CREATE TABLE "
+                + ledger.table()
+                + " (k bigint, part integer, n integer NOT NULL, latest bigint NOT NULL, total bigint NOT NULL, trail text NOT NULL, PRIMARY KEY ("
+                + (ledger.rowsPerKey() == 1 ? "k" : "k, part")
+                + "))");
+        if (ledger.prefilled()) {
+          session.execute(
+              "INSERT INTO "
+                  + ledger.table()
+                  + " SELECT k, 0, 0, 0, 0, '' FROM generate_series(0, "
+                  + (Ledger.PREFILLED_KEYS - 1)
+                  + ") AS g (k)");
+        }
+      }
+    }
+  }
+
+  private void launch(Duration meanPause, Script script) {
+    RandomGenerator random = seeds.split();
+    clients.execute(() -> {
+      try {
+        while (running) {
+          runSession(meanPause, script, random);
+        }
+      } catch (RuntimeException e) {
+        history.add(new Event.Trouble("a client failed: " + e));
+      }
+    });
+  }
+
+  /** Sessions end now and then, so that a proxy that has come back gets its share. */
+  private void runSession(Duration meanPause, Script script, RandomGenerator random) {
+    try (Session session = connect(any(settings.proxies(), random))) {
+      session.execute("SET turntable.engine = '" + any(ENGINES, random) + "'");
+      session.execute("SET turntable.result_cache = " + (random.nextBoolean() ? "on" : "off"));
+      for (int left = random.nextInt(50, 500); left > 0 && running && session.isOpen(); left--) {
+        Function<Session, Event> operation = script.next(random);
+        do {
+          history.add(operation.apply(session));
+          pause(
+              Duration.ofNanos(random.nextLong(2 * meanPause.toNanos() + 1))
+                  .dividedBy(session.wasRefused() ? 10 : 1));
+        } while (session.wasRefused() && running && session.isOpen());
+      }
+    } catch (SQLException e) {
+      pause(RECONNECT);
+    }
+  }
+
+  /**
+   * For faults that others cause: notes when a proxy does not answer even an empty statement, as
+   * when it is frozen.
+   */
+  public void watchProxies() {
+    settings
+        .proxies()
+        .forEach(proxy ->
+            clients.execute(() -> {
+              long heard = history.nowMicros();
+              while (running) {
+                try (Session session = connect(proxy)) {
+                  while (running) {
+                    session.execute("");
+                    heard = noteSilence(proxy, heard);
+                    pause(RECONNECT);
+                  }
+                } catch (SQLException e) {
+                  pause(RECONNECT);
+                }
+              }
+              noteSilence(proxy, heard);
+            }));
+  }
+
+  private long noteSilence(String proxy, long heard) {
+    long now = history.nowMicros();
+    if (now - heard > TimeUnit.MICROSECONDS.convert(SILENCE)) {
+      history.add(
+          new Event.Fault("silent", "proxy", List.of(proxy), heard, now, List.of(proxy), true));
+    }
+    return now;
+  }
+
+  /**
+   * Stops the clients and records the final state, waiting for the cluster to recover if it must.
+   */
+  public void finish() {
+    close();
+    long deadline = history.nowMicros() + TimeUnit.MICROSECONDS.convert(RECOVERY);
+    for (int attempt = 0; ; attempt++) {
+      try (Session session = connect(settings.proxies().get(attempt % settings.proxies().size()))) {
+        finalState(session).forEach(history::add);
+        session.attempt("drop", () -> session.execute("DROP SCHEMA " + schema + " CASCADE"));
+        return;
+      } catch (SQLException e) {
+        if (history.nowMicros() > deadline) {
+          history.add(
+              new Event.Trouble(
+                  "reading " + schema + " still fails: " + e.getSQLState() + " " + e.getMessage()));
+          return;
+        }
+        pause(SILENCE);
+      }
+    }
+  }
+
+  /** The trails are read last, since a write whose outcome is unknown might commit even now. */
+  private List<Event> finalState(Session session) throws SQLException {
+    List<Event> state = new ArrayList<>();
+    for (String engine : ENGINES.reversed()) {
+      for (Ledger ledger : Ledger.values()) {
+        Event.Read read = new Reads(session, keys).whole(ledger, engine);
+        if (read.call().outcome() != Call.Outcome.DONE) {
+          throw new SQLException(read.call().message(), read.call().state());
+        }
+        state.add(read);
+      }
+    }
+    session.begin("REPEATABLE READ");
+    for (Ledger ledger : Ledger.values()) {
+      state.addAll(
+          session.query(
+              "SELECT k, n, latest, total, trail, count(*) AS copies FROM "
+                  + ledger.table()
+                  + " WHERE n <> 0 OR trail <> '' GROUP BY k, n, latest, total, trail",
+              row ->
+                  new Event.Trail(
+                      ledger,
+                      Reads.seen(row),
+                      Stream.of(row.getString("trail").split(" ", -1))
+                          .skip(1)
+                          .map(Long::valueOf)
+                          .toList())));
+    }
+    session.commit();
+    state.addAll(
+        session.query(
+            "SELECT table_name, version, engine, epoch, operation FROM turntable.commits WHERE table_schema = '"
+                + schema
+                + "' ORDER BY table_name, version",
+            row -> new Event.Commit(row.getString("operation"), Flips.route(row))));
+    state.add(new Event.End());
+    return state;
+  }
+
+  @Override
+  public void close() {
+    running = false;
+    clients.close();
+  }
+}

@@ -1,0 +1,127 @@
+package turntable.bench.work;
+
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import turntable.bench.check.Books;
+import turntable.bench.check.Effect;
+import turntable.bench.check.WrongAnswer;
+import turntable.bench.client.Client;
+import turntable.bench.data.Field;
+import turntable.bench.data.LedgerTable;
+import turntable.client.Endpoint;
+
+/** One single-row statement, or several in a transaction. */
+record ShortWrite(List<Step> steps) implements Operation {
+  record Step(Books books, long id, Effect effect, String sql, List<@Nullable Object> parameters) {
+    static Step update(Books books, long id, long amount) {
+      return new Step(
+          books,
+          id,
+          new Effect(0, 1, amount),
+          "UPDATE "
+              + books.table().qualifiedName()
+              + " SET balance = balance + ?, rev = rev + 1 WHERE id = ?",
+          Arrays.asList(amount, id));
+    }
+
+    static Step insert(Books books, long id, long amount) {
+      return insert(books, id, amount, "");
+    }
+
+    /** Inserts a new id, and credits a loaded one. */
+    static Step upsert(Books books, long id, long amount) {
+      return insert(
+          books,
+          id,
+          amount,
+          " ON CONFLICT (id) DO UPDATE SET balance = t.balance + excluded.balance, rev = t.rev + 1");
+    }
+
+    private static Step insert(Books books, long id, long amount, String onConflict) {
+      LedgerTable table = books.table();
+      List<@Nullable Object> values = new ArrayList<>();
+      for (Field field : table.layout().fields()) {
+        values.add(table.value(field, id));
+      }
+      values.add(amount);
+      return new Step(
+          books,
+          id,
+          id > table.rows() ? new Effect(1, 0, amount) : new Effect(0, 1, amount),
+          "INSERT INTO "
+              + table.qualifiedName()
+              + " AS t VALUES ("
+              + "?, ".repeat(values.size())
+              + "0, 0)"
+              + onConflict,
+          values);
+    }
+
+    static Step delete(Books books, Books.Write insert) {
+      return new Step(
+          books,
+          insert.id(),
+          insert.effect().negated(),
+          "DELETE FROM " + books.table().qualifiedName() + " WHERE id = ?",
+          Arrays.asList(insert.id()));
+    }
+  }
+
+  @Override
+  public Kind kind() {
+    return Kind.WRITE;
+  }
+
+  @Override
+  public LedgerTable table() {
+    return steps.getFirst().books().table();
+  }
+
+  @Override
+  public LedgerTable otherTable() {
+    return steps.getLast().books().table();
+  }
+
+  @Override
+  public void run(Client client, Runnable answered) throws SQLException {
+    Connection connection = client.connection();
+    boolean transaction = steps.size() > 1;
+    List<Books.Write> writes =
+        steps.stream().map(step -> step.books().write(step.id(), step.effect())).toList();
+    int[] counts = new int[steps.size()];
+    try {
+      connection.setAutoCommit(!transaction);
+      for (int i = 0; i < counts.length; i++) {
+        try (PreparedStatement statement =
+            client.prepare(steps.get(i).sql(), steps.get(i).parameters().toArray())) {
+          counts[i] = statement.executeUpdate();
+        }
+      }
+      connection.setAutoCommit(true);
+    } catch (SQLException e) {
+      if (!Endpoint.isDoubt(e)) {
+        writes.forEach(Books.Write::refused);
+        if (!connection.getAutoCommit()) {
+          connection.rollback();
+          connection.setAutoCommit(true);
+        }
+      }
+      throw e;
+    }
+    answered.run();
+    writes.forEach(Books.Write::acknowledged);
+    for (int count : counts) {
+      WrongAnswer.expect(
+          1,
+          count,
+          () ->
+              "rows changed by "
+                  + steps.stream().map(step -> step.sql() + step.parameters()).toList());
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package turntable.system;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ModuleDependenciesTest {
+  private static final List<String> TOP_DOWN =
+      List.of(
+          "demo",
+          "cli",
+          "iceberg",
+          "control",
+          "proxy",
+          "engine",
+          "metadata",
+          "controlapi",
+          "engineapi",
+          "rewrite",
+          "dialectb",
+          "table",
+          "kernel",
+          "s3",
+          "blob",
+          "catalog",
+          "parquet",
+          "sql",
+          "net");
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("turntable");
+
+  @Test
+  void dependenciesPointDownOnly() {
+    for (int i = 1; i < TOP_DOWN.size(); i++) {
+      forbid(TOP_DOWN.get(i), TOP_DOWN.subList(0, i));
+    }
+  }
+
+  @Test
+  void proxyKnowsNoEngineAndNoDataFile() {
+    forbid("proxy", List.of("engine", "dialectb", "table", "s3", "blob"));
+  }
+
+  @Test
+  void blackBoxToolsShareNoCodeWithTheProduct() {
+    forbid("bench", TOP_DOWN);
+    forbid("client", TOP_DOWN);
+  }
+
+  @Test
+  void theProductKnowsNoLoadGenerator() {
+    TOP_DOWN.stream().skip(1).forEach(module -> forbid(module, List.of("bench")));
+  }
+
+  @Test
+  void icebergKnowsNoProxy() {
+    forbid("iceberg", List.of("proxy"));
+  }
+
+  private static void forbid(String module, List<String> others) {
+    noClasses()
+        .that()
+        .resideInAPackage("turntable." + module + "..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(
+            others.stream().map(other -> "turntable." + other + "..").toArray(String[]::new))
+        .allowEmptyShould(true)
+        .check(CLASSES);
+  }
+}

@@ -1,0 +1,99 @@
+package turntable.system;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import turntable.cli.cluster.ClusterDirectory;
+import turntable.cli.cluster.FreePorts;
+
+/** A cluster of separate processes, driven by the turntable command as a user would drive it. */
+public final class ProcessCluster implements Server {
+  private final ClusterDirectory directory;
+
+  public ProcessCluster(Path root, String... sizeOptions) {
+    directory = new ClusterDirectory(root);
+    turntable(
+            Stream.concat(
+                    Stream.of(
+                        "up",
+                        "--detach",
+                        "--memory",
+                        "8000",
+                        "--port",
+                        String.valueOf(FreePorts.block())),
+                    Stream.of(sizeOptions))
+                .toArray(String[]::new))
+        .checked();
+  }
+
+  /** The command, without its launcher's build step. */
+  public static List<String> command(String... arguments) {
+    return Stream.concat(
+            Stream.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "--enable-native-access=ALL-UNNAMED",
+                "--add-opens=java.base/java.lang=ALL-UNNAMED",
+                "-cp",
+                System.getProperty("java.class.path"),
+                "turntable.demo.Tools"),
+            Stream.of(arguments))
+        .toList();
+  }
+
+  /** Runs a command with this cluster's --dir. */
+  public Shell.Result turntable(String... arguments) {
+    return Shell.run(
+        Map.of(),
+        command(
+            Stream.concat(Stream.of(arguments), Stream.of("--dir", directory.root().toString()))
+                .toArray(String[]::new)));
+  }
+
+  public JsonNode status() {
+    return EmbeddedCluster.unchecked(
+        () -> ClusterDirectory.JSON.readTree(turntable("status", "--json").checked()));
+  }
+
+  /** A node's entry in the status. */
+  public JsonNode node(String name) {
+    return status()
+        .get("nodes")
+        .valueStream()
+        .filter(node -> node.get("name").asText().equals(name))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Sends a signal, such as KILL, STOP or CONT, to the named nodes at once. */
+  public void signal(String signal, String... names) {
+    Stream<String> pids =
+        status()
+            .get("nodes")
+            .valueStream()
+            .filter(node -> List.of(names).contains(node.get("name").asText()))
+            .map(node -> node.get("pid").asText());
+    Shell.run(
+            Map.of(),
+            Stream.concat(Stream.of("sh", "-c", "kill -s \"$0\" \"$@\"", signal), pids).toList())
+        .checked();
+  }
+
+  @Override
+  public Map<String, String> environment() {
+    return EmbeddedCluster.unchecked(directory::environment);
+  }
+
+  /** Connects to one proxy, such as proxy-1. */
+  public Connection connect(String proxy) throws SQLException {
+    return connect(node(proxy).get("sql_port").asInt());
+  }
+
+  @Override
+  public void close() {
+    turntable("down").checked();
+  }
+}

@@ -1,0 +1,148 @@
+package turntable.system.operations;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.SQLWarning;
+import java.sql.Statement;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import turntable.client.Endpoint;
+import turntable.system.EmbeddedCluster;
+
+/** What an administrator can hold a role to, and see of its statements. */
+class RoleLimitsTest {
+  private static final String WIDE_ROWS =
+      "(SELECT n, md5(n::text) AS key FROM limited, generate_series(1, 300000) n) AS wide";
+
+  private static final EmbeddedCluster CLUSTER = EmbeddedCluster.shared();
+
+  @BeforeAll
+  static void createTable() throws SQLException {
+    asAdministrator(
+        "CREATE TABLE limited (id int PRIMARY KEY, n0 int); INSERT INTO limited VALUES (1, 0)");
+  }
+
+  private static void asAdministrator(String sql) throws SQLException {
+    try (Connection connection = CLUSTER.connect()) {
+      answer(connection, sql);
+    }
+  }
+
+  private static Endpoint role(String name, String setting) throws SQLException {
+    asAdministrator(
+        "CREATE USER %1$s PASSWORD 'secret'; GRANT ALL ON limited TO %1$s; ALTER ROLE %1$s SET %2$s"
+            .formatted(name, setting));
+    Map<String, String> variables = new HashMap<>(CLUSTER.environment());
+    variables.putAll(Map.of("PGUSER", name, "PGPASSWORD", "secret"));
+    return Endpoint.fromEnvironment(variables);
+  }
+
+  private static String answer(Connection connection, String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      return statement.execute(sql) && statement.getResultSet().next()
+          ? statement.getResultSet().getString(1)
+          : "";
+    }
+  }
+
+  private static void assertFails(Connection connection, String sql, String state) {
+    assertThatThrownBy(() -> answer(connection, sql))
+        .as(sql)
+        .isInstanceOfSatisfying(
+            SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo(state));
+  }
+
+  @Test
+  void aRoleCannotLiftItsTimeLimit() throws SQLException {
+    Endpoint hurried = role("hurried", "turntable.time_limit = '2s'");
+    try (Connection connection = hurried.connect()) {
+      for (String attempt :
+          List.of(
+              "SET turntable.time_limit = 0",
+              "SET \"Turntable.Time_Limit\" = 0",
+              "SELECT set_config('turntable.time_limit', '0', false)",
+              "ALTER ROLE hurried SET turntable.time_limit = 0",
+              "ALTER ROLE hurried RESET turntable.time_limit",
+              "SET turntable.memory_limit = 0",
+              "SET turntable.trace = on")) {
+        assertFails(connection, attempt, "42501");
+      }
+      answer(connection, "ALTER ROLE hurried RESET ALL");
+    }
+    assertThatThrownBy(() -> hurried.connect(Map.of("options", "-c turntable.time_limit=0")))
+        .hasMessageContaining("permission denied");
+    try (Connection connection = hurried.connect()) {
+      answer(connection, "RESET ALL; SET statement_timeout = '1h'");
+      assertFails(connection, "SELECT pg_sleep(600) FROM limited", "57014");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b"})
+  void beyondItsMemoryAQuerySpillsOrFails(String engine) throws SQLException {
+    String collected = "SELECT cardinality(array_agg(key)) FROM " + WIDE_ROWS;
+    try (Connection small = role("small_" + engine, "turntable.memory_limit = '1MB'").connect();
+        Connection free = CLUSTER.connect()) {
+      for (Connection connection : List.of(small, free)) {
+        answer(
+            connection,
+            "SET turntable.result_cache = off; SET turntable.engine = '" + engine + "'");
+        assertThat(answer(connection, "SELECT count(DISTINCT key) FROM " + WIDE_ROWS))
+            .isEqualTo("300000");
+      }
+      assertThat(answer(free, collected)).isEqualTo("300000");
+      assertFails(small, collected, "53200");
+    }
+  }
+
+  @Test
+  void aTracedStatementIsLoggedByEachNodeUnderOneName() throws SQLException {
+    PrintStream standard = System.err;
+    ByteArrayOutputStream log = new ByteArrayOutputStream();
+    String name;
+    System.setErr(new PrintStream(log, true, UTF_8));
+    try (Connection connection = role("watched", "turntable.trace = on").connect();
+        Statement statement = connection.createStatement()) {
+      connection.setAutoCommit(false);
+      statement.execute("UPDATE limited SET n0 = n0 + 1");
+      SQLWarning notice = statement.getWarnings();
+      while (notice.getNextWarning() != null) {
+        notice = notice.getNextWarning();
+      }
+      name = notice.getMessage().replace("logged as ", "");
+      connection.commit();
+      answer(connection, "ALTER ROLE watched PASSWORD 'hush-hush'");
+      assertFails(connection, "INSERT INTO limited VALUES (1, 0)", "23505");
+      asAdministrator("SELECT 'unseen' FROM limited");
+    } finally {
+      System.setErr(standard);
+    }
+    assertThat(
+            log.toString(UTF_8)
+                .lines()
+                .filter(line -> line.contains(name + ":"))
+                .collect(Collectors.joining("\n")))
+        .containsSubsequence(
+            "watched sent UPDATE limited",
+            "took request",
+            "to write at position",
+            "1 rows staged",
+            "to seal in epoch",
+            "committed at position");
+    assertThat(log.toString(UTF_8))
+        .contains("the client gets error 23505")
+        .doesNotContain("hush-hush", "unseen");
+  }
+}

@@ -1,0 +1,231 @@
+package turntable.system.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import turntable.blob.ReplicatedStore;
+import turntable.cli.backup.Backup;
+import turntable.cli.cluster.ClusterDescription;
+import turntable.cli.cluster.ClusterDirectory;
+import turntable.cli.cluster.LocalCluster;
+import turntable.net.Deadline;
+import turntable.system.EmbeddedCluster;
+import turntable.system.Postgres;
+import turntable.system.ProcessCluster;
+import turntable.system.Server;
+import turntable.system.Shell;
+import turntable.table.upkeep.TailFlusher;
+
+/**
+ * Every release must open the clusters and backups in src/test/stored. Never replace one that a
+ * release has written; add the next with
+ *
+ * <pre>
+ * ./mvnw -pl system-tests -am test -Dtest='StoredClusterTest#make' -Dsurefire.failIfNoSpecifiedTests=false -Dturntable.store=NAME
+ * </pre>
+ */
+class StoredClusterTest {
+  private static final Path STORED = Path.of("src/test/stored");
+  private static final String PASSWORD = "not a secret";
+
+  @TempDir Path root;
+
+  static List<Path> archives() throws IOException {
+    try (Stream<Path> files = Files.list(STORED)) {
+      return files.filter(file -> file.toString().endsWith(".zip")).sorted().toList();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("archives")
+  void opensAStoredCluster(Path archive) throws Exception {
+    try (EmbeddedCluster cluster = PortableCluster.start(unpack(archive))) {
+      assertThat(run(cluster, "questions.sql"))
+          .isEqualTo(Files.readString(root.resolve("answers-of-cluster")));
+      run(cluster, "writes.sql");
+      assertThat(
+              cluster
+                  .client(
+                      "psql",
+                      "-Atc",
+                      "SELECT engine FROM turntable.routes WHERE table_name = 'payments'")
+                  .checked())
+          .isEqualTo("b\n");
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("archives")
+  void restoresAStoredBackup(Path archive) throws Exception {
+    unpack(archive);
+    new Backup(root.resolve("backup"))
+        .restoreAsNew(new ClusterDirectory(root.resolve("restored")), Layouts.smallest(), PASSWORD);
+    try (EmbeddedCluster cluster = new EmbeddedCluster(root.resolve("restored"))) {
+      assertThat(run(cluster, "questions.sql"))
+          .isEqualTo(Files.readString(root.resolve("answers-of-backup")));
+    }
+  }
+
+  @Test
+  void aNewerCatalogIsRefusedAndLeftAsItWas() throws Exception {
+    ClusterDirectory directory = unpack(archives().getLast());
+    Path identity = directory.dataRoot().resolve("catalog-1/identity");
+    ByteBuffer file = ByteBuffer.wrap(Files.readAllBytes(identity));
+    file.putInt(16, 99);
+    file.putInt(4, checksum(file.slice(12, file.getInt(0))));
+    file.putInt(8, checksum(file.slice(0, 8)));
+    Files.write(identity, file.array());
+    directory.describe(PortableCluster.layout());
+
+    try (turntable.cli.cluster.Node node =
+        new turntable.cli.cluster.Node(directory, "catalog-1", transport -> transport)) {
+      assertThatThrownBy(node::start)
+          .hasMessageContaining("has format version 99")
+          .hasMessageContaining("newer build");
+    }
+    assertThat(identity).hasBinaryContent(file.array());
+  }
+
+  @Test
+  void aNewerDataFileIsRefusedAndNotTakenForDamage() throws Exception {
+    ClusterDirectory directory = unpack(archives().getLast());
+    List<Path> files;
+    try (Stream<Path> all = Files.walk(directory.dataRoot().resolve("blob-1"))) {
+      files = all.filter(file -> file.toString().endsWith(".parquet")).toList();
+    }
+    for (Path path : files) {
+      ByteBuffer file = ByteBuffer.wrap(Files.readAllBytes(path));
+      int seed = file.getInt(12) ^ checksum(file.slice(0, 12));
+      file.putInt(4, 99).putInt(12, seed ^ checksum(file.slice(0, 12)));
+      Files.write(path, file.array());
+    }
+
+    try (EmbeddedCluster cluster = PortableCluster.start(directory)) {
+      assertThatThrownBy(() -> run(cluster, "questions.sql"))
+          .hasMessageContaining("has format version 99")
+          .hasMessageContaining("upgrade");
+    }
+    assertThat(files).isNotEmpty().allMatch(Files::exists);
+  }
+
+  private static int checksum(ByteBuffer bytes) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes);
+    return (int) crc.getValue();
+  }
+
+  /**
+   * The cluster is itself a restored one, so that its catalog has a snapshot as well as a log.
+   * PostgreSQL gives the answers.
+   */
+  @Test
+  @EnabledIfSystemProperty(named = "turntable.store", matches = ".+")
+  void make(@TempDir Path scratch) throws Exception {
+    for (String script : List.of("tables.sql", "changes.sql", "questions.sql", "writes.sql")) {
+      Files.copy(STORED.resolve(script), root.resolve(script));
+    }
+    try (Server postgres = new Postgres()) {
+      runAtOnce(postgres, "tables.sql");
+      runAtOnce(postgres, "changes.sql");
+      Files.writeString(root.resolve("answers-of-backup"), runAtOnce(postgres, "questions.sql"));
+      runAtOnce(postgres, "changes.sql");
+      Files.writeString(root.resolve("answers-of-cluster"), runAtOnce(postgres, "questions.sql"));
+    }
+
+    ClusterDirectory first = new ClusterDirectory(scratch.resolve("first"));
+    ClusterDescription layout = Layouts.smallest();
+    first.create(layout, PASSWORD, () -> first.foundCatalog(layout, layout.nodes()));
+    try (EmbeddedCluster cluster = new EmbeddedCluster(first.root())) {
+      run(cluster, "tables.sql");
+      cluster.client("psql", "-c", "ALTER TABLE books.payments SET ENGINE b").checked();
+      new LocalCluster(first)
+          .withCatalog((transport, catalog) -> {
+            try (TailFlusher flusher =
+                new TailFlusher(catalog, new ReplicatedStore(transport, catalog), 0)) {
+              flusher.flush(
+                  List.copyOf(
+                      catalog
+                          .allTables(Deadline.after(Duration.ofSeconds(30)))
+                          .join()
+                          .tables()
+                          .keySet()));
+              return flusher;
+            }
+          });
+      run(cluster, "changes.sql");
+      Shell.run(
+              Map.of(),
+              ProcessCluster.command(
+                  "backup", root.resolve("backup").toString(), "--dir", first.root().toString()))
+          .checked();
+    }
+    ClusterDirectory kept = new ClusterDirectory(root.resolve("cluster"));
+    new Backup(root.resolve("backup")).restoreAsNew(kept, PortableCluster.layout(), PASSWORD);
+    try (EmbeddedCluster cluster = PortableCluster.start(kept)) {
+      run(cluster, "changes.sql");
+    }
+    Files.writeString(kept.root().resolve("secret"), PASSWORD);
+    Files.delete(kept.root().resolve("env"));
+
+    try (FileSystem zip =
+        FileSystems.newFileSystem(
+            STORED.resolve(System.getProperty("turntable.store") + ".zip"),
+            Map.of("create", "true"))) {
+      copyFiles(root, zip.getPath("/"));
+    }
+  }
+
+  /**
+   * A proxy hears of a new node a moment after it starts, and until then may refuse a write with
+   * 40001.
+   */
+  private String run(EmbeddedCluster cluster, String script) {
+    Deadline deadline = Deadline.after(Duration.ofMinutes(1));
+    while (!cluster
+        .client("psql", "-Atc", "SELECT count(*) FROM turntable.nodes")
+        .checked()
+        .equals(cluster.description().nodes().size() + "\n")) {
+      assertThat(deadline.passed()).as("some node never joined").isFalse();
+    }
+    return runAtOnce(cluster, script);
+  }
+
+  private String runAtOnce(Server server, String script) {
+    return server
+        .client("psql", "-XAtq", "-v", "ON_ERROR_STOP=1", "-f", root.resolve(script).toString())
+        .checked();
+  }
+
+  private ClusterDirectory unpack(Path archive) throws IOException {
+    try (FileSystem zip = FileSystems.newFileSystem(archive)) {
+      copyFiles(zip.getPath("/"), root);
+    }
+    return new ClusterDirectory(root.resolve("cluster"));
+  }
+
+  private static void copyFiles(Path from, Path to) throws IOException {
+    try (Stream<Path> files = Files.walk(from)) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        Path copy = to.resolve(from.relativize(file).toString());
+        Files.createDirectories(copy.getParent());
+        Files.copy(file, copy);
+      }
+    }
+  }
+}

@@ -1,0 +1,233 @@
+package turntable.system.simulation;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import turntable.blob.BlobException;
+import turntable.catalog.CatalogClient;
+import turntable.catalog.api.Catalog;
+import turntable.catalog.api.IdSource;
+import turntable.catalog.api.Member;
+import turntable.catalog.api.Member.Role;
+import turntable.catalog.raft.Tuning;
+import turntable.catalog.simulation.SimulatedDisk;
+import turntable.catalog.simulation.World;
+import turntable.catalog.state.Limits;
+import turntable.engine.EngineNode;
+import turntable.engine.run.QueryEngine;
+import turntable.engine.standin.StandInA;
+import turntable.engine.standin.StandInB;
+import turntable.kernel.Resources;
+import turntable.net.Address;
+import turntable.net.Deadline;
+import turntable.net.RpcException;
+import turntable.net.Transport;
+import turntable.proxy.dispatch.Dispatcher;
+import turntable.proxy.dispatch.FleetDispatcher;
+import turntable.sql.SqlException;
+import turntable.table.StoredTables;
+import turntable.table.upkeep.TableCleanUp;
+import turntable.table.upkeep.TailFlusher;
+
+/**
+ * The real catalog members, engines, dispatchers and clean-up, wired together with sizes so small
+ * that every limit is reached.
+ */
+final class Cluster {
+  /**
+   * {@code large} is for a table of thousands of rows, and {@code cramped} for a catalog that soon
+   * forgets ids and keys.
+   */
+  record Shape(boolean large, boolean relays, boolean cramped) {}
+
+  /** What runs in a proxy's process once its dispatcher is there. */
+  interface Clients {
+    void start(Dispatcher dispatcher, Threads.Group process);
+  }
+
+  final Wires wires;
+  final SlowStore store;
+  final List<Box> boxes = new ArrayList<>();
+  final Map<Box, CatalogMember> members = new LinkedHashMap<>();
+  private final World world;
+  private final Threads threads;
+  private final Journal journal;
+  private final List<Address> seeds;
+  private final List<Address> relays;
+  private final StoredTables.Settings storage;
+  private long horizon;
+
+  Cluster(World world, Weather weather, Journal journal, Shape shape, Clients clients) {
+    this.world = world;
+    threads = new Threads(world, weather);
+    Hooks.install(threads);
+    this.journal = journal;
+    wires = new Wires(world, weather);
+    store = new SlowStore(world, weather);
+    seeds = addresses(Role.CATALOG, world.oneIn(5) ? 5 : 3);
+    relays = addresses(Role.RELAY, shape.relays() ? 2 : 0);
+    storage =
+        new StoredTables.Settings(
+            world.anyOf(List.of(shape.large() ? 1 << 20 : 20_000, 16 << 20)),
+            world.oneIn(8) ? 0 : 128,
+            256 << 10,
+            world.anyOf(List.of(1_000, 1 << 20)));
+    Tuning tuning =
+        new Tuning(
+            !shape.cramped()
+                ? new Limits(5_000, 1_000, 1 << 20, 4 << 20)
+                : new Limits(150, 6, 8_000, 20_000),
+            world.anyOf(List.of(60, 2_000)),
+            1 << 20,
+            10_000);
+    seeds.forEach(address -> addMember(address, tuning));
+    add(Role.RELAY, relays.size(), this::runRelay);
+    add(Role.ENGINE_A, 2, this::runEngine);
+    add(Role.ENGINE_B, 2, this::runEngine);
+    add(Role.PROXY, 2, proxy(clients));
+    add(Role.CONTROLLER, 1, this::runCleanUp);
+  }
+
+  private static List<Address> addresses(Role role, int count) {
+    return IntStream.rangeClosed(1, count)
+        .mapToObj(port -> new Address(role.name(), port))
+        .toList();
+  }
+
+  private void add(Role role, int count, Box.Program program) {
+    addresses(role, count)
+        .forEach(address -> boxes.add(new Box(address, role, world, threads, wires, program)));
+  }
+
+  private void addMember(Address address, Tuning tuning) {
+    int index = boxes.size();
+    CatalogMember member =
+        new CatalogMember(
+            world,
+            seeds,
+            tuning,
+            failure -> {
+              boxes.get(index).kill();
+              if (!(failure instanceof SimulatedDisk.Failure)) {
+                journal.crashed(failure);
+              }
+            });
+    boxes.add(
+        new Box(
+            address,
+            Role.CATALOG,
+            world,
+            threads,
+            wires,
+            (self, transport, process) -> {
+              member.run(self, transport, process);
+              runRelay(self, transport, process);
+            }));
+    members.put(boxes.getLast(), member);
+  }
+
+  /** How far clean-up has got. */
+  long horizon() {
+    return horizon;
+  }
+
+  void mend() {
+    wires.heal();
+    store.setDown(false);
+    members.values().forEach(member -> member.syncWithin(CatalogMember.USUAL_SYNC));
+    boxes.forEach(box -> box.process().thaw());
+  }
+
+  /** Runs a task on a new proxy that no fault strikes. */
+  void visit(String name, BiConsumer<Catalog, Dispatcher> task) {
+    new Box(
+            new Address(name, 1),
+            Role.PROXY,
+            world,
+            threads,
+            wires,
+            (self, transport, process) -> {
+              Catalog catalog = connect(self, transport, process);
+              task.accept(catalog, dispatcher(self, transport, catalog));
+            })
+        .startIfDown();
+  }
+
+  private void runRelay(Member self, Transport transport, Threads.Group process) {
+    CatalogClient catalog =
+        CatalogClient.connect(transport, seeds, List.of(), new Loop(world, process));
+    catalog.serveAsRelay();
+    catalog.join(self, () -> Long.MAX_VALUE);
+  }
+
+  private Catalog connect(Member self, Transport transport, Threads.Group process) {
+    Catalog catalog =
+        CatalogClient.connect(
+            transport,
+            seeds,
+            self.address().port() == 1 ? relays : relays.reversed(),
+            new Loop(world, process));
+    while (catalog
+        .readPoint(new long[0], Deadline.after(Duration.ofSeconds(1)))
+        .handle((_, failure) -> failure != null)
+        .join()) {
+      journal.count("waits for the catalog");
+    }
+    return catalog;
+  }
+
+  private static Dispatcher dispatcher(Member self, Transport transport, Catalog catalog) {
+    Dispatcher dispatcher =
+        new FleetDispatcher(transport, catalog, new IdSource(catalog), self.address());
+    catalog.join(self, dispatcher::oldestOpenPosition);
+    return dispatcher;
+  }
+
+  private Box.Program proxy(Clients clients) {
+    return (self, transport, process) ->
+        clients.start(dispatcher(self, transport, connect(self, transport, process)), process);
+  }
+
+  private void runEngine(Member self, Transport transport, Threads.Group process) {
+    Catalog catalog = connect(self, transport, process);
+    QueryEngine queries =
+        self.role() == Role.ENGINE_A
+            ? new StandInA(Resources.serial())
+            : new StandInB(Resources.serial());
+    var _ =
+        new EngineNode(
+            transport,
+            catalog,
+            new StoredTables(catalog, store, storage),
+            queries,
+            EngineNode.Settings.defaults(self));
+  }
+
+  /**
+   * The retention is next to nothing, so only the horizon's rules protect readers and slow writers.
+   */
+  private void runCleanUp(Member self, Transport transport, Threads.Group process) {
+    Catalog catalog = connect(self, transport, process);
+    TailFlusher flusher = new TailFlusher(catalog, store, 3_000);
+    TableCleanUp cleanUp = new TableCleanUp(catalog, store);
+    Duration retention = Duration.ofMillis(world.anyOf(List.of(0, 300)));
+    while (true) {
+      Pause.upTo(world, 600);
+      try {
+        journal.count("flushes", flusher.flushLargest());
+        cleanUp
+            .sweepOlderThan(retention, Hooks.now())
+            .ifPresent(swept -> {
+              horizon = swept.horizon();
+              journal.count("files deleted", swept.deleted());
+            });
+      } catch (RpcException | BlobException | SqlException _) {
+        journal.count("chores put off");
+      }
+    }
+  }
+}
