@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -85,10 +86,15 @@ final class RestCatalog implements Requests.Service {
                   .getOrDefault("parent", "")));
     }
     if (parts.group(3) != null) {
-      Item table = table(caller, segment(parts.group(1)), segment(parts.group(3)));
+      String schemaName = schemaName(caller, parts.group(1));
+      Item table =
+          table(
+              caller,
+              schemaName,
+              segment(parts.group(3), name -> caller.entries().relation(schemaName, name) != null));
       return exchange.getRequestMethod().equals("HEAD") ? Map.of() : load(exchange, caller, table);
     }
-    Item schema = schema(caller, segment(parts.group(1)));
+    Item schema = schema(caller, schemaName(caller, parts.group(1)));
     List<String> namespace = List.of(schema.name());
     return parts.group(2) == null
         ? Map.of("namespace", namespace, "properties", Map.of())
@@ -225,9 +231,23 @@ final class RestCatalog implements Requests.Service {
                 (first, _) -> first));
   }
 
-  /** In a path, a plus is itself. */
-  private static String segment(String raw) {
-    return decoded(() -> URLDecoder.decode(raw.replace("+", "%2B"), UTF_8));
+  private static String schemaName(Caller caller, String raw) {
+    return segment(raw, name -> caller.entries().schema(name) != null);
+  }
+
+  /** In a path a plus is itself, but Iceberg's Java client up to 1.9 writes a space that way. */
+  private static String segment(String raw, Predicate<String> exists) {
+    String literal = decoded(() -> URLDecoder.decode(raw.replace("+", "%2B"), UTF_8));
+    String spaced = decoded(() -> URLDecoder.decode(raw, UTF_8));
+    if (spaced.equals(literal) || !exists.test(spaced)) {
+      return literal;
+    }
+    if (exists.test(literal)) {
+      throw new Refusal(
+          Refusal.Kind.BAD_REQUEST,
+          "\"" + raw + "\" could be either of two names: write a plus as %2B and a space as %20");
+    }
+    return spaced;
   }
 
   private static String decoded(Supplier<String> decoder) {

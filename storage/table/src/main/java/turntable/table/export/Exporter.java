@@ -242,6 +242,7 @@ public final class Exporter {
       }
       Segment data =
           PlainCopy.isNeeded(store.open(file).index(), schema.definition())
+                  || PlainCopy.mayHavePadding(schema.definition())
               ? copy(file, hidden)
               : file;
       return Optional.of(
@@ -253,7 +254,8 @@ public final class Exporter {
     private Segment copy(Segment file, BitSet hidden) {
       CopyKey key = new CopyKey(file.file(), schema.definition().columns());
       PlainCopy copy = store.cache().peek(key, PlainCopy.class);
-      if (copy == null || !takeOver(copy.segment())) {
+      if (copy == null
+          || !(copy.segment().file().equals(file.file()) || takeOver(copy.segment()))) {
         copying.acquireUninterruptibly();
         try {
           copy = PlainCopy.write(store, schema, file, newName(log, FileName.Kind.PARQUET));

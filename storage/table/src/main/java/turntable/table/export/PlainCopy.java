@@ -15,6 +15,7 @@ import turntable.kernel.vector.VectorBuilder;
 import turntable.sql.SqlException;
 import turntable.sql.schema.Definition;
 import turntable.sql.type.SqlType;
+import turntable.sql.type.Texts;
 import turntable.sql.type.TypeKind;
 import turntable.table.cache.FileStore;
 import turntable.table.cache.Weighed;
@@ -47,6 +48,12 @@ record PlainCopy(Segment segment, Map<String, BitSet> unfit) implements Weighed 
     return !definition.columns().stream().allMatch(column -> isPlain(index, column));
   }
 
+  /** Other readers compare strings exactly, so the blanks that fill a char(n) must go. */
+  static boolean mayHavePadding(Definition.Table definition) {
+    return definition.columns().stream()
+        .anyMatch(column -> column.type().kind() == TypeKind.BPCHAR);
+  }
+
   private static boolean isPlain(FileIndex index, Definition.TableColumn column) {
     int number = index.columnOf(column.id());
     if (number < 0) {
@@ -76,6 +83,7 @@ record PlainCopy(Segment segment, Map<String, BitSet> unfit) implements Weighed 
     };
   }
 
+  /** Gives the file itself if it turns out to be plain. */
   static PlainCopy write(FileStore store, Schema schema, Segment file, FileName name) {
     Projection all = Projection.all(schema);
     List<Chunk> chunks = new ArrayList<>();
@@ -83,6 +91,9 @@ record PlainCopy(Segment segment, Map<String, BitSet> unfit) implements Weighed 
         .merge(List.of(new Run(schema.layout().keyIds(), file)), KeyRange.all(schema.order()))
         .forEach(chunks::add);
     Batch rows = ChunkBuilder.concat(all, chunks).rows();
+    if (!isNeeded(store.open(file).index(), schema.definition()) && !hasPadding(all, rows)) {
+      return new PlainCopy(file, Map.of());
+    }
     Map<String, BitSet> unfit = new HashMap<>();
     Vector[] columns = new Vector[rows.columns().length];
     for (int i = 0; i < columns.length; i++) {
@@ -94,6 +105,14 @@ record PlainCopy(Segment segment, Map<String, BitSet> unfit) implements Weighed 
     return new PlainCopy(written.segment(), unfit);
   }
 
+  private static boolean hasPadding(Projection all, Batch rows) {
+    return IntStream.range(0, rows.columns().length)
+        .filter(column -> all.columns()[column].type().kind() == TypeKind.BPCHAR)
+        .mapToObj(column -> rows.columns()[column])
+        .flatMap(vector -> IntStream.range(0, vector.size()).mapToObj(vector::get))
+        .anyMatch(value -> value instanceof String text && text.endsWith(" "));
+  }
+
   private static Vector fitted(Schema.Field field, Vector vector, Map<String, BitSet> unfit) {
     SqlType type = field.type();
     VectorBuilder out = new VectorBuilder(type, vector.size());
@@ -102,6 +121,9 @@ record PlainCopy(Segment segment, Map<String, BitSet> unfit) implements Weighed 
       if (value != null && !fits(type, value)) {
         unfit.computeIfAbsent(field.name(), _ -> new BitSet()).set(row);
         value = type.kind() == TypeKind.NUMERIC ? BigDecimal.ZERO : (Object) 0L;
+      }
+      if (type.kind() == TypeKind.BPCHAR && value instanceof String text) {
+        value = Texts.withoutPadding(text);
       }
       out.append(
           value instanceof BigDecimal number

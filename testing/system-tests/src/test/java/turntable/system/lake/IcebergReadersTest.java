@@ -80,12 +80,22 @@ final class IcebergReadersTest {
       everyType("types_python");
       assertThat(reader.ask("rows('public.types_python', 'id < 3')"))
           .isEqualTo(
-              "1|True|-32768|9223372036854775807|0.5|nan|-999.99|123456789012345678.00000000000000000001|7|žluť||x  |b'\\x00\\xff'|0001-01-01|2024-02-29 23:59:59.999999|1970-01-01 00:00:00.000001+00:00|00000000-0000-0000-0000-0000000000ff|{\"a\": 2, \"b\": 1};2"
+              "1|True|-32768|9223372036854775807|0.5|nan|-999.99|123456789012345678.00000000000000000001|7|žluť||x|b'\\x00\\xff'|0001-01-01|2024-02-29 23:59:59.999999|1970-01-01 00:00:00.000001+00:00|00000000-0000-0000-0000-0000000000ff|{\"a\": 2, \"b\": 1};2"
                   + "|None".repeat(17));
       assertThat(reader.ask("rows('public.types_python', 'id = 2000')"))
           .contains("|1.00|2.00000000000000000000|" + "9".repeat(38) + "|");
       assertThat(reader.ask("catalog.load_table('public.types_python').scan().count()"))
           .isEqualTo("1999");
+
+      assertThat(reader.ask("rows('public.types_python', \"c = 'x'\")")).startsWith("1|True|");
+
+      sql("CREATE TABLE \"two words\" AS SELECT 1 AS id, 'EUR'::char(3) AS c");
+      String byPlus =
+          "catalog._session.get(catalog.url('namespaces/public/tables/two+words')).status_code";
+      assertThat(reader.ask("rows('public.two words', \"c = 'EUR'\")")).isEqualTo("1|EUR");
+      assertThat(reader.ask(byPlus)).isEqualTo("200");
+      sql("CREATE TABLE \"two+words\" (id int)");
+      assertThat(reader.ask(byPlus)).isEqualTo("400");
 
       sql("CREATE TABLE \"Odd + name\" (id int, t time, n numeric(4,1), day date)");
       assertThat(reader.ask("rows('public.Odd + name')")).isEmpty();
@@ -120,7 +130,7 @@ final class IcebergReadersTest {
                       + from
                       + "WHERE id < 4 ORDER BY id"))
           .isEqualTo(
-              "1|true|-32768|9223372036854775807|0.5|NaN|-999.99|123456789012345678.00000000000000000001|7|žluť||x  |00FF|0001-01-01|2024-02-29 23:59:59.999999|1970-01-01 00:00:00.000001|00000000-0000-0000-0000-0000000000ff|{\"a\": 2, \"b\": 1};2"
+              "1|true|-32768|9223372036854775807|0.5|NaN|-999.99|123456789012345678.00000000000000000001|7|žluť||x|00FF|0001-01-01|2024-02-29 23:59:59.999999|1970-01-01 00:00:00.000001|00000000-0000-0000-0000-0000000000ff|{\"a\": 2, \"b\": 1};2"
                   + "|null".repeat(17));
       assertThat(
               reader.ask(
