@@ -74,12 +74,12 @@ final class Migrator {
   void runIfAsked() {
     entries.refresh();
     Migration.newest(entries.records())
-        .map(Migration.TYPE::read)
-        .filter(migration -> migration.state() == State.RUNNING)
-        .ifPresent(this::run);
+        .filter(entry -> Migration.TYPE.read(entry).state() == State.RUNNING)
+        .ifPresent(entry -> run(Migration.TYPE.read(entry), entry.definedAt()));
   }
 
-  private void run(Migration migration) {
+  /** {@code startedAt} is the log position at which it was started, resumed or last advanced. */
+  private void run(Migration migration, long startedAt) {
     Engine to = migration.to();
     if (catalog.fleet().writer(to, 0) == null) {
       end(migration, State.HALTED, "no engine " + to + " node is running");
@@ -112,7 +112,6 @@ final class Migrator {
                 + " tables held back"
             : "engine A runs every statement";
     EngineTraffic before = traffic.recent().a();
-    long startedAt = System.currentTimeMillis();
     long moved = (long) chosen.size() - elsewhere.size();
     for (List<Long> wave :
         Waves.plan(
@@ -195,15 +194,14 @@ final class Migrator {
    * Drift moves back the tables that it was found on; errors or a slowdown, every table that this
    * migration moved.
    */
-  private boolean haltedForHarm(Migration migration, EngineTraffic before, long sinceMillis) {
+  private boolean haltedForHarm(Migration migration, EngineTraffic before, long sincePosition) {
     if (migration.to() != Engine.B) {
       return false;
     }
     entries.refresh();
     List<DriftReport> drift =
-        DriftReport.TYPE.readAll(entries.records()).stream()
-            .filter(report -> report.atMillis() >= sinceMillis)
-            .toList();
+        DriftReport.TYPE.readAll(
+            entries.records().filter(report -> report.definedAt() > sincePosition));
     Optional<String> harm =
         drift.isEmpty()
             ? TrafficWindow.harm(before, traffic.recent())
@@ -255,8 +253,8 @@ final class Migrator {
       needs.add(count(needingA, "statement") + " in turntable.blockers");
     }
     return needs.isEmpty()
-        ? "Engine A can be turned off, once new tables start on B: ALTER SYSTEM SET turntable.default_engine = 'b'"
-        : "Engine A is still needed, for " + String.join(" and ", needs) + ".";
+        ? "When it ended, no table or known statement needed engine A."
+        : "When it ended, engine A was still needed for " + String.join(" and ", needs) + ".";
   }
 
   private static String count(long number, String noun) {

@@ -26,7 +26,7 @@ final class Pages {
     return Html.of(
         """
         <meta http-equiv="refresh" content="2">
-        <section class="wide"><h2>Tables</h2>%s</section>
+        <section class="wide"><h2>Tables</h2>%s%s</section>
         <section><h2>Traffic, last 5 seconds</h2>%s</section>
         <section><h2>Migrations</h2>%s</section>
         <section class="wide"><h2>Drift</h2>%s%s</section>
@@ -34,6 +34,7 @@ final class Pages {
         <section><h2>Nodes</h2>%s</section>
         """,
         progress(),
+        needForEngineA(),
         table(
             "SELECT upper(engine) AS engine, round(per_second) AS \"statements/s\", round(p50_ms::numeric, 1) AS \"p50 ms\", round(p99_ms::numeric, 1) AS \"p99 ms\", faults FROM turntable.traffic ORDER BY 1",
             ""),
@@ -64,6 +65,17 @@ final class Pages {
                     cell(schema, "total"),
                     cell(schema, "moved"),
                     cell(schema, "total"))));
+  }
+
+  private Html needForEngineA() throws SQLException {
+    Map<String, String> needs =
+        rows("SELECT (SELECT count(*) FROM turntable.routes WHERE engine = 'a') AS tables, (SELECT count(DISTINCT statement) FROM turntable.blockers) AS statements")
+            .getFirst();
+    return needs.values().stream().allMatch("0"::equals)
+        ? Html.of("<p>Nothing known needs engine A.</p>")
+        : Html.of(
+            "<p>Engine A is still needed. Tables on it: %s. Statements that B cannot run: %s.</p>",
+            cell(needs, "tables"), cell(needs, "statements"));
   }
 
   private Html samples() throws SQLException {

@@ -20,6 +20,10 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import turntable.catalog.api.IdSource;
+import turntable.cli.cluster.LocalCluster;
+import turntable.controlapi.DriftReport;
+import turntable.controlapi.RecordWriter;
 import turntable.demo.FaultyEngineB;
 import turntable.engineapi.EngineProtocol;
 import turntable.net.Address;
@@ -105,8 +109,7 @@ class MigrationTest {
     sql.await(STATE, "done", "SELECT 1");
     assertThat(sql.run(ON_B)).isEqualTo(String.valueOf(TABLES));
     assertThat(sql.run("SELECT note FROM turntable.migrations"))
-        .isEqualTo(
-            "Engine A can be turned off, once new tables start on B: ALTER SYSTEM SET turntable.default_engine = 'b'");
+        .isEqualTo("When it ended, no table or known statement needed engine A.");
     assertThat(sql.run("SELECT count(DISTINCT table_name), min(moved_by) FROM turntable.moves"))
         .isEqualTo(TABLES + "|admin");
   }
@@ -154,6 +157,54 @@ class MigrationTest {
   }
 
   @Test
+  void driftHaltsItThoughTheReportersClockIsBehind() throws Exception {
+    startAndHoldAfterTheFirstWaves();
+    long longAgo = 0;
+    new LocalCluster(cluster.directory())
+        .withCatalog((_, catalog) -> {
+          RecordWriter records = new RecordWriter(catalog, new IdSource(catalog));
+          long id = records.newId();
+          return records.commit(
+              DriftReport.TYPE.create(
+                  String.valueOf(id),
+                  id,
+                  new DriftReport(
+                      id,
+                      0,
+                      0,
+                      DriftReport.Layer.SAMPLE,
+                      longAgo,
+                      0,
+                      new long[0],
+                      false,
+                      "",
+                      "",
+                      "",
+                      "UTC",
+                      List.of(),
+                      null,
+                      "",
+                      List.of(),
+                      List.of())));
+        });
+    warming.release(1_000);
+    sql.await(STATE, "halted", "SELECT 1");
+  }
+
+  @Test
+  void theConsoleSaysWhatNeedsEngineANow() throws Exception {
+    String password = cluster.environment().get("PGPASSWORD");
+    sql.run("ALTER SYSTEM SET turntable.default_engine = 'b'");
+    sql.run("CALL turntable.migrate('b', '*')");
+    sql.await(STATE, "done", "SELECT 1");
+    assertThat(console("/", password).body()).contains("Nothing known needs engine A");
+    sql.run("ALTER TABLE payments SET ENGINE a");
+    assertThat(console("/", password).body())
+        .contains("Engine A is still needed")
+        .doesNotContain("Nothing known needs");
+  }
+
+  @Test
   void aProxyThatHasServedNoOneStillKnowsTheQuarantine() throws SQLException {
     engineB.plant("NULLS LAST", "NULLS FIRST", false);
     sql.run("ALTER TABLE payments SET ENGINE b");
@@ -178,7 +229,7 @@ class MigrationTest {
     assertThat(sql.run("SELECT table_name FROM turntable.routes WHERE engine = 'a'"))
         .isEqualTo("payments");
     assertThat(sql.run("SELECT note FROM turntable.migrations"))
-        .startsWith("Engine A is still needed");
+        .startsWith("When it ended, engine A was still needed");
   }
 
   private HttpResponse<String> console(String path, String password) throws Exception {
