@@ -2,3 +2,12 @@ UPDATE books.payments SET amount = amount + 1, currency = 'USD' WHERE id BETWEEN
 UPDATE books.payments SET amount = amount * 2 WHERE id % 10 = 0;
 DELETE FROM books.payments WHERE id = (SELECT min(id) FROM books.payments);
 INSERT INTO books.types SELECT * FROM books.types;
+BEGIN;
+SELECT 1 FROM books.payments WHERE id = 100 FOR UPDATE;
+UPDATE books.payments SET reference = reference || '+' WHERE id = 2999;
+INSERT INTO books.types (a, c) VALUES (false, 7);
+COMMIT;
+BEGIN;
+LOCK TABLE books.payments;
+INSERT INTO books.payments (id, reference, amount) VALUES (3000, 'again', 1) ON CONFLICT (id) DO UPDATE SET amount = payments.amount + 1;
+COMMIT;

@@ -37,7 +37,7 @@ import turntable.table.upkeep.TailFlusher;
  * release has written; add the next with
  *
  * <pre>
- * ./mvnw -pl system-tests -am test -Dtest='StoredClusterTest#make' -Dsurefire.failIfNoSpecifiedTests=false -Dturntable.store=NAME
+ * ./turntable test -pl :system-tests -am -Dtest='StoredClusterTest#make' -Dturntable.store=NAME
  * </pre>
  */
 class StoredClusterTest {
