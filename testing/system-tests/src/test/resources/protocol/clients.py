@@ -84,6 +84,7 @@ def run_sqlalchemy():
     table = sqlalchemy.Table(TABLE, sqlalchemy.MetaData(), autoload_with=engine)
     client = engine.connect()
     client.exec_driver_sql(f"PREPARE amount AS SELECT amount FROM {TABLE} WHERE id = $1")
+    client.commit()
     for turn, to in enumerate("ba", start=1):
         with client.begin():
             client.execute(table.update().where(table.c.id == 2).values(amount=table.c.amount + 1))

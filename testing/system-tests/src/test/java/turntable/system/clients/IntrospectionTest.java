@@ -15,13 +15,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import turntable.system.EmbeddedCluster;
+import turntable.system.Installed;
 import turntable.system.Postgres;
 import turntable.system.Server;
 
 /** Real clients must learn the same about a schema from Turntable as from PostgreSQL. */
 class IntrospectionTest {
   /** Debian's own, which sees the clients that apt installs. */
-  private static final String PYTHON = "/usr/bin/python3";
+  private static final String PYTHON = Installed.program("python");
 
   /** The columns of DatabaseMetaData that name the database, or count a table's pages. */
   private static final Pattern UNCOMPARED =

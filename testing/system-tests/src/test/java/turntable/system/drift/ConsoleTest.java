@@ -1,7 +1,6 @@
 package turntable.system.drift;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -20,9 +19,6 @@ class ConsoleTest {
 
   @Test
   void showsProgressAndADriftReportToAdministratorsOnly() throws SQLException {
-    assumeTrue(
-        Shell.run(Map.of(), List.of("sh", "-c", "command -v chromium")).status() == 0,
-        "needs chromium");
     FaultyEngineB engineB = new FaultyEngineB();
     try (EmbeddedCluster cluster = new EmbeddedCluster(directory.resolve("cluster"), engineB);
         Sql sql = new Sql(cluster.connect())) {

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import turntable.system.EmbeddedCluster;
+import turntable.system.Installed;
 import turntable.system.protocol.Psql;
 
 /** Other programs' files, through psql. */
@@ -69,7 +70,7 @@ final class ParquetImportTest {
   @Test
   void filesOfPyArrowAndDuckDbLoadWhollyOrNotAtAll() throws IOException {
     cluster
-        .client(Tools.program("python"), Tools.script("write_parquet.py"), directory.toString())
+        .client(Installed.program("python"), Tools.script("write_parquet.py"), directory.toString())
         .checked();
     loadEach("from_arrow", 11);
     assertThat(copy("from_arrow", directory.resolve("empty"))).isEqualTo("COPY 0\n");

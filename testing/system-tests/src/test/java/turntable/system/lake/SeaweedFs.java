@@ -13,6 +13,7 @@ import turntable.cli.cluster.FreePorts;
 import turntable.net.Deadline;
 import turntable.s3.Bucket;
 import turntable.s3.S3Store;
+import turntable.system.Installed;
 import turntable.system.Shell;
 
 /** An S3 server on loopback, with one bucket. */
@@ -34,7 +35,7 @@ final class SeaweedFs implements AutoCloseable {
     List<String> command =
         new ArrayList<>(
             List.of(
-                Tools.program("weed"),
+                Installed.program("weed"),
                 "server",
                 "-s3",
                 "-dir=" + directory,

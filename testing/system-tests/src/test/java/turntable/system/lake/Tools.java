@@ -8,24 +8,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import turntable.system.Installed;
 
-/** Other projects' programs. A test that needs one is skipped where it is not installed. */
+/** Other projects' readers of Iceberg tables. */
 final class Tools {
   private Tools() {}
-
-  /** From the conda-forge environment that .ci/run makes. */
-  static String program(String name) {
-    String prefix = System.getenv("LAKE_TOOLS");
-    assumeTrue(prefix != null, "LAKE_TOOLS does not name an environment with " + name);
-    return Path.of(prefix, "bin", name).toString();
-  }
 
   static String script(String name) {
     return Path.of("src/test/resources/lake", name).toString();
   }
 
   static Reader pyIceberg(Map<String, String> environment) throws IOException {
-    return new Reader(environment, List.of(program("python"), script("reader.py")));
+    return new Reader(environment, List.of(Installed.program("python"), script("reader.py")));
   }
 
   static Reader spark(Map<String, String> environment) throws IOException {

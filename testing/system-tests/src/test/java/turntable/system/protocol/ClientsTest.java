@@ -1,7 +1,6 @@
 package turntable.system.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.zaxxer.hikari.HikariDataSource;
 import java.sql.Connection;
@@ -21,8 +20,6 @@ import turntable.system.*;
 
 /** Real clients, unchanged, while their tables move. */
 final class ClientsTest {
-  private static final String DEBIAN_PYTHON = "/usr/bin/python3";
-
   /** Enough that a cursor is still open on its engine at the flip. */
   private static final int ROWS = 30_000;
 
@@ -31,10 +28,10 @@ final class ClientsTest {
   @ParameterizedTest
   @ValueSource(strings = {"psycopg2", "psycopg", "asyncpg", "sqlalchemy"})
   void pythonDriver(String driver) {
-    assumeTrue(
-        cluster.client(DEBIAN_PYTHON, "-c", "import " + driver).status() == 0,
-        driver + " is not installed");
-    assertThat(cluster.client(DEBIAN_PYTHON, Psql.resource("clients.py"), driver).checked())
+    assertThat(
+            cluster
+                .client(Installed.program("python"), Psql.resource("clients.py"), driver)
+                .checked())
         .isEqualTo("ok\n");
   }
 
@@ -79,10 +76,8 @@ final class ClientsTest {
 
   @Test
   void nodePostgres() {
-    assumeTrue(
-        cluster.client("sh", "-c", "node -e 'require(\"pg\")'").status() == 0,
-        "the npm package pg is not on NODE_PATH");
-    assertThat(cluster.client("node", Psql.resource("client.js")).checked()).isEqualTo("ok\n");
+    assertThat(cluster.client(Installed.program("node"), Psql.resource("client.js")).checked())
+        .isEqualTo("ok\n");
   }
 
   @Test
