@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import turntable.catalog.client.Administration;
+import turntable.catalog.raft.Replica;
 import turntable.net.Address;
 import turntable.net.Deadline;
 
@@ -23,6 +24,7 @@ final class Faults {
     FAIL_DISK,
     FREEZE,
     SPLIT,
+    HALVE,
     ONE_WAY_CUT,
     HEAL,
     CHANGE_MEMBERS
@@ -61,7 +63,7 @@ final class Faults {
       kinds.addAll(
           Collections.nCopies(
               world.anyOf(
-                  kind == Kind.LOSE_DATA || kind == Kind.SPLIT
+                  kind == Kind.LOSE_DATA || kind == Kind.SPLIT || kind == Kind.CHANGE_MEMBERS
                       ? List.of(0, 2, 5)
                       : List.of(0, 0, 1)),
               kind));
@@ -102,6 +104,8 @@ final class Faults {
         world.within(Duration.ofSeconds(3), victim.process()::thaw);
       }
       case SPLIT -> split(victim.address);
+      case HALVE ->
+          members.stream().filter(SimulatedMember::leads).findFirst().ifPresent(this::halve);
       case ONE_WAY_CUT ->
           members.stream()
               .filter(_ -> world.oneIn(2))
@@ -137,6 +141,25 @@ final class Faults {
         }
       }
     }
+  }
+
+  /** Leaves the leader with the largest part of its group that is no majority. */
+  private void halve(SimulatedMember leader) {
+    network.heal();
+    Replica replica = leader.replica();
+    List<Address> group = replica.members();
+    List<Address> beyond =
+        group.stream()
+            .filter(each -> !each.equals(leader.address))
+            .limit(group.size() - group.size() / 2)
+            .toList();
+    for (SimulatedMember member : members) {
+      if (!beyond.contains(member.address)) {
+        beyond.forEach(other -> network.separate(member.address, other));
+      }
+    }
+    int healings = network.healings();
+    leader.tryToCommit(() -> network.healings() == healings && replica.members().equals(group));
   }
 
   /**

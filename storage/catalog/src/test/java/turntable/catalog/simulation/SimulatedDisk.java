@@ -18,7 +18,14 @@ public final class SimulatedDisk implements Disk {
     }
   }
 
-  private record File(byte[] bytes, int synced) {}
+  /**
+   * The bytes from {@code synced} to {@code abandoned} can be read, but no sync will write them.
+   */
+  private record File(byte[] bytes, int synced, int abandoned) {
+    File(byte[] bytes, int synced) {
+      this(bytes, synced, synced);
+    }
+  }
 
   private final TreeMap<String, File> files = new TreeMap<>();
   private long writesLeft = Long.MAX_VALUE;
@@ -32,6 +39,11 @@ public final class SimulatedDisk implements Disk {
   /** Each file keeps some of what was not synced, and may end in zeros. */
   public void losePower(RandomGenerator random) {
     files.replaceAll((_, file) -> {
+      if (file.abandoned() > file.synced()) {
+        byte[] holed = file.bytes().clone();
+        Arrays.fill(holed, file.synced(), file.abandoned(), (byte) 0);
+        return new File(holed, holed.length);
+      }
       int length = random.nextInt(file.synced(), file.bytes().length + 1);
       byte[] left =
           Arrays.copyOf(
@@ -95,7 +107,7 @@ public final class SimulatedDisk implements Disk {
         File file = files.get(name);
         byte[] bytes = Arrays.copyOf(file.bytes(), file.bytes().length + more.length);
         System.arraycopy(more, 0, bytes, file.bytes().length, more.length);
-        files.put(name, new File(bytes, file.synced()));
+        files.put(name, new File(bytes, file.synced(), file.abandoned()));
       }
 
       @Override
@@ -110,8 +122,16 @@ public final class SimulatedDisk implements Disk {
 
   @Override
   public void truncate(String name, long length) throws IOException {
+    File file = files.get(name);
+    byte[] left = Arrays.copyOf(file.bytes(), (int) length);
+    // As on Linux, a failed sync leaves its pages readable and marked as written.
+    files.put(name, new File(left, file.synced(), left.length));
     spendWrite();
-    files.put(name, new File(Arrays.copyOf(files.get(name).bytes(), (int) length), (int) length));
+    files.put(
+        name,
+        file.abandoned() > file.synced()
+            ? new File(left, file.synced(), Math.min(file.abandoned(), left.length))
+            : new File(left, left.length));
   }
 
   @Override

@@ -5,12 +5,16 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import turntable.catalog.CatalogClient;
+import turntable.catalog.protocol.Reply;
+import turntable.catalog.protocol.Request;
 import turntable.catalog.raft.Machine;
 import turntable.catalog.raft.Replica;
 import turntable.catalog.raft.Startup;
 import turntable.catalog.raft.Tuning;
 import turntable.catalog.server.CatalogService;
+import turntable.catalog.store.StoredState;
 import turntable.net.Address;
 import turntable.net.Transport;
 
@@ -64,6 +68,12 @@ final class SimulatedMember {
     disk.failAfter(Long.MAX_VALUE);
     Transport transport = network.attach(address, started);
     try {
+      if (!lostData) {
+        new StoredState(disk)
+            .damagedFile()
+            .ifPresent(
+                file -> violations.add("trusted an unsynced write: " + address + " " + file));
+      }
       Startup startup =
           new Startup(
               new Machine(address, seeds, transport, started, disk, world.random.split(), tuning),
@@ -91,6 +101,19 @@ final class SimulatedMember {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Reports a violation if it leads, and commits an entry while {@code forbidden} holds. */
+  void tryToCommit(BooleanSupplier forbidden) {
+    byte[] nothing = Request.Commands.CODEC.toBytes(new Request.Commands(List.of()));
+    var _ =
+        replica
+            .submit(replica.term().term(), nothing)
+            .thenAccept(reply -> {
+              if (reply instanceof Reply.Results && forbidden.getAsBoolean()) {
+                violations.add("committed without a majority: " + this);
+              }
+            });
   }
 
   SimulatedProcess process() {

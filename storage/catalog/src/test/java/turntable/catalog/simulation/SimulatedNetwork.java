@@ -31,6 +31,7 @@ final class SimulatedNetwork {
   private final Set<Link> cuts = new HashSet<>();
   private final long latencyNanos;
   private int troubleOneIn;
+  private int healings;
 
   SimulatedNetwork(World world) {
     this.world = world;
@@ -57,7 +58,13 @@ final class SimulatedNetwork {
     return latencyNanos;
   }
 
+  /** While this stays the same, no cut has ended. */
+  int healings() {
+    return healings;
+  }
+
   void heal() {
+    healings++;
     cuts.clear();
   }
 

@@ -44,6 +44,8 @@ class SimulationTest {
               "CANCELLED",
               "Unknown",
               "LOSE_DATA",
+              "FAIL_DISK",
+              "HALVE",
               "changes of members done");
     }
   }
