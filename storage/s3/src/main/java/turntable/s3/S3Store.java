@@ -24,21 +24,22 @@ import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
-import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.ResponseBytes;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
+import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.http.apache5.ProxyConfiguration;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
-import software.amazon.awssdk.retries.api.BackoffStrategy;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.S3Object;
 import software.amazon.awssdk.utils.Md5Utils;
 import turntable.blob.BlobException;
 import turntable.blob.BlobException.Reason;
@@ -63,15 +64,9 @@ public final class S3Store implements BlobStore {
   /** A server that has just started may hold its first uploads. */
   private static final Duration PROBE_PATIENCE = Duration.ofSeconds(30);
 
-  /** S3's slow requests are quick when tried again, so a silent connection is given up early. */
-  private static final Duration MAX_SILENCE = Duration.ofSeconds(2);
+  private static final Duration CONNECT_WAIT = Duration.ofSeconds(2);
 
   private static final long SLOWEST_BYTES_PER_SECOND = 4 << 20;
-  private static final BackoffStrategy BACKOFF =
-      BackoffStrategy.exponentialDelay(Duration.ofMillis(50), Duration.ofSeconds(1));
-
-  /** Their pauses fit into the patience, so a quick failure is reported in its own words. */
-  private static final int MAX_ATTEMPTS = 10;
 
   private static final int MAX_CONNECTIONS = 256;
   private static final int MAX_KEYS_PER_PAGE = 1_000;
@@ -117,8 +112,8 @@ public final class S3Store implements BlobStore {
             .httpClientBuilder(
                 Apache5HttpClient.builder()
                     .maxConnections(MAX_CONNECTIONS)
-                    .connectionTimeout(MAX_SILENCE)
-                    .socketTimeout(MAX_SILENCE)
+                    .connectionTimeout(CONNECT_WAIT)
+                    .socketTimeout(PROBE_PATIENCE)
                     .proxyConfiguration(
                         ProxyConfiguration.builder()
                             .useSystemPropertyValues(false)
@@ -127,14 +122,7 @@ public final class S3Store implements BlobStore {
             .overrideConfiguration(calls ->
                 calls
                     .defaultProfileFile(ProfileFile.aggregator().build())
-                    .apiCallTimeout(PATIENCE)
-                    .retryStrategy(
-                        AwsRetryStrategy.standardRetryStrategy().toBuilder()
-                            .maxAttempts(MAX_ATTEMPTS)
-                            .circuitBreakerEnabled(false)
-                            .backoffStrategy(BACKOFF)
-                            .throttlingBackoffStrategy(BACKOFF)
-                            .build()))
+                    .retryStrategy(Attempts.retryStrategy()))
             .build();
   }
 
@@ -172,14 +160,14 @@ public final class S3Store implements BlobStore {
         Map.of(BlockSums.METADATA_KEY, BlockSums.of(name, contents).text());
     call(
         "store " + name,
+        patience,
         () ->
             client.putObject(
                 put ->
                     put.bucket(bucket.bucket())
                         .key(bucket.keyOf(name))
                         .contentMD5(md5)
-                        .metadata(metadata)
-                        .overrideConfiguration(call -> call.apiCallTimeout(patience)),
+                        .metadata(metadata),
                 RequestBody.fromContentProvider(
                     () -> new ByteArrayInputStream(contents),
                     contents.length,
@@ -261,12 +249,10 @@ public final class S3Store implements BlobStore {
       String name, @Nullable String range, long bytes) {
     return call(
         "read " + name,
+        patienceFor(bytes),
         () ->
-            client.getObjectAsBytes(get ->
-                get.bucket(bucket.bucket())
-                    .key(bucket.keyOf(name))
-                    .range(range)
-                    .overrideConfiguration(call -> call.apiCallTimeout(patienceFor(bytes)))));
+            client.getObjectAsBytes(
+                get -> get.bucket(bucket.bucket()).key(bucket.keyOf(name)).range(range)));
   }
 
   private static BlockSums sumsOf(String name, ResponseBytes<GetObjectResponse> got) {
@@ -285,6 +271,7 @@ public final class S3Store implements BlobStore {
     String folder = bucket.keyOf("");
     return call(
         "list objects",
+        PATIENCE,
         () ->
             client
                 .listObjectsV2Paginator(list ->
@@ -293,24 +280,36 @@ public final class S3Store implements BlobStore {
                         .startAfter(after.isEmpty() ? null : folder + after)
                         .maxKeys(Math.min(limit, MAX_KEYS_PER_PAGE)))
                 .stream()
-                .flatMap(page -> page.contents().stream())
+                .flatMap(page -> contentsOf(page).stream())
                 .map(object -> object.key().substring(folder.length()))
                 .limit(limit)
                 .toList());
+  }
+
+  /**
+   * S3 may answer 200 with a body that is no listing, which the client would take for an empty one.
+   */
+  private static List<S3Object> contentsOf(ListObjectsV2Response page) {
+    String next = page.nextContinuationToken();
+    if (page.isTruncated() == null || (page.isTruncated() && (next == null || next.isEmpty()))) {
+      throw SdkClientException.create("S3 answered with an incomplete listing");
+    }
+    return page.contents();
   }
 
   @Override
   public void delete(String name) {
     call(
         "delete " + name,
+        PATIENCE,
         () ->
             client.deleteObject(delete -> delete.bucket(bucket.bucket()).key(bucket.keyOf(name))));
   }
 
-  private <T> T call(String what, Supplier<T> request) {
+  private <T> T call(String what, Duration patience, Supplier<T> request) {
     String failure = "could not " + what + " in " + bucket + ": ";
     try {
-      return request.get();
+      return Attempts.within(patience, request);
     } catch (S3Exception e) {
       // The service's own words may quote the key's id or the signature.
       String code =

@@ -11,7 +11,9 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -20,6 +22,7 @@ import java.util.Random;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -54,6 +57,7 @@ final class S3StoreTest {
             answer(exchange);
           }
         });
+    server.setExecutor(Thread::startVirtualThread);
     server.start();
     store =
         new S3Store(
@@ -75,6 +79,11 @@ final class S3StoreTest {
     String failure = failures.poll();
     if ("cut".equals(failure)) {
       exchange.sendResponseHeaders(200, 10);
+    } else if (failure != null && failure.startsWith("200")) {
+      send(exchange, 200, failure.substring(3));
+    } else if ("slow".equals(failure)) {
+      LockSupport.parkNanos(Duration.ofMillis(2_300).toNanos());
+      exchange.sendResponseHeaders(200, -1);
     } else if (failure != null) {
       send(
           exchange,
@@ -179,6 +188,32 @@ final class S3StoreTest {
     failures.addAll(List.of("cut", "503 SlowDown"));
     assertThat(store.get("x", 0, 100)).isEqualTo(bytes);
     assertThat(requests).hasValue(7);
+  }
+
+  @Test
+  void throttlingIsRiddenOutForAsLongAsThereIsTime() {
+    failures.addAll(Collections.nCopies(13, "503 SlowDown"));
+    putRandom("x", 100);
+    assertThat(objects).containsKey("a/b/x");
+  }
+
+  @Test
+  void aSlowPutGetsARivalAndIsNotGivenUp() {
+    failures.addAll(Collections.nCopies(5, "slow"));
+    putRandom("x", 100);
+    assertThat(requests).hasValue(2);
+  }
+
+  @Test
+  void aListingThatIsNotWholeIsAnError() {
+    for (String body :
+        List.of(
+            "",
+            "<html></html>",
+            "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>")) {
+      failures.add("200" + body);
+      assertFails(() -> store.list("", 10), Reason.UNAVAILABLE, "incomplete listing");
+    }
   }
 
   @Test
