@@ -16,7 +16,10 @@ public interface BlobStore extends AutoCloseable {
 
   byte[] getWhole(String name);
 
-  /** Up to {@code limit} names after {@code after}, in order. Only an empty list means the end. */
+  /**
+   * Up to {@code limit} names after {@code after}, in order. Only an empty list means the end. It
+   * fails rather than leave out an object whose put has returned.
+   */
   List<String> list(String after, int limit);
 
   /** Only clean-up deletes, and only behind the horizon. */

@@ -106,6 +106,11 @@ record Placement(long version, List<Node> nodes, List<Group> groups) {
     return groups.get(groupOf(name, groups.size()));
   }
 
+  /** Whether every acknowledged put reached one of these nodes. */
+  boolean isCoveredBy(Collection<String> heard) {
+    return groups.stream().allMatch(group -> group.isCoveredBy(heard));
+  }
+
   List<String> names() {
     return nodes.stream().map(Node::name).toList();
   }

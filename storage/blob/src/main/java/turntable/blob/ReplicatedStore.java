@@ -5,13 +5,13 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -55,6 +55,9 @@ public final class ReplicatedStore implements BlobStore {
   private static final long MAX_UNANSWERED_BYTES = 64 << 20;
 
   private static final int LEAST_LISTED = 100;
+
+  /** Leaves time to check the map, after waiting for a frozen node. */
+  private static final Duration LISTING_WAIT = PATIENCE.dividedBy(2);
 
   private final Nodes nodes;
   private final PlacementEntry entry;
@@ -224,39 +227,42 @@ public final class ReplicatedStore implements BlobStore {
         .toList();
   }
 
-  /** What a node that is down holds alone is left out. */
+  /** An unacknowledged object that only an absent node holds is left out. */
   @Override
   public List<String> list(String after, int limit) {
-    return retry(
-        "list objects",
-        (map, _, _) -> {
-          List<String> all = nodes.preferAlive(map.names(), 1);
-          // Twice a node's usual part of the page, so that many nodes do not each send a whole one.
-          int share =
-              Math.clamp(
-                  2L * Placement.COPIES * limit / all.size(), Math.min(limit, LEAST_LISTED), limit);
-          Collection<BlobProtocol.Names> replies =
-              nodes
-                  .ask(
-                      map, all, BlobProtocol.LIST, new BlobProtocol.Listing(after, share), PATIENCE)
-                  .values();
-          Optional<String> end =
-              replies.stream()
-                  .map(BlobProtocol.Names::names)
-                  .filter(names -> names.size() == share)
-                  .map(List::getLast)
-                  .min(Comparator.naturalOrder());
-          return replies.isEmpty()
-              ? new Failed<>(Reason.UNAVAILABLE, false)
-              : new Done<>(
-                  replies.stream()
-                      .flatMap(reply -> reply.names().stream())
-                      .filter(name -> end.isEmpty() || name.compareTo(end.get()) <= 0)
-                      .distinct()
-                      .sorted()
-                      .limit(limit)
-                      .toList());
-        });
+    return retry("list objects", (map, deadline, _) -> tryList(map, after, limit, deadline));
+  }
+
+  private Attempt<List<String>> tryList(Placement map, String after, int limit, Deadline deadline) {
+    List<String> alive = nodes.preferAlive(map.names(), 1);
+    List<String> asked = map.isCoveredBy(Set.copyOf(alive)) ? alive : map.names();
+    // Twice a node's usual part of the page, so that many nodes do not each send a whole one.
+    int share =
+        Math.clamp(
+            2L * Placement.COPIES * limit / asked.size(), Math.min(limit, LEAST_LISTED), limit);
+    Map<String, BlobProtocol.Names> replies =
+        nodes.ask(
+            map, asked, BlobProtocol.LIST, new BlobProtocol.Listing(after, share), LISTING_WAIT);
+    // Under a newer map, objects may have gone to nodes that had answered already, or were not
+    // asked.
+    Placement newest = refresh(deadline);
+    if (newest == null || newest.version() != map.version() || !map.isCoveredBy(replies.keySet())) {
+      return new Failed<>(Reason.UNAVAILABLE, false);
+    }
+    Optional<String> end =
+        replies.values().stream()
+            .map(BlobProtocol.Names::names)
+            .filter(names -> names.size() == share)
+            .map(List::getLast)
+            .min(Comparator.naturalOrder());
+    return new Done<>(
+        replies.values().stream()
+            .flatMap(reply -> reply.names().stream())
+            .filter(name -> end.isEmpty() || name.compareTo(end.get()) <= 0)
+            .distinct()
+            .sorted()
+            .limit(limit)
+            .toList());
   }
 
   /** A copy on a node that is down is listed again when the node returns, and deleted then. */

@@ -70,6 +70,31 @@ class ReplicatedStoreTest {
   }
 
   @Test
+  void aListingFailsRatherThanMissAnObject() {
+    try (BlobCluster cluster = new BlobCluster(root, 3)) {
+      cluster.stop("b2");
+      write(cluster.store, 3);
+      cluster.start("b2");
+      cluster.stop("b0");
+      assertThat(cluster.store.list("", 10)).containsExactlyElementsOf(written.keySet());
+      cluster.stop("b1");
+      assertFails(Reason.UNAVAILABLE, () -> cluster.store.list("", 10));
+    }
+  }
+
+  @Test
+  void aListingFindsObjectsThatMovedSinceItsLastMap() {
+    try (BlobCluster cluster = new BlobCluster(root, 3)) {
+      write(cluster.store, 20);
+      for (int i = 3; i < 9; i++) {
+        cluster.add("b" + i);
+      }
+      cluster.settle();
+      assertThat(cluster.store.list("", 100)).containsExactlyElementsOf(written.keySet());
+    }
+  }
+
+  @Test
   void groupsSpanZones() {
     try (BlobCluster cluster = new BlobCluster(root, 6)) {
       Placement map = cluster.placement();
