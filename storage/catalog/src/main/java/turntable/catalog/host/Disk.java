@@ -24,9 +24,6 @@ public interface Disk {
   /** Makes the file, or empties it. */
   Output create(String name) throws IOException;
 
-  /** Cuts the file to a length, and makes what is left durable. */
-  void truncate(String name, long length) throws IOException;
-
   void rename(String from, String to) throws IOException;
 
   void delete(String name) throws IOException;

@@ -79,13 +79,6 @@ public final class FileDisk implements Disk, Closeable {
   }
 
   @Override
-  public void truncate(String name, long length) throws IOException {
-    try (FileChannel file = FileChannel.open(directory.resolve(name), StandardOpenOption.WRITE)) {
-      file.truncate(length).force(true);
-    }
-  }
-
-  @Override
   public void rename(String from, String to) throws IOException {
     Files.move(directory.resolve(from), directory.resolve(to), StandardCopyOption.ATOMIC_MOVE);
     syncDirectory(directory);

@@ -15,13 +15,9 @@ import turntable.catalog.protocol.Standing;
 import turntable.catalog.protocol.Standing.Trust;
 import turntable.net.Address;
 
-/**
- * Decides when to send heartbeats, stand for election or call a recovery. Timing here affects only
- * progress.
- */
+/** Decides when to stand for election or call a recovery. Timing here affects only progress. */
 final class Elections {
   private static final Logger LOG = LoggerFactory.getLogger(Elections.class);
-  private static final int HEARTBEAT_TICKS = 2;
 
   /**
    * A candidate waits twice as long after each failure, so that slow disks can still vote in time.
@@ -79,9 +75,7 @@ final class Elections {
       node.toFollower(state.term());
     } else if (state.role() == RaftRole.LEADER) {
       failures = 0;
-      if (!node.demoteToFollowerIfQuorumHeartbeatTimeoutElapsed() && ticks % HEARTBEAT_TICKS == 0) {
-        node.broadcastAppendEntriesRequest();
-      }
+
     } else if (state.leader() != null && !node.isLeaderHeartbeatTimeoutElapsed()) {
       failures = 0;
     } else if (state.role() == RaftRole.CANDIDATE && candidateTerm != state.term()) {
@@ -151,9 +145,7 @@ final class Elections {
             .toList();
     // With a majority of disks lost, no remaining log need hold the last commits.
     boolean tooManyLost =
-        !consented
-            && present.stream().filter(each -> !each.whole()).count()
-                >= copiesOfACommit(self.members().size());
+        !consented && present.stream().filter(each -> !each.whole()).count() >= majority;
     if (ticks % CONSENT_TICKS == CONSENT_TICKS / 10 && !suspicion.trusted()) {
       LOG.warn(
           tooManyLost
@@ -177,13 +169,6 @@ final class Elections {
         node.toCandidate(false);
       }
     }
-  }
-
-  /**
-   * In an even group of four or more, the library commits on half, and elects on more than half.
-   */
-  private static int copiesOfACommit(int members) {
-    return members == 2 ? 2 : (members + 1) / 2;
   }
 
   /** A member whose removal has not committed may hold the newest log. */

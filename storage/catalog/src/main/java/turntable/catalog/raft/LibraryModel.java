@@ -1,6 +1,7 @@
 package turntable.catalog.raft;
 
 import io.microraft.MembershipChangeMode;
+import io.microraft.impl.log.RaftLog;
 import io.microraft.model.RaftModelFactory;
 import io.microraft.model.groupop.UpdateRaftGroupMembersOp;
 import io.microraft.model.impl.DefaultRaftModelFactory;
@@ -10,6 +11,7 @@ import io.microraft.persistence.RestoredRaftState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import turntable.catalog.raft.Message.Envelope;
 import turntable.catalog.state.StateChunk;
 import turntable.catalog.store.LogRecord;
@@ -22,27 +24,17 @@ import turntable.net.Address;
 final class LibraryModel {
   static final String GROUP = "catalog";
 
-  /**
-   * The library counts only entries. This keeps a member that is catching up from holding the
-   * leader's thread for long.
-   */
-  private static final long MAX_APPEND_BYTES = 2 << 20;
-
   private static final RaftModelFactory MODEL = new DefaultRaftModelFactory();
 
   private LibraryModel() {}
 
-  /** {@code lastIndex} and {@code commitIndex} are the sender's. */
-  static Message toMessage(RaftMessage message, long lastIndex, long commitIndex) {
+  /**
+   * {@code lastIndex} and {@code commitIndex} are the sender's. Null for what a {@link Feed} sends.
+   */
+  static @Nullable Message toMessage(RaftMessage message, long lastIndex, long commitIndex) {
     return switch (message) {
-      case AppendEntriesRequest m ->
-          new Message.Append(
-              m.getPreviousLogIndex(),
-              m.getPreviousLogTerm(),
-              firstItems(m.getLogEntries()),
-              m.getCommitIndex(),
-              lastIndex,
-              m.getFlowControlSequenceNumber());
+      case AppendEntriesRequest _, InstallSnapshotRequest _ -> null;
+
       case AppendEntriesSuccessResponse m ->
           new Message.Appended(m.getLastLogIndex(), m.getFlowControlSequenceNumber());
       case AppendEntriesFailureResponse m ->
@@ -54,19 +46,7 @@ final class LibraryModel {
       case PreVoteResponse m -> new Message.PreVoted(m.isGranted());
       case VoteRequest m -> new Message.Vote(m.getLastLogTerm(), m.getLastLogIndex(), List.of());
       case VoteResponse m -> new Message.Voted(m.isGranted());
-      case InstallSnapshotRequest m -> {
-        SnapshotChunk chunk = m.getSnapshotChunk();
-        yield new Message.Offer(
-            header(
-                m.getSnapshotIndex(),
-                m.getSnapshotTerm(),
-                m.getGroupMembersView(),
-                m.getTotalSnapshotChunkCount()),
-            chunk == null ? 0 : chunk.getSnapshotChunkIndex(),
-            chunk == null ? null : (StateChunk) chunk.getOperation(),
-            m.isSenderLeader(),
-            m.getFlowControlSequenceNumber());
-      }
+
       case InstallSnapshotResponse m ->
           new Message.Want(m.getSnapshotIndex(), m.getRequestedSnapshotChunkIndex());
       default -> throw new IllegalArgumentException("never sent: " + message);
@@ -89,24 +69,7 @@ final class LibraryModel {
               .setCommitIndex(m.commitIndex())
               .setFlowControlSequenceNumber(m.flow())
               .build();
-      case Message.Appended m ->
-          MODEL
-              .createAppendEntriesSuccessResponseBuilder()
-              .setGroupId(GROUP)
-              .setSender(from)
-              .setTerm(term)
-              .setLastLogIndex(m.lastIndex())
-              .setFlowControlSequenceNumber(m.flow())
-              .build();
-      case Message.Refused m ->
-          MODEL
-              .createAppendEntriesFailureResponseBuilder()
-              .setGroupId(GROUP)
-              .setSender(from)
-              .setTerm(term)
-              .setExpectedNextIndex(m.nextIndex())
-              .setFlowControlSequenceNumber(m.flow())
-              .build();
+
       case Message.PreVote m ->
           MODEL
               .createPreVoteRequestBuilder()
@@ -135,7 +98,7 @@ final class LibraryModel {
               .setLastLogIndex(m.lastIndex())
               .setSticky(m.roster().isEmpty())
               .build();
-      case Message.Resigned _ ->
+      case Message.Resigned _, Message.Answer _ ->
           throw new IllegalArgumentException("not for the library: " + envelope);
       case Message.Voted m ->
           MODEL
@@ -145,18 +108,13 @@ final class LibraryModel {
               .setTerm(term)
               .setGranted(m.granted())
               .build();
-      case Message.Offer(
-              Snapshot.Header header,
-              int index,
-              var chunk,
-              boolean fromLeader,
-              long flow) ->
+      case Message.Offer(Snapshot.Header header, int index, var chunk, long flow) ->
           MODEL
               .createInstallSnapshotRequestBuilder()
               .setGroupId(GROUP)
               .setSender(from)
               .setTerm(term)
-              .setSenderLeader(fromLeader)
+              .setSenderLeader(true)
               .setSnapshotIndex(header.index())
               .setSnapshotTerm(header.term())
               .setTotalSnapshotChunkCount(header.chunkCount())
@@ -165,28 +123,26 @@ final class LibraryModel {
               .setGroupMembersView(view(header.membersIndex(), header.members()))
               .setFlowControlSequenceNumber(flow)
               .build();
-      // With no flow number the leader answers even if it has grown impatient, so a slow transfer
-      // still ends.
-      case Message.Want m ->
-          MODEL
-              .createInstallSnapshotResponseBuilder()
-              .setGroupId(GROUP)
-              .setSender(from)
-              .setTerm(term)
-              .setSnapshotIndex(m.snapshotIndex())
-              .setRequestedSnapshotChunkIndex(m.chunkIndex())
-              .build();
     };
   }
 
-  private static List<LogRecord.Item> firstItems(List<LogEntry> entries) {
-    List<LogRecord.Item> items = new ArrayList<>();
-    for (long bytes = 0;
-        items.size() < entries.size() && bytes < MAX_APPEND_BYTES;
-        bytes += items.getLast().operation().weight()) {
-      items.add(toItem(entries.get(items.size())));
-    }
-    return items;
+  /** With the chunk of this index, unless that is negative. */
+  static Message.Offer offer(SnapshotEntry snapshot, int chunkIndex, long flow) {
+    List<?> chunks = (List<?>) snapshot.getOperation();
+    return new Message.Offer(
+        header(
+            snapshot.getIndex(), snapshot.getTerm(), snapshot.getGroupMembersView(), chunks.size()),
+        chunkIndex,
+        chunkIndex < 0
+            ? null
+            : (StateChunk) ((SnapshotChunk) chunks.get(chunkIndex)).getOperation(),
+        flow);
+  }
+
+  static int termAt(RaftLog log, long index) {
+    return index == log.snapshotIndex()
+        ? log.snapshotEntry().getTerm()
+        : log.getLogEntry(index).getTerm();
   }
 
   static LogRecord.Item toItem(LogEntry entry) {

@@ -1,24 +1,14 @@
 package turntable.catalog.raft;
 
 import io.microraft.impl.log.RaftLog;
-import io.microraft.impl.state.FollowerState;
-import io.microraft.impl.state.LeaderState;
 import io.microraft.impl.state.RaftState;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import turntable.catalog.raft.Message.Append;
 import turntable.catalog.raft.Message.Envelope;
 import turntable.catalog.raft.Message.Offer;
-import turntable.catalog.raft.Message.Refused;
-import turntable.catalog.raft.Message.Want;
 import turntable.catalog.store.LogRecord;
-import turntable.net.Address;
 
-/**
- * Adjusts arriving messages where the library assumes that logs never shrink. By itself it would
- * never send a follower again what that follower once acknowledged, and would search for agreement
- * one entry a round trip.
- */
+/** Checks and adjusts a leader's messages where the library assumes that logs never shrink. */
 final class LogGuard {
   private final RaftState state;
 
@@ -26,8 +16,8 @@ final class LogGuard {
     this.state = state;
   }
 
-  /** The message to hand to the library, or null for none. */
-  @Nullable Message admit(Envelope envelope) {
+  /** The message to hand to the library. */
+  Message admit(Envelope envelope) {
     Message message = envelope.message();
     if (envelope.term() < state.term()) {
       return message;
@@ -35,13 +25,7 @@ final class LogGuard {
     if (message instanceof Append append) {
       checkCommittedEntriesAgree(append, envelope.term());
     }
-    if (message instanceof Offer offer) {
-      return offer.fromLeader() ? prepareFor(offer) : null;
-    }
-    if (message instanceof Refused refused && envelope.term() == state.term()) {
-      return rewind(envelope.from(), refused);
-    }
-    return message instanceof Want && follower(envelope.from()) == null ? null : message;
+    return message instanceof Offer offer ? prepareFor(offer) : message;
   }
 
   private void checkCommittedEntriesAgree(Append append, int term) {
@@ -50,7 +34,7 @@ final class LogGuard {
     if (committed == 0 || overlap < 0) {
       return;
     }
-    int committedTerm = termAt(committed);
+    int committedTerm = LibraryModel.termAt(state.log(), committed);
     List<LogRecord.Item> entries = append.entries();
     boolean differs =
         overlap <= entries.size()
@@ -71,7 +55,7 @@ final class LogGuard {
     RaftLog log = state.log();
     if (index > state.commitIndex()
         && index <= log.lastLogOrSnapshotIndex()
-        && termAt(index) != offer.header().term()) {
+        && LibraryModel.termAt(log, index) != offer.header().term()) {
       // The library does this after saving the snapshot, so a crash could leave these entries to
       // follow it.
       log.truncateEntriesFrom(index);
@@ -80,29 +64,5 @@ final class LogGuard {
       }
     }
     return offer;
-  }
-
-  private Refused rewind(Address from, Refused refused) {
-    FollowerState follower = follower(from);
-    if (follower == null || refused.nextIndex() != follower.nextIndex()) {
-      return refused;
-    }
-    // The library steps back by one more.
-    long nextIndex = Math.min(refused.retryAfter() + 2, follower.nextIndex());
-    follower.matchIndex(0);
-    follower.nextIndex(nextIndex);
-    return new Refused(nextIndex, refused.retryAfter(), refused.flow());
-  }
-
-  private @Nullable FollowerState follower(Address address) {
-    LeaderState leader = state.leaderState();
-    return leader == null ? null : leader.getFollowerStateOrNull(new Seat(address));
-  }
-
-  private int termAt(long index) {
-    RaftLog log = state.log();
-    return index == log.snapshotIndex()
-        ? log.snapshotEntry().getTerm()
-        : log.getLogEntry(index).getTerm();
   }
 }

@@ -10,6 +10,12 @@ import turntable.net.Method;
 
 /** Raft's messages as they travel. {@code flow} pairs an answer with its request. */
 sealed interface Message {
+  /** The flow of an append that only brings news of a commit. */
+  long NO_ANSWER = -1;
+
+  /** What a follower says to its leader. */
+  sealed interface Answer extends Message {}
+
   record Envelope(Address from, int term, Message message) {
     static final Method<Envelope, Method.Nothing> METHOD =
         Method.of("catalog.raft", Envelope.class, Method.Nothing.class);
@@ -28,10 +34,10 @@ sealed interface Message {
       long flow)
       implements Message {}
 
-  record Appended(long lastIndex, long flow) implements Message {}
+  record Appended(long lastIndex, long flow) implements Answer {}
 
   /** {@code retryAfter} is an index at which the logs probably agree. */
-  record Refused(long nextIndex, long retryAfter, long flow) implements Message {}
+  record Refused(long nextIndex, long retryAfter, long flow) implements Answer {}
 
   record PreVote(int lastTerm, long lastIndex) implements Message {}
 
@@ -46,15 +52,10 @@ sealed interface Message {
   record Voted(boolean granted) implements Message {}
 
   /** A snapshot on offer, with one of its chunks if that was asked for. */
-  record Offer(
-      Snapshot.Header header,
-      int chunkIndex,
-      @Nullable StateChunk chunk,
-      boolean fromLeader,
-      long flow)
+  record Offer(Snapshot.Header header, int chunkIndex, @Nullable StateChunk chunk, long flow)
       implements Message {}
 
-  record Want(long snapshotIndex, int chunkIndex) implements Message {}
+  record Want(long snapshotIndex, int chunkIndex) implements Answer {}
 
   /** The leader has stepped down, so the others need not wait out its silence. */
   record Resigned() implements Message {}

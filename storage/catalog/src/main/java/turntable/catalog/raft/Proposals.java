@@ -2,6 +2,7 @@ package turntable.catalog.raft;
 
 import io.microraft.Ordered;
 import io.microraft.RaftNode;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,9 +18,7 @@ import turntable.catalog.store.Operation;
  * entry.
  */
 final class Proposals {
-  /**
-   * The library sends one request at a time to each follower; more entries would only be smaller.
-   */
+  /** More entries would only be smaller, since each waits for a sync. */
   private static final int MAX_OPEN_ENTRIES = 2;
 
   private static final long MAX_ENTRY_BYTES = 1 << 20;
@@ -31,6 +30,7 @@ final class Proposals {
 
   private final RaftNode node;
   private final RaftThread thread;
+  private final RaftThread.Task appended;
 
   // Guarded by this, since network threads add.
   private final Queue<Proposal> waiting = new ArrayDeque<>();
@@ -38,7 +38,9 @@ final class Proposals {
   private int openEntries;
   private boolean posted;
 
-  Proposals(RaftNode node, RaftThread thread) {
+  /** {@code appended} runs whenever an entry has been added to the log. */
+  Proposals(RaftNode node, RaftThread thread, RaftThread.Task appended) {
+    this.appended = appended;
     this.node = node;
     this.thread = thread;
   }
@@ -77,7 +79,7 @@ final class Proposals {
     return taken;
   }
 
-  private void propose() {
+  private void propose() throws IOException {
     List<Proposal> taken = take();
     if (taken.getFirst().term() != node.getTerm().getTerm()) {
       answer(taken, null);
@@ -89,6 +91,7 @@ final class Proposals {
     var _ =
         node.<List<List<Command.Result>>>replicate(entry)
             .whenComplete((results, _) -> answer(taken, results));
+    appended.run();
   }
 
   private void answer(List<Proposal> taken, @Nullable Ordered<List<List<Command.Result>>> results) {

@@ -1,7 +1,6 @@
 package turntable.catalog.raft;
 
 import io.microraft.executor.RaftNodeExecutor;
-import io.microraft.impl.task.LeaderBackoffResetTask;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -14,8 +13,6 @@ import turntable.net.Method;
  * on disk can be promised.
  */
 final class RaftThread implements RaftNodeExecutor {
-  /** The library sends again after 4 to 8 of these rounds, and sends no heartbeat meanwhile. */
-  private static final Duration RESEND_ROUND = Duration.ofMillis(40);
 
   interface Task {
     void run() throws IOException;
@@ -88,11 +85,7 @@ final class RaftThread implements RaftNodeExecutor {
     post(task::run);
   }
 
-  /** The library's other timers count whole seconds; {@link Elections} does their work. */
+  /** The library's timers count whole seconds; {@link Elections} and {@link Feed} do their work. */
   @Override
-  public void schedule(Runnable task, long delay, TimeUnit unit) {
-    if (task instanceof LeaderBackoffResetTask) {
-      post(task::run, RESEND_ROUND);
-    }
-  }
+  public void schedule(Runnable task, long delay, TimeUnit unit) {}
 }

@@ -17,6 +17,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import turntable.catalog.host.Disk;
@@ -60,6 +61,8 @@ public final class Replica {
   private final Proposals proposals;
   private final CompletableFuture<Method.Nothing> ready = new CompletableFuture<>();
   private final Set<Long> rejoining = new HashSet<>();
+  private @Nullable Replication replication;
+  private boolean syncPosted;
   private int announcedTerm;
   private volatile Identity identity;
   private volatile BaseLogEntry logEnd;
@@ -109,7 +112,7 @@ public final class Replica {
     elections = new Elections(node, clock, suspicion, machine.random());
     resignation = new Resignation(thread.scheduler());
     peers = new Peers(transport, thread, elections::gone);
-    proposals = new Proposals(node, thread);
+    proposals = new Proposals(node, thread, this::review);
   }
 
   private RaftState raftState() {
@@ -138,26 +141,67 @@ public final class Replica {
       }
       return;
     }
-    for (Envelope envelope : suspicion.admit(arrived)) {
-      Message message = guard.admit(envelope);
-      if (message != null) {
-        node.handle(LibraryModel.toLibrary(envelope.with(message)));
+    if (!(arrived.message() instanceof Message.Answer answer)) {
+      for (Envelope envelope : suspicion.admit(arrived)) {
+        node.handle(LibraryModel.toLibrary(envelope.with(guard.admit(envelope))));
       }
+    } else if (arrived.term() > state.term()) {
+      node.toFollower(arrived.term());
+    } else if (arrived.term() == state.term() && replication != null && replication.isCurrent()) {
+      replication.heard(arrived.from(), answer);
     }
     review();
+  }
+
+  /** If this member leads, sends out what is new in its log and has that synced. */
+  private void replicate() {
+    if (state.leaderState() == null) {
+      replication = null;
+      return;
+    }
+    if (replication == null || !replication.isCurrent()) {
+      replication = new Replication(node, (to, message) -> send(to, state.term(), message));
+    }
+    replication.spread();
+    if (replication.isUnsynced()) {
+      postSync();
+    }
+  }
+
+  private void postSync() {
+    if (!syncPosted) {
+      syncPosted = true;
+      thread.post(() -> {
+        syncPosted = false;
+        store.flush();
+        if (replication != null && replication.isCurrent()) {
+          replication.synced(state.log().lastLogOrSnapshotIndex());
+        }
+        review();
+      });
+    }
+  }
+
+  private void send(Address to, int term, Message message) {
+    if (!thread.isStopped()) {
+      transport.send(to, Envelope.METHOD, new Envelope(self, term, message));
+    }
   }
 
   private final class Outbound implements io.microraft.transport.Transport {
     @Override
     public void send(RaftEndpoint target, RaftMessage message) {
       Address to = Seat.addressOf(target);
-      Message released =
-          suspicion.release(
-              to,
-              LibraryModel.toMessage(
-                  message, state.log().lastLogOrSnapshotIndex(), state.commitIndex()));
-      if (released != null && !thread.isStopped()) {
-        transport.send(to, Envelope.METHOD, new Envelope(self, message.getTerm(), released));
+      Message ours =
+          LibraryModel.toMessage(
+              message, state.log().lastLogOrSnapshotIndex(), state.commitIndex());
+      if (ours == null
+          || (ours instanceof Message.Appended appended && appended.flow() == Message.NO_ANSWER)) {
+        return;
+      }
+      Message released = suspicion.release(to, ours);
+      if (released != null) {
+        Replica.this.send(to, message.getTerm(), released);
       }
     }
 
@@ -173,6 +217,10 @@ public final class Replica {
     List<Standing> answering = peers.of(others);
     if (resignation.isDue(standing(), answering)) {
       resign(others);
+    }
+    if (replication != null && replication.isCurrent() && !replication.tick()) {
+      LOG.warn("{} stops leading, since it does not hear from a majority", self);
+      node.toFollower(state.term());
     }
     elections.tick(standing(), answering);
     if (servingTerm().isPresent()) {
@@ -190,9 +238,7 @@ public final class Replica {
         self,
         Duration.ofNanos(store.syncNanos()).toMillis());
     elections.standAside();
-    others.forEach(other ->
-        transport.send(
-            other, Envelope.METHOD, new Envelope(self, state.term(), new Message.Resigned())));
+    others.forEach(other -> send(other, state.term(), new Message.Resigned()));
   }
 
   /**
@@ -209,6 +255,7 @@ public final class Replica {
 
   private void review() throws IOException {
     suspicion.review();
+    replicate();
     if (suspicion.trusted() && !identity.whole()) {
       identity = new Identity(identity.members(), true);
       identity.write(disk);
@@ -336,6 +383,7 @@ public final class Replica {
                 .whenComplete((_, failure) ->
                     reply.complete(
                         failure == null ? new Reply.Done(null) : new Reply.Unavailable()));
+        review();
       }
     });
     return reply;

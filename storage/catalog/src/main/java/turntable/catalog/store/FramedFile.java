@@ -64,6 +64,18 @@ final class FramedFile {
     disk.rename(UNFINISHED + name, name);
   }
 
+  /** Replaces a file by a synced copy of its start. */
+  static void rewrite(Disk disk, String name, long length) throws IOException {
+    try (InputStream in = disk.open(name);
+        Disk.Output output = disk.create(UNFINISHED + name)) {
+      for (long left = length; left > 0; left -= SYNC_BYTES) {
+        output.append(in.readNBytes((int) Math.min(left, SYNC_BYTES)));
+      }
+      output.sync();
+    }
+    disk.rename(UNFINISHED + name, name);
+  }
+
   static byte[] frame(byte[] body) {
     ByteBuffer frame =
         ByteBuffer.allocate(HEADER_BYTES + body.length)

@@ -144,7 +144,9 @@ public final class StoredState {
       disk.delete(name);
     }
     if (!highestIndexes.isEmpty()) {
-      disk.truncate(highestIndexes.lastKey(), lastGoodBytes);
+      // If its last sync failed, the file's end may be only in the page cache, and marked as
+      // written.
+      FramedFile.rewrite(disk, highestIndexes.lastKey(), lastGoodBytes);
     }
     return new SegmentedLog(disk, segmentBytes, highestIndexes, vote());
   }

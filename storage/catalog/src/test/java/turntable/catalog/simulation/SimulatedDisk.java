@@ -120,7 +120,7 @@ public final class SimulatedDisk implements Disk {
     };
   }
 
-  @Override
+  /** Cuts a file to a length, and syncs it. */
   public void truncate(String name, long length) throws IOException {
     File file = files.get(name);
     byte[] left = Arrays.copyOf(file.bytes(), (int) length);

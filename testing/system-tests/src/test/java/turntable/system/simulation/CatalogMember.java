@@ -128,11 +128,6 @@ final class CatalogMember implements Box.Program {
     }
 
     @Override
-    public void truncate(String name, long length) throws IOException {
-      files.truncate(name, length);
-    }
-
-    @Override
     public void rename(String from, String to) throws IOException {
       files.rename(from, to);
     }
