@@ -31,6 +31,7 @@ import turntable.proxy.plan.Names;
 import turntable.proxy.plan.PlanCache;
 import turntable.proxy.plan.ResultCache;
 import turntable.proxy.plan.Scope;
+import turntable.proxy.session.Admission;
 import turntable.proxy.session.Login;
 import turntable.proxy.session.Services;
 import turntable.proxy.session.Sessions;
@@ -99,6 +100,7 @@ public final class ProxyNode implements AutoCloseable {
             system,
             Resources.serial(),
             new MemoryBudget(Runtime.getRuntime().maxMemory() / 3),
+            new Admission(Admission.Limits.DEFAULT),
             new Sessions(transport, catalog, settings),
             new Tally(),
             Numbers.entryIds(catalog),

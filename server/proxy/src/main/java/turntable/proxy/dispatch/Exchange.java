@@ -24,12 +24,6 @@ final class Exchange {
   /** Longer than a garbage collection. Long work is worth more budget, up to the longest fault. */
   private static final long MIN_SILENCE_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /**
-   * Under overload every statement is slow, so only one far slower than that gives up its place for
-   * being long.
-   */
-  private static final long SHORT_NANOS = Duration.ofSeconds(1).toNanos();
-
   /** How long a silent node is given once the allowance is spent. */
   private static final int OVERDUE_SLICES = 4;
 
@@ -160,9 +154,6 @@ final class Exchange {
    * too long.
    */
   void tend(RetryBudget budget) {
-    if (idle || elapsedNanos() > SHORT_NANOS) {
-      budget.leavePlace();
-    }
     wasIdle |= idle;
     long heard = health.lastHeard();
     silentSlices = heard == heardAtLastSlice ? silentSlices + 1 : 0;

@@ -49,7 +49,6 @@ public final class FleetDispatcher implements Dispatcher {
             self,
             new Nodes(transport, catalog),
             new OpenWork(transport),
-            new Admission(Admission.Limits.DEFAULT),
             new Shipments(),
             new ReadPointDelay());
   }

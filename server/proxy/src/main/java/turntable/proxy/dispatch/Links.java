@@ -24,7 +24,6 @@ record Links(
     Address self,
     Nodes nodes,
     OpenWork open,
-    Admission admission,
     Shipments shipments,
     ReadPointDelay delay) {
   /** A commit that takes longer is resolved, while there is time left to do so. */

@@ -70,9 +70,6 @@ final class Reading {
     links.open().open(owner, scope.snapshot().position());
     Result result = null;
     try {
-      if (scope.refusable()) {
-        budget.takePlace(links.admission());
-      }
       while (result == null) {
         invocation.cancellation().throwIfCancelled();
         if (attempts.isEmpty() && !startAttempt(owner)) {
@@ -85,7 +82,6 @@ final class Reading {
       }
       return result;
     } finally {
-      budget.leavePlace();
       attempts.forEach(attempt -> attempt.exchange().cancel());
       if (!(result instanceof StreamedResult)) {
         links.open().close(owner);

@@ -3,7 +3,6 @@ package turntable.proxy.dispatch;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
-import org.jspecify.annotations.Nullable;
 import turntable.net.Deadline;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -36,7 +35,6 @@ final class RetryBudget {
   private Deadline deadline;
   private int retries;
   private long lastWorkedNanos;
-  private @Nullable Admission admitted;
 
   RetryBudget() {
     this(0);
@@ -46,20 +44,6 @@ final class RetryBudget {
     deadline =
         new Deadline(
             System.nanoTime() + Math.max(ALLOWANCE.toNanos() - spentNanos, LAST_CHANCE.toNanos()));
-  }
-
-  /** Waits for a place at the engines, which is held until {@link #leavePlace}. */
-  void takePlace(Admission admission) {
-    admission.enter(deadline);
-    admitted = admission;
-  }
-
-  /** For when the statement ends, or turns out not to be short. */
-  void leavePlace() {
-    if (admitted != null) {
-      admitted.leave();
-      admitted = null;
-    }
   }
 
   Deadline deadline() {
@@ -126,7 +110,6 @@ final class RetryBudget {
       return false;
     }
     if (++retries > FREE_RETRIES) {
-      leavePlace();
       long most = FIRST_BACKOFF_NANOS << Math.min(retries - FREE_RETRIES, MAX_DOUBLINGS);
       LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(most / 2, most));
     }

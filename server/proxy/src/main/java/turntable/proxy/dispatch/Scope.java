@@ -33,11 +33,6 @@ record Scope(ReadPoint point, ReadPoint snapshot, boolean pinned, @Nullable Stag
     return new Scope(point, point, false, null);
   }
 
-  /** A transaction that holds locks must get on, also under overload. */
-  boolean refusable() {
-    return work == null || work.isEmpty();
-  }
-
   TableHead head(long tableId) {
     TableHead head = point.tables().get(tableId);
     if (head == null && work != null) {

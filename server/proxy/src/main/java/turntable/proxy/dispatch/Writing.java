@@ -61,19 +61,12 @@ final class Writing {
   Done run(LockOwner owner, boolean lone) {
     owner.open(scope.snapshot().position());
     owner.accept(invocation.cancellation().terms());
-    try {
-      if (scope.refusable() && draft == null && supplies == null) {
-        budget.takePlace(links.admission());
+    while (true) {
+      invocation.cancellation().throwIfCancelled();
+      Done done = attempt(owner, lone);
+      if (done != null) {
+        return done;
       }
-      while (true) {
-        invocation.cancellation().throwIfCancelled();
-        Done done = attempt(owner, lone);
-        if (done != null) {
-          return done;
-        }
-      }
-    } finally {
-      budget.leavePlace();
     }
   }
 

@@ -3,7 +3,9 @@ package turntable.proxy.session;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import turntable.net.Deadline;
+import turntable.proxy.dispatch.Cancellation;
 import turntable.proxy.wire.Connection;
 import turntable.proxy.wire.ConnectionEnded;
 import turntable.proxy.wire.Message;
@@ -25,6 +27,9 @@ final class Conversation {
   /** A Parse or Bind stays in memory until its Execute. */
   private boolean finishedStatement;
 
+  /** Held from the first message that asks for work until ReadyForQuery. */
+  private Admission.@Nullable Ticket ticket;
+
   Conversation(Session session) {
     this.session = session;
     this.connection = session.connection();
@@ -36,6 +41,14 @@ final class Conversation {
     session.settings().report(session.replies()::parameterStatus);
     session.replies().backendKey(session.processId(), session.secret());
     session.ready();
+    try {
+      answerMessages();
+    } finally {
+      leavePlace();
+    }
+  }
+
+  private void answerMessages() {
     for (Message message = next(); message.type() != 'X'; message = next()) {
       char type = message.type();
       skipping &= type != 'S';
@@ -46,6 +59,9 @@ final class Conversation {
       boolean answeredWithReady = type == 'Q' || type == 'S' || type == 'F';
       long start = System.nanoTime();
       try {
+        if (ticket == null && (type == 'Q' || type == 'P' || type == 'B' || type == 'E')) {
+          awaitPlace();
+        }
         handle(message);
       } catch (RuntimeException | StackOverflowError | OutOfMemoryError failure) {
         connection.throwIfAborted();
@@ -63,9 +79,37 @@ final class Conversation {
         session.services().tally().ran(System.nanoTime() - start);
       }
       if (answeredWithReady) {
+        leavePlace();
         session.ready();
       }
       idle = answeredWithReady;
+    }
+  }
+
+  /** Others may be waiting for a transaction's locks, so it never queues. */
+  private void awaitPlace() {
+    if (session.transaction().mayHoldLocks()) {
+      return;
+    }
+    Admission.Ticket turn = session.services().admission().arrive();
+    ticket = turn;
+    if (turn.isAdmitted()) {
+      return;
+    }
+    Cancellation cancellation = new Cancellation();
+    session.startRunning(cancellation);
+    boolean admitted = turn.await(cancellation::cancelled);
+    session.stopRunning();
+    if (!admitted || cancellation.cancelled()) {
+      session.turnAway(cancellation);
+    }
+  }
+
+  private void leavePlace() {
+    if (ticket != null) {
+      ticket.leave();
+      ticket = null;
+      session.turnAway(null);
     }
   }
 

@@ -29,6 +29,7 @@ public record Services(
     SystemCatalog system,
     Resources kernel,
     MemoryBudget memory,
+    Admission admission,
     Sessions sessions,
     Tally tally,
     Numbers entryIds,

@@ -26,6 +26,7 @@ import turntable.proxy.wire.ConnectionEnded;
 import turntable.proxy.wire.Replies;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.parse.FirstWord;
 import turntable.sql.schema.Relation;
 import turntable.sql.type.Texts;
 
@@ -56,6 +57,7 @@ final class Session {
   private @Nullable Future<?> timeout;
   private long gaveWayAt;
   private long tracedStatements;
+  private @Nullable Cancellation turnedAway;
 
   /** Of the statement that ran last, which an error may follow. */
   private Terms lastTerms = Terms.NONE;
@@ -195,6 +197,18 @@ final class Session {
     if (wasIdle && ending) {
       throw new ConnectionEnded(proxyIsStopping());
     }
+    if (turnedAway != null && FirstWord.startsQueryOrWrite(text)) {
+      turnedAway.throwIfCancelled();
+      throw Admission.refusal();
+    }
+  }
+
+  /**
+   * Refuses queries and writes, after a wait for a place that was cancelled or too long. Anything
+   * else still runs: a driver sends what follows a BEGIN or a SET without waiting for its answer.
+   */
+  void turnAway(@Nullable Cancellation wait) {
+    turnedAway = wait;
   }
 
   /** Until {@link #stopRunning}, cancel requests and the statement timeout go to this. */

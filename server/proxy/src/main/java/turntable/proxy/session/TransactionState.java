@@ -113,6 +113,10 @@ final class TransactionState {
     return block == Block.NONE && work == null;
   }
 
+  boolean mayHoldLocks() {
+    return work != null;
+  }
+
   /** Starts an implicit transaction if none is under way. */
   void touch(long now) {
     if (startTime == 0) {

@@ -1,0 +1,162 @@
+package turntable.proxy.session;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.SequencedSet;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+
+/**
+ * Bounds the statements that one proxy works on at once, before anything is spent on them. The
+ * others wait in order of arrival, parked, so a long queue costs nothing. A place lapses after a
+ * moment, so whatever waits for a lock or a client, or is simply long, keeps nobody out.
+ */
+public final class Admission {
+  /**
+   * How much is let in.
+   *
+   * @param lapse how long a statement may keep its place from those who wait
+   * @param longestWait after this a statement is turned away
+   */
+  public record Limits(int places, Duration lapse, Duration longestWait) {
+    /**
+     * The places keep the engines busy across a slow network. A lapse is many short statements
+     * long, and the wait leaves most of a statement's ten seconds for its work.
+     */
+    public static final Limits DEFAULT =
+        new Limits(
+            Math.max(64, 8 * Runtime.getRuntime().availableProcessors()),
+            Duration.ofMillis(50),
+            Duration.ofSeconds(3));
+  }
+
+  private enum State {
+    WAITING,
+    ADMITTED,
+    TURNED_AWAY
+  }
+
+  private static final long TICK_NANOS = Duration.ofMillis(10).toNanos();
+
+  private final Limits limits;
+
+  // Guarded by this. Both are oldest first.
+  private final SequencedSet<Ticket> admitted = new LinkedHashSet<>();
+  private final Queue<Ticket> waiting = new ArrayDeque<>();
+  private boolean ticking;
+
+  public Admission(Limits limits) {
+    this.limits = limits;
+  }
+
+  /** Takes a place, or joins the queue for one. It must be awaited, and then left. */
+  Ticket arrive() {
+    Ticket ticket = new Ticket();
+    boolean startTicking = false;
+    synchronized (this) {
+      if (waiting.isEmpty() && makeRoom(ticket.since)) {
+        admit(ticket, ticket.since);
+      } else {
+        waiting.add(ticket);
+        startTicking = !ticking;
+        ticking = true;
+      }
+    }
+    if (startTicking) {
+      Thread.startVirtualThread(this::tickWhileAnyWait);
+    }
+    return ticket;
+  }
+
+  static SqlException refusal() {
+    return new SqlException(SqlState.SERIALIZATION_FAILURE, "the cluster is overloaded")
+        .with('H', "Nothing was changed. Send it again.");
+  }
+
+  /** One statement's turn. */
+  final class Ticket {
+    private final Thread thread = Thread.currentThread();
+    private volatile State state = State.WAITING;
+    private volatile BooleanSupplier givenUp = () -> false;
+
+    /** When it arrived, and then when it was admitted. Guarded by the admission. */
+    private long since = System.nanoTime();
+
+    boolean isAdmitted() {
+      return state == State.ADMITTED;
+    }
+
+    /** Returns false if the wait was too long, or is given up. */
+    boolean await(BooleanSupplier giveUp) {
+      givenUp = giveUp;
+      while (state == State.WAITING) {
+        LockSupport.park();
+      }
+      return isAdmitted();
+    }
+
+    void leave() {
+      Ticket next;
+      synchronized (Admission.this) {
+        next = admitted.remove(this) && !waiting.isEmpty() ? admitNext(System.nanoTime()) : null;
+      }
+      if (next != null) {
+        LockSupport.unpark(next.thread);
+      }
+    }
+  }
+
+  private boolean makeRoom(long now) {
+    if (admitted.size() == limits.places()
+        && now - admitted.getFirst().since > limits.lapse().toNanos()) {
+      admitted.removeFirst();
+    }
+    return admitted.size() < limits.places();
+  }
+
+  private @Nullable Ticket admitNext(long now) {
+    return waiting.isEmpty() || !makeRoom(now) ? null : admit(waiting.remove(), now);
+  }
+
+  private Ticket admit(Ticket ticket, long now) {
+    ticket.since = now;
+    ticket.state = State.ADMITTED;
+    admitted.add(ticket);
+    return ticket;
+  }
+
+  /** One thread keeps time for the whole queue, so that no waiter needs a timer. */
+  private void tickWhileAnyWait() {
+    for (boolean more = true; more; ) {
+      LockSupport.parkNanos(TICK_NANOS);
+      List<Ticket> decided = new ArrayList<>();
+      more = decide(decided);
+      decided.forEach(ticket -> LockSupport.unpark(ticket.thread));
+    }
+  }
+
+  /** Adds the tickets whose wait is over, and returns whether any are left. */
+  private synchronized boolean decide(List<Ticket> decided) {
+    long now = System.nanoTime();
+    for (Ticket next = admitNext(now); next != null; next = admitNext(now)) {
+      decided.add(next);
+    }
+    long earliest = now - limits.longestWait().toNanos();
+    waiting.removeIf(ticket -> {
+      if (ticket.since - earliest < 0 || ticket.givenUp.getAsBoolean()) {
+        ticket.state = State.TURNED_AWAY;
+        decided.add(ticket);
+      }
+      return ticket.state == State.TURNED_AWAY;
+    });
+    ticking = !waiting.isEmpty();
+    return ticking;
+  }
+}
