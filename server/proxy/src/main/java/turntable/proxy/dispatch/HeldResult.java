@@ -1,8 +1,6 @@
 package turntable.proxy.dispatch;
 
-import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
 import turntable.engineapi.Reply;
@@ -25,18 +23,6 @@ final class HeldResult implements Result {
         rows.count() == 0 ? List.of() : List.of(new Chunk(rows.dataRows(), rows.count())),
         count,
         engine);
-  }
-
-  long bytes() {
-    return chunks.stream().mapToLong(chunk -> chunk.dataRows().length).sum();
-  }
-
-  /** Whether a client could not tell the two apart. */
-  boolean sameAs(HeldResult other) {
-    return count == other.count
-        && chunks.size() == other.chunks.size()
-        && IntStream.range(0, chunks.size())
-            .allMatch(i -> Arrays.equals(chunks.get(i).dataRows(), other.chunks.get(i).dataRows()));
   }
 
   @Override

@@ -25,29 +25,20 @@ final class StagedTransaction implements Transaction {
   private final boolean repeatable;
   private final LockOwner owner;
   private final StagedWork work = new StagedWork();
-  private final Replay replay;
-  private final @Nullable RetryBudget shared;
   private @Nullable ReadPoint pinned;
   private long lastPosition;
   private Deadline lastPositionStale = Deadline.after(Duration.ZERO);
   private boolean over;
 
   StagedTransaction(Links links, Isolation isolation) {
-    this(links, isolation, null);
-  }
-
-  /** With {@code shared}, all its statements together have that one allowance. */
-  private StagedTransaction(Links links, Isolation isolation, @Nullable RetryBudget shared) {
-    this.shared = shared;
     this.links = links;
     this.repeatable = isolation == Isolation.REPEATABLE_READ;
     this.owner = new LockOwner(links);
-    this.replay = new Replay(!repeatable);
   }
 
   @Override
   public ReadPoint readPoint(long[] tableIds) {
-    return readPoint(tableIds, shared != null ? shared : new RetryBudget());
+    return readPoint(tableIds, new RetryBudget());
   }
 
   private ReadPoint readPoint(long[] tableIds, RetryBudget budget) {
@@ -55,10 +46,6 @@ final class StagedTransaction implements Transaction {
     lastPosition = point.position();
     lastPositionStale = Committing.freshUntil();
     return point;
-  }
-
-  private RetryBudget patienceLeft() {
-    return shared != null ? shared : links.patienceLeft();
   }
 
   private Scope scopeAt(ReadPoint point) {
@@ -74,11 +61,11 @@ final class StagedTransaction implements Transaction {
 
   @Override
   public Result run(Statement statement, Invocation invocation, ReadPoint point) {
-    long started = System.nanoTime();
     Relation target = statement.target();
     Result result;
     if (target == null) {
-      result = new Reading(links, statement, invocation, scopeAt(point), patienceLeft()).run();
+      result =
+          new Reading(links, statement, invocation, scopeAt(point), links.patienceLeft()).run();
     } else {
       Request.Mode shared = repeatable ? Request.Mode.REPEATABLE_READ : Request.Mode.READ_COMMITTED;
       result =
@@ -87,9 +74,6 @@ final class StagedTransaction implements Transaction {
               invocation,
               point,
               work.hasAlone(target.id()) ? Request.Mode.ALONE : shared);
-    }
-    if (!work.isEmpty()) {
-      replay.record(statement, invocation, point, result, System.nanoTime() - started);
     }
     return result;
   }
@@ -107,7 +91,7 @@ final class StagedTransaction implements Transaction {
     int before = owner.step();
     try {
       Writing.Done done =
-          new Writing(links, statement, invocation, scopeAt(point), mode, patienceLeft())
+          new Writing(links, statement, invocation, scopeAt(point), mode, links.patienceLeft())
               .run(owner, false);
       if (done.staged() != null) {
         work.add(
@@ -148,13 +132,11 @@ final class StagedTransaction implements Transaction {
 
   @Override
   public void stage(EntryChange change) {
-    replay.giveUp();
     work.add(owner.nextStep(), change);
   }
 
   @Override
   public void lockTable(Relation table, long definedAt, Cancellation cancellation) {
-    replay.giveUp();
     RetryBudget budget = new RetryBudget();
     while (!work.hasAlone(table.id())) {
       cancellation.throwIfCancelled();
@@ -218,7 +200,6 @@ final class StagedTransaction implements Transaction {
 
   @Override
   public void rollbackTo(Savepoint savepoint) {
-    replay.giveUp();
     work.undoAfter(savepoint.step());
     owner.releaseAfter(savepoint.step());
   }
@@ -229,19 +210,6 @@ final class StagedTransaction implements Transaction {
     try {
       return commitOnce(budget);
     } catch (LockLostException lost) {
-      while (replay.possible() && budget.pause()) {
-        StagedTransaction again = new StagedTransaction(links, Isolation.READ_COMMITTED, budget);
-        try {
-          if (!replay.runOn(again)) {
-            break;
-          }
-          return again.commitOnce(budget);
-        } catch (LockLostException _) {
-          // The table has changed writers once more.
-        } finally {
-          again.rollback();
-        }
-      }
       throw lost.error();
     }
   }
