@@ -1,5 +1,8 @@
 package turntable.proxy.ddl;
 
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -35,15 +38,30 @@ final class Alterations {
               SqlState.UNDEFINED_TABLE, "relation \"" + alter.name().name() + "\" does not exist"));
       return;
     }
-    for (Alteration alteration : alter.alterations()) {
-      Item item = SchemaChanges.named(alter.kind(), alter.name(), false, editor);
-      if (alteration instanceof SetEngine && alter.alterations().size() > 1) {
-        throw SqlException.unsupported("SET ENGINE together with other changes");
-      }
-      editor.rights().requireOwner(item);
-      apply(item, alteration);
-    }
+    if (alter.alterations().size() > 1 && alter.alterations().stream().anyMatch(SetEngine.class::isInstance)) {
+  throw SqlException.unsupported("SET ENGINE together with other changes");
+}
+Item before = named(alter);
+List<SetType> retypes = alter.alterations().stream().filter(SetType.class::isInstance).map(SetType.class::cast).toList();
+Set<String> converted = retypes.isEmpty() ? Set.of() : new Columns(editor, before).readByUsing(retypes);
+Map<Pass, List<Alteration>> passes = new EnumMap<>(Pass.class);
+for (Alteration alteration : alter.alterations()) {
+  passes.computeIfAbsent(Pass.of(alteration, converted), _ -> new ArrayList<>()).add(alteration);
+}
+passes.forEach((pass, alterations) -> {
+  if (pass == Pass.TYPES) {
+    new Columns(editor, named(alter)).setTypes(retypes);
+  } else {
+    alterations.forEach(alteration -> apply(named(alter), alteration));
   }
+});
+}
+
+private Item named(Alter alter) {
+  Item item = SchemaChanges.named(alter.kind(), alter.name(), false, editor);
+  editor.rights().requireOwner(item);
+  return item;
+}
 
   private void apply(Item item, Alteration alteration) {
     switch (alteration) {
@@ -63,14 +81,14 @@ final class Alterations {
       case RenameColumn rename -> new Columns(editor, item).rename(rename);
       case SetDefault set -> new Columns(editor, item).setDefault(set);
       case SetNotNull set -> new Columns(editor, item).setNotNull(set);
-      case SetType set -> new Columns(editor, item).setType(set);
+      case SetType set -> new Columns(editor, item).setTypes(List.of(set));
       case AddIdentity add -> new Columns(editor, item).addIdentity(add);
       case DropIdentity drop -> new Columns(editor, item).dropIdentity(drop);
       case AddConstraint add ->
           new Constraints(editor).add(Editor.ofKind(item, Entry.Kind.TABLE), add.constraint());
       case DropConstraint drop -> {
         if (hasConstraint(item, drop.name(), drop.ifExists())) {
-          new Constraints(editor).drop(item, drop.name());
+          new Constraints(editor).dropWithViews(item, drop.name(), drop.cascade());
         }
       }
       case RenameConstraint rename -> {

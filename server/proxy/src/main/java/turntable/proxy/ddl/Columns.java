@@ -1,5 +1,8 @@
 package turntable.proxy.ddl;
 
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -194,8 +197,39 @@ final class Columns {
     save(column.withNotNull(set.notNull()));
   }
 
-  void setType(SetType set) {
+  /** The names of the columns that the USING expressions read. */
+Set<String> readByUsing(List<SetType> changes) {
+  Set<String> names = new HashSet<>();
+  for (SetType set : changes) {
+    if (set.using() != null) {
+      Binder.checkConstraint(
+        Parser.parseExpression("(" + set.using().text() + "\n) IS NULL"), editor.entries().asRelation(table()), editor.workspace().names())
+        .forEach(column -> names.add(column.name()));
+    }
+  }
+  return names;
+}
+
+/** Rewrites the table once, so that every USING expression reads the old row. */
+void setTypes(List<SetType> changes) {
+  TableDraft draft = TableDraft.of(editor, table());
+  Set<Integer> seen = new HashSet<>();
+  Map<Integer, String> computed = new HashMap<>();
+  for (SetType set : changes) {
     TableColumn column = column(set.column());
+    if (!seen.add(column.id())) {
+      throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "cannot alter type of column \"" + column.name() + "\" twice");
+    }
+    draft.put(retyped(column, set));
+    if (set.using() != null) {
+      computed.put(column.id(), "(" + set.using().text() + "\n)");
+    }
+  }
+  draft.checkGeneratedColumns();
+  constraints.rewrite(table(), draft, computed);
+}
+
+private TableColumn retyped(TableColumn column, SetType set) {
     if (!new Views(editor).reading(table(), column).isEmpty()) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED, "cannot alter type of a column used by a view or rule");
@@ -206,20 +240,16 @@ final class Columns {
           "cannot alter type of a column used by a generated column");
     }
     SqlType type = TableDraft.storable(column.name(), Binder.resolveType(set.type()));
-    if (column.defaultExpression() != null && !column.generated()) {
+    if (column.isIdentity()) {
+new StoredSequences(editor).retype(StoredSequences.of(table(), column, editor).getFirst(), set.type());
+} else if (column.defaultExpression() != null && !column.generated()) {
       Binder.bindDefault(
           Parser.parseExpression(column.defaultExpression()),
           column.name(),
           type,
           editor.workspace().names());
     }
-    TableDraft draft = TableDraft.of(editor, table());
-    draft.put(column.withType(type, null));
-    draft.checkGeneratedColumns();
-    constraints.rewrite(
-        table(),
-        draft,
-        set.using() == null ? Map.of() : Map.of(column.id(), "(" + set.using().text() + "\n)"));
+    return column.withType(type, null);
   }
 
   void addIdentity(AddIdentity add) {

@@ -1,5 +1,9 @@
 package turntable.proxy.ddl;
 
+import turntable.sql.parse.Parser;
+import turntable.sql.syntax.Query;
+import turntable.sql.syntax.TypeName;
+import java.util.Set;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -151,14 +155,27 @@ public final class StoredSequences {
     if (change.restart() != null) {
       replace(item, fresh, Objects.requireNonNullElse(change.restart().value(), fresh.start()));
     } else if (fresh.increment() == old.increment()) {
-      editor.replace(item, item.rel().with(from(old.origin(), fresh)));
+      if (fresh.min() > old.min() || fresh.max() < old.max()) {
+  from(Objects.requireNonNullElse(lastValue(item), old.origin()), fresh);
+}
+editor.replace(item, item.rel().with(from(old.origin(), fresh)));
     } else {
       // Other sessions go on drawing until the commit, so its last value is not known yet.
       throw SqlException.unsupported("changing a sequence's increment without RESTART");
     }
   }
 
-  private static @Nullable Long limit(@Nullable Long stated, long old, boolean lifted) {
+  /** Limits that were those of the old type become those of the new one. */
+void retype(Item item, TypeName type) {
+  change(item, new ChangeSequence(new SequenceOptions(null, type, null, null, null, null), Set.of(), null));
+}
+
+private @Nullable Long lastValue(Item item) {
+  Workspace workspace = editor.workspace();
+  return (Long) workspace.evaluate(workspace.bind((Query) Parser.parseStatement("SELECT pg_catalog.pg_sequence_last_value(" + item.id() + "::regclass)")));
+}
+
+private static @Nullable Long limit(@Nullable Long stated, long old, boolean lifted) {
     return stated != null || lifted ? stated : Long.valueOf(old);
   }
 

@@ -110,7 +110,28 @@ final class Views {
     return over(table, editor).stream().filter(view -> reads(view, table.id(), field)).toList();
   }
 
-  /** Tells the views that read a relation where it is now. */
+  /** The views that select a column which only a key that the table has lost let them group by. */
+List<Item> ungrouped(Item table) {
+  return over(table, editor).stream().filter(this::isUngrouped).toList();
+}
+
+private boolean isUngrouped(Item view) {
+  try {
+    bind(view);
+    return false;
+  } catch (SqlException e) {
+    if (e.state() != SqlState.GROUPING_ERROR) {
+      throw e;
+    }
+    return true;
+  }
+}
+
+private BoundStatement bind(Item view) {
+  return editor.workspace().bind((Query) Parser.parseStatement("SELECT * FROM " + editor.entries().sqlName(view)));
+}
+
+/** Tells the views that read a relation where it is now. */
   void follow(Item relation, String schema) {
     for (Item item : over(relation, editor)) {
       Definition.View view = (Definition.View) item.rel().definition();
@@ -170,10 +191,7 @@ final class Views {
   }
 
   private boolean reads(Item view, long tableId, int field) {
-    BoundStatement bound =
-        editor
-            .workspace()
-            .bind((Query) Parser.parseStatement("SELECT * FROM " + editor.entries().sqlName(view)));
+    BoundStatement bound = bind(view);
     Plan plan = ((Program.Read<Plan>) bound.program()).query();
     Set<Column> scanned = new HashSet<>();
     Plans.forEach(
