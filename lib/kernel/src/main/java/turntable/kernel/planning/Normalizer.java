@@ -176,7 +176,9 @@ final class Normalizer {
         kind == Plan.JoinKind.LEFT || kind == Plan.JoinKind.FULL
             ? padded(join.right())
             : normalize(join.right());
-    boolean lateral = join.lateral() && Terms.reads(right, Terms.ids(left.output()));
+    // A select list's set-returning functions run afresh for each row, in the rows' order.
+    boolean lateral =
+        join.lateral() && (Terms.reads(right, Terms.ids(left.output())) || callsFunction(right));
     Plan.Join plain =
         PlainForms.withoutLateral(
             new Plan.Join(kind, left, right, rewrite(join.condition()), lateral));
@@ -228,5 +230,10 @@ final class Normalizer {
     }
     Plan below = extend(project.input(), byUse.getOrDefault(true, List.of()));
     return extend(belowProjection((Plan.SameColumns) Plans.mapChildren(node, _ -> below)), later);
+  }
+
+  private static boolean callsFunction(Plan plan) {
+    return plan instanceof Plan.FunctionScan
+        || Plans.children(plan).stream().anyMatch(Normalizer::callsFunction);
   }
 }

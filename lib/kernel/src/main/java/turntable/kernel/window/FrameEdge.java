@@ -85,7 +85,7 @@ record FrameEdge(
     Shelf keys = chunk.evaluate(new ColumnValue(key.column()), Chunk.SEARCHED_PAGES);
     Shelf limits = chunk.evaluate(requireNonNull(limit), Chunk.MOVING_PAGES);
     return row -> {
-      Object wanted = limits.get(row);
+      Object wanted = defined(limits.get(row), keys.get(row), isEnd != key.descending());
       int low = chunk.partitions().start(row);
       int high = chunk.partitions().end(row);
       while (low < high) {
@@ -98,6 +98,18 @@ record FrameEdge(
       }
       return low;
     };
+  }
+
+  /** An infinite distance back from an infinite key leaves out no number on either side. */
+  private static @Nullable Object defined(
+      @Nullable Object limit, @Nullable Object key, boolean upper) {
+    if (limit instanceof Double number && number.isNaN() && !number.equals(key)) {
+      return upper ? Double.POSITIVE_INFINITY : Double.NEGATIVE_INFINITY;
+    }
+    if (limit == NonFinite.NAN && key != NonFinite.NAN) {
+      return upper ? NonFinite.POSITIVE_INFINITY : NonFinite.NEGATIVE_INFINITY;
+    }
+    return limit;
   }
 
   private Object checked(@Nullable Object distance) {

@@ -161,11 +161,12 @@ final class AggregateBinder {
             .result());
   }
 
-  /** An aggregate belongs to the innermost query level whose columns it reads. */
+  /** An aggregate belongs to the innermost query level whose columns or aggregates it reads. */
   private static Block owner(List<Expr> inputs, Scope scope, String things) {
     Scope owner = scope;
     for (Scope level = scope; level != null; level = level.parent()) {
-      if (inputs.stream().anyMatch(level.block()::readsInput)) {
+      if (inputs.stream().anyMatch(level.block()::readsInput)
+          || inputs.stream().anyMatch(level.block()::hasAggregate)) {
         owner = level;
         break;
       }

@@ -38,6 +38,9 @@ final class CommonTables {
 
   private final Deque<Table> open = new ArrayDeque<>();
 
+  /** Set before the write is bound, since under RECURSIVE binding it can reach a later one. */
+  private boolean hasWrite;
+
   private Program.@Nullable Write<Plan> write;
 
   private static final class Table {
@@ -121,16 +124,18 @@ final class CommonTables {
 
   /** Binds the one write, and gives the rows that it returns. */
   private Plan returned(Modification modification) {
-    if (!allowsWrite || write != null || modification instanceof Modification.Merge) {
+    if (!allowsWrite || hasWrite || modification instanceof Modification.Merge) {
       throw SqlException.unsupported(
           "a write inside WITH, other than one INSERT, UPDATE or DELETE in the outermost SELECT,");
     }
+    hasWrite = true;
+    write = Binder.write(modification, scope());
     // The write and the query run apart, so each would compute a shared table for itself.
     if (defined.stream()
         .anyMatch(table -> outer.binding().isVolatile(requireNonNull(table.plan)))) {
       throw SqlException.unsupported("a volatile WITH query before a write inside WITH");
     }
-    write = Binder.write(modification, scope());
+
     return write.returning() != null ? write.returning() : FromBinder.ONE_ROW;
   }
 

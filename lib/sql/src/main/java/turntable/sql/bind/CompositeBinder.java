@@ -192,7 +192,8 @@ final class CompositeBinder {
     if (whole.scalar()) {
       return range.readAll().getFirst().value();
     }
-    Expr row = binding.row(range.readAll());
+    range.onRead().run();
+    Expr row = binding.row(range.own());
     if (!whole.optional()) {
       return row;
     }
@@ -210,19 +211,26 @@ final class CompositeBinder {
   }
 
   static Expr field(FieldOf access, Scope scope) {
-    Expr row = scope.bind(access.row());
     if (access.field() == null) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED, "row expansion via \"*\" is not supported here");
     }
     Expr value =
-        Range.ofFields(null, fields(row, scope.binding())).find(access.field(), access.position());
+        Range.ofFields(null, fields(access.row(), scope)).find(access.field(), access.position());
     if (value != null) {
       return value;
     }
     throw new SqlException(
         SqlState.UNDEFINED_COLUMN,
         "could not identify column \"" + access.field() + "\" in record data type");
+  }
+
+  /** A range that is taken apart at once shows its columns under their aliases. */
+  static List<Field> fields(Expression row, Scope scope) {
+    Range range = scope.wholeRange(row);
+    return range != null && !range.wholeRow().scalar()
+        ? range.readAll()
+        : fields(scope.bind(row), scope.binding());
   }
 
   static List<Field> fields(Expr row, Binding binding) {

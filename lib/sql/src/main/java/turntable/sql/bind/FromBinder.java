@@ -2,6 +2,7 @@ package turntable.sql.bind;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
@@ -103,11 +104,19 @@ final class FromBinder {
       case Definition.Table stored -> {
         int slot =
             binding.slots().forReading(relation, () -> Slots.stored(Source.Role.TABLE, stored));
-        List<Column> columns =
-            binding.storedColumns(slot, binding.slots().visible(relation, stored.columns()));
+        List<Definition.TableColumn> visible = binding.slots().visible(relation, stored.columns());
+        List<Column> columns = new ArrayList<>(binding.storedColumns(slot, visible));
+        columns.addAll(
+            binding.storedColumns(
+                slot, stored.columns().subList(visible.size(), stored.columns().size())));
         yield rows(
             Slots.scan(slot, columns),
-            storedRange(binding.slots().asWritten(relation), table.alias(), columns, scope.block()),
+            storedRange(
+                    binding.slots().asWritten(relation),
+                    table.alias(),
+                    columns.subList(0, visible.size()),
+                    scope.block())
+                .withOwn(named(stored.columns(), columns)),
             false,
             scope);
       }
@@ -137,9 +146,10 @@ final class FromBinder {
         yield rows(
             plan,
             Range.ofRelation(
-                binding.slots().asWritten(relation),
-                table.alias(),
-                viewFields(binding.slots().visible(relation, view.columns()), plan.output())),
+                    binding.slots().asWritten(relation),
+                    table.alias(),
+                    named(binding.slots().visible(relation, view.columns()), plan.output()))
+                .withOwn(named(view.columns(), plan.output())),
             false,
             scope);
       }
@@ -197,10 +207,11 @@ final class FromBinder {
         .with(new Range.WholeRow(witness, false, false));
   }
 
-  private static List<Field> viewFields(List<Definition.TableColumn> columns, List<Column> output) {
-    return Field.renamed(
-        Field.of(output.subList(0, columns.size())),
-        columns.stream().map(Definition.TableColumn::name).toList(),
-        "view");
+  /** The first values, under the names of these columns. */
+  private static List<Field> named(List<Definition.TableColumn> columns, List<Column> values) {
+    List<Field> fields = new ArrayList<>(columns.size());
+    columns.forEach(column ->
+        fields.add(new Field(column.name(), new Expr.Reference(values.get(fields.size())))));
+    return fields;
   }
 }

@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -34,6 +35,11 @@ final class Groups {
   private final Scope scope;
   private final List<Plan.Assignment> keys = new ArrayList<>();
   private final Map<Expr, Integer> keyIndexes = new HashMap<>();
+
+  /** The key of each item that GROUP BY names. Grouping sets tell two items of one value apart. */
+  private final Map<Integer, Integer> keysOfItems = new TreeMap<>();
+
+  private final boolean hasSets;
   private final List<Set<Integer>> sets;
 
   /** Columns that a primary key among the keys determines. */
@@ -44,6 +50,7 @@ final class Groups {
   Groups(Query.Select select, SelectList list, Scope scope) {
     this.list = list;
     this.scope = scope;
+    hasSets = !select.groupBy().stream().allMatch(Query.GroupKeys.class::isInstance);
     List<Set<Integer>> product = List.of(Set.of());
     for (Query.Grouping grouping : select.groupBy()) {
       product = cross(product, expand(grouping));
@@ -134,25 +141,43 @@ final class Groups {
           "window functions", SqlState.WINDOWING_ERROR, written.position());
     }
 
-    return key(value);
+    int listed = item >= 0 || !hasSets ? item : Field.values(list.items()).indexOf(value);
+    return listed < 0 || !hasSets
+        ? key(value)
+        : keysOfItems.computeIfAbsent(
+            listed, _ -> keyIndexes.containsKey(value) ? addKey(value) : key(value));
   }
 
   private int key(Expr value) {
-    return keyIndexes.computeIfAbsent(
-        value,
-        _ -> {
-          if (keys.size() >= StatementLimits.MAX_COLUMNS) {
-            throw new SqlException(
-                SqlState.TOO_MANY_COLUMNS,
-                "GROUP BY can have at most " + StatementLimits.MAX_COLUMNS + " keys");
-          }
-          keys.add(
-              scope
-                  .binding()
-                  .assignment(
-                      value instanceof Expr.Reference(var column) ? column.name() : "key", value));
-          return keys.size() - 1;
-        });
+    return keyIndexes.computeIfAbsent(value, this::addKey);
+  }
+
+  private int addKey(Expr value) {
+    if (keys.size() >= StatementLimits.MAX_COLUMNS) {
+      throw new SqlException(
+          SqlState.TOO_MANY_COLUMNS,
+          "GROUP BY can have at most " + StatementLimits.MAX_COLUMNS + " keys");
+    }
+    keys.add(
+        scope
+            .binding()
+            .assignment(
+                value instanceof Expr.Reference(var column) ? column.name() : "key", value));
+    return keys.size() - 1;
+  }
+
+  /** Restates the select list over the groups. */
+  void restateItems() {
+    for (int i = 0; i < list.items().size(); i++) {
+      Field item = list.items().get(i);
+      Integer own = keysOfItems.get(i);
+      list.items()
+          .set(
+              i,
+              new Field(
+                  item.name(),
+                  own == null ? item(item.value()) : new Expr.Reference(keys.get(own).column())));
+    }
   }
 
   List<Expr> keyValues() {
@@ -160,8 +185,13 @@ final class Groups {
   }
 
   /** A whole item of the select list is a key even if it is a constant. */
-  Expr item(Expr value) {
-    Integer index = keyIndexes.get(value);
+  private Expr item(Expr value) {
+    // Of several keys with this value, PostgreSQL reads the first in the select list.
+    Integer index =
+        keysOfItems.values().stream()
+            .filter(key -> keys.get(key).value().equals(value))
+            .findFirst()
+            .orElse(keyIndexes.get(value));
     return index != null ? new Expr.Reference(keys.get(index).column()) : over(value);
   }
 

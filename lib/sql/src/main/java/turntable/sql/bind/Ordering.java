@@ -75,6 +75,49 @@ final class Ordering {
     return keyItems.add(item);
   }
 
+  /**
+   * Under ORDER BY, PostgreSQL applies DISTINCT ON before the set-returning functions, unless a key
+   * needs their rows.
+   */
+  Plan beforeSetFunctions(Plan input) {
+    if (distinctOn.isEmpty()
+        || query.order().isEmpty()
+        || keyItems.stream()
+            .map(this::value)
+            .anyMatch(key -> !input.output().containsAll(setColumns(key)))) {
+      return input;
+    }
+    List<Plan.Assignment> columns = Plans.passOn(input.output());
+    for (Key key : order) {
+      Field item = list.items().get(key.item());
+      columns.add(scope.binding().assignment(item.name(), item.value()));
+      list.items()
+          .set(key.item(), new Field(item.name(), new Expr.Reference(columns.getLast().column())));
+    }
+    Plan kept =
+        new Plan.DistinctOn(
+            new Plan.Sort(new Plan.Project(input, columns), sortKeys(list.items())),
+            distinctOn.stream().map(this::value).toList());
+    distinctOn.clear();
+    return kept;
+  }
+
+  private Expr value(int item) {
+    return list.items().get(item).value();
+  }
+
+  private List<Column> setColumns(Expr value) {
+    return Exprs.freeColumns(value).stream()
+        .filter(column -> scope.block().hasSetFunction(new Expr.Reference(column)))
+        .toList();
+  }
+
+  private List<SortKey> sortKeys(List<Field> items) {
+    return order.stream()
+        .map(key -> new SortKey(items.get(key.item()).value(), key.descending(), key.nullsFirst()))
+        .toList();
+  }
+
   /** {@code carried} holds columns to return after the visible items. */
   Plan finish(Plan input, List<Field> carried) {
     Binding binding = scope.binding();
@@ -101,11 +144,7 @@ final class Ordering {
         distinctRows
             ? new Plan.Aggregate(input, early, List.of(), List.of(), null)
             : new Plan.Project(input, early);
-    List<SortKey> keys =
-        order.stream()
-            .map(key ->
-                new SortKey(results.get(key.item()).value(), key.descending(), key.nullsFirst()))
-            .toList();
+    List<SortKey> keys = sortKeys(results);
     if (!keys.isEmpty()) {
       plan = new Plan.Sort(plan, keys);
     }

@@ -82,17 +82,29 @@ final class QueryBinder {
     int width = rows.getFirst().size();
     for (List<Expression> row : rows) {
       if (row.size() != width) {
-        throw new SqlException(SqlState.SYNTAX_ERROR, "VALUES lists must all be the same length")
-            .at(row.getFirst().position());
+        throw uneven(row);
       }
     }
     return width;
   }
 
+  private static SqlException uneven(List<Expression> row) {
+    return new SqlException(SqlState.SYNTAX_ERROR, "VALUES lists must all be the same length")
+        .at(row.getFirst().position());
+  }
+
   private static Plan values(List<List<Expression>> written, Scope scope) {
-    int width = width(written);
     Scope inner = scope.in(Clause.VALUES);
-    List<List<Expr>> rows = written.stream().map(inner::bind).toList();
+    List<List<Expr>> rows = new ArrayList<>();
+    for (List<Expression> row : written) {
+      List<Expr> values = new ArrayList<>();
+      row.forEach(value -> values.addAll(Field.values(SelectList.expand(value, inner))));
+      if (!rows.isEmpty() && values.size() != rows.getFirst().size()) {
+        throw uneven(row);
+      }
+      rows.add(values);
+    }
+    int width = rows.getFirst().size();
     List<Column> output = new ArrayList<>();
     for (int i = 0; i < width; i++) {
       Set<SqlType> types = new LinkedHashSet<>();

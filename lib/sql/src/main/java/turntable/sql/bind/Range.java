@@ -15,6 +15,8 @@ import turntable.sql.syntax.FromItem;
  *
  * @param name null for a join, whose columns have only bare names
  * @param schema set for a table without an alias, which can be named in full
+ * @param own the fields of the whole row: a relation's present columns, whatever an alias or an
+ *     older view calls them
  * @param hidden columns that can be named, but that a star leaves out
  * @param bare whether the columns can be named without the range's name; not so inside a join
  * @param wholeRow what the range's own name stands for
@@ -24,6 +26,7 @@ record Range(
     @Nullable String name,
     @Nullable String schema,
     List<Field> fields,
+    List<Field> own,
     List<Field> hidden,
     boolean bare,
     WholeRow wholeRow,
@@ -43,7 +46,7 @@ record Range(
   }
 
   static Range ofFields(@Nullable String name, List<Field> fields) {
-    return new Range(name, null, fields, List.of(), true, WholeRow.PLAIN, () -> {});
+    return new Range(name, null, fields, fields, List.of(), true, WholeRow.PLAIN, () -> {});
   }
 
   static Range aliased(FromItem.Alias alias, List<Field> fields) {
@@ -53,26 +56,35 @@ record Range(
 
   /** A relation's range, under its alias or else its own name. */
   static Range ofRelation(Relation relation, FromItem.@Nullable Alias alias, List<Field> fields) {
-    return alias != null
-        ? aliased(alias, fields)
-        : new Range(
-            relation.name(), relation.schema(), fields, List.of(), true, WholeRow.PLAIN, () -> {});
+    return new Range(
+        alias == null ? relation.name() : alias.name(),
+        alias == null ? relation.schema() : null,
+        alias == null ? fields : aliased(alias, fields).fields(),
+        fields,
+        List.of(),
+        true,
+        WholeRow.PLAIN,
+        () -> {});
+  }
+
+  Range withOwn(List<Field> present) {
+    return new Range(name, schema, fields, present, hidden, bare, wholeRow, onRead);
   }
 
   Range with(WholeRow row) {
-    return new Range(name, schema, fields, hidden, bare, row, onRead);
+    return new Range(name, schema, fields, own, hidden, bare, row, onRead);
   }
 
   Range hiding(Field field) {
-    return new Range(name, schema, fields, List.of(field), bare, wholeRow, onRead);
+    return new Range(name, schema, fields, own, List.of(field), bare, wholeRow, onRead);
   }
 
   Range whenRead(Runnable action) {
-    return new Range(name, schema, fields, hidden, bare, wholeRow, action);
+    return new Range(name, schema, fields, own, hidden, bare, wholeRow, action);
   }
 
   Range qualifiedOnly() {
-    return new Range(name, schema, fields, hidden, false, wholeRow, onRead);
+    return new Range(name, schema, fields, own, hidden, false, wholeRow, onRead);
   }
 
   Range optional() {

@@ -115,14 +115,31 @@ record Scope(
   }
 
   private @Nullable Expr bare(String name, int position) {
+    Expr found = visible(name, position);
+    Range range = found == null ? findRange(List.of(name), position) : null;
+    return range == null ? found : CompositeBinder.wholeRow(range, binding);
+  }
+
+  /** The range whose whole row the expression names, if it does. */
+  @Nullable Range wholeRange(Expression expression) {
+    return switch (expression) {
+      case Expression.ColumnName(var parts, int position)
+          when parts.size() == 1 && visible(parts.getFirst(), position) == null ->
+          findRange(parts, position);
+      case Expression.Star(var qualifier, int position) when !qualifier.isEmpty() ->
+          findRange(qualifier, position);
+      default -> null;
+    };
+  }
+
+  private @Nullable Expr visible(String name, int position) {
     for (Scope level = this; level != null; level = level.parent) {
       Expr found = level.local(name, position);
       if (found != null) {
         return found;
       }
     }
-    Range range = findRange(List.of(name), position);
-    return range == null ? null : CompositeBinder.wholeRow(range, binding);
+    return null;
   }
 
   /** The column of this level that has a bare name. */

@@ -43,7 +43,7 @@ final class SelectBinder {
     early.forEach(scan -> block.addInputs(scan.function().name(), scan.output()));
     UnaryOperator<Expr> regroup = groups == null ? UnaryOperator.identity() : groups::over;
     if (groups != null) {
-      list.replaceValues(groups::item);
+      groups.restateItems();
     }
     Expr groupFilter = having == null ? null : regroup.apply(having);
     List<Plan.Window> windows = new ArrayList<>();
@@ -67,6 +67,9 @@ final class SelectBinder {
     scope.binding().requireRoomFor(windows.size());
     for (Plan.Window window : windows) {
       plan = new Plan.Window(plan, window.partition(), window.order(), window.calls());
+    }
+    if (!late.isEmpty()) {
+      plan = ordering.beforeSetFunctions(plan);
     }
     return ordering.finish(SetFunctions.expand(plan, late, scope.binding()), carried);
   }

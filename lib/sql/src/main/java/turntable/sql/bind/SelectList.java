@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -46,8 +45,8 @@ final class SelectList {
   private final Scope scope;
 
   /**
-   * The written form of each item that holds a subquery. Two bindings of one never come out equal,
-   * as each makes columns of its own.
+   * The written form of each item that holds a subquery, a window function or an aggregate. Two
+   * bindings of one need not come out equal, as each can make columns of its own.
    */
   private final Map<Integer, Expression> withSubqueries = new TreeMap<>();
 
@@ -81,7 +80,10 @@ final class SelectList {
   }
 
   private void noteSpelling(int item, Expression written) {
-    if (Exprs.any(items.get(item).value(), node -> Exprs.subquery(node) != null)) {
+    Expr value = items.get(item).value();
+    if (Exprs.any(value, node -> Exprs.subquery(node) != null)
+        || scope.block().hasWindow(value)
+        || scope.block().hasAggregate(value)) {
       withSubqueries.put(item, written);
     }
   }
@@ -105,7 +107,7 @@ final class SelectList {
       return JoinBinder.bareFields(scope.ranges());
     }
     if (expression instanceof FieldOf access && access.field() == null) {
-      return CompositeBinder.fields(scope.bind(access.row()), scope.binding());
+      return CompositeBinder.fields(access.row(), scope);
     }
     Expr value = scope.bind(expression);
     boolean named = expression instanceof Subquery && value instanceof Expr.ScalarSubquery;
@@ -174,10 +176,6 @@ final class SelectList {
 
   boolean hasHidden() {
     return items.size() > visible;
-  }
-
-  void replaceValues(UnaryOperator<Expr> change) {
-    items.replaceAll(item -> new Field(item.name(), change.apply(item.value())));
   }
 
   /**

@@ -70,7 +70,8 @@ final class SetFunctions {
 
   /**
    * Repeats each input row for the calls' rows. Calls advance together, but after those in their
-   * own arguments.
+   * own arguments. The join is lateral even if they read no column: they run afresh for each row,
+   * and keep the input's order.
    */
   static Plan expand(Plan input, List<? extends Plan> calls, Binding binding) {
     if (calls.isEmpty()) {
@@ -88,11 +89,7 @@ final class SetFunctions {
     Plan expanded =
         input.equals(FromBinder.ONE_ROW)
             ? ready
-            : JoinBinder.join(
-                Plan.JoinKind.INNER,
-                new Rows(input, List.of(), false),
-                new Rows(ready, List.of(), true),
-                Exprs.TRUE);
+            : new Plan.Join(Plan.JoinKind.INNER, input, ready, Exprs.TRUE, true);
     return expand(
         expanded,
         calls.stream()

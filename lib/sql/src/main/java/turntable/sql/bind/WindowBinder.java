@@ -194,7 +194,9 @@ final class WindowBinder {
         block.windows.computeIfAbsent(
             new Block.WindowKey(partition, order), _ -> new ArrayList<>());
     for (WindowCall known : calls) {
-      if (known.equals(into.apply(known.output()))) {
+      if (known.equals(into.apply(known.output()))
+          && Stream.concat(function.arguments().stream(), Stream.ofNullable(filter))
+              .noneMatch(scope.binding()::isVolatile)) {
         return new Expr.Reference(known.output());
       }
     }

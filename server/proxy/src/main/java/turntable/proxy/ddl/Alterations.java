@@ -1,10 +1,10 @@
 package turntable.proxy.ddl;
 
+import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.stream.Stream;
 import turntable.catalog.api.Entry;
 import turntable.metadata.Entries;
@@ -38,30 +38,38 @@ final class Alterations {
               SqlState.UNDEFINED_TABLE, "relation \"" + alter.name().name() + "\" does not exist"));
       return;
     }
-    if (alter.alterations().size() > 1 && alter.alterations().stream().anyMatch(SetEngine.class::isInstance)) {
-  throw SqlException.unsupported("SET ENGINE together with other changes");
-}
-Item before = named(alter);
-List<SetType> retypes = alter.alterations().stream().filter(SetType.class::isInstance).map(SetType.class::cast).toList();
-Set<String> converted = retypes.isEmpty() ? Set.of() : new Columns(editor, before).readByUsing(retypes);
-Map<Pass, List<Alteration>> passes = new EnumMap<>(Pass.class);
-for (Alteration alteration : alter.alterations()) {
-  passes.computeIfAbsent(Pass.of(alteration, converted), _ -> new ArrayList<>()).add(alteration);
-}
-passes.forEach((pass, alterations) -> {
-  if (pass == Pass.TYPES) {
-    new Columns(editor, named(alter)).setTypes(retypes);
-  } else {
-    alterations.forEach(alteration -> apply(named(alter), alteration));
+    if (alter.alterations().size() > 1
+        && alter.alterations().stream().anyMatch(SetEngine.class::isInstance)) {
+      throw SqlException.unsupported("SET ENGINE together with other changes");
+    }
+    Item before = named(alter);
+    List<SetType> retypes =
+        alter.alterations().stream()
+            .filter(SetType.class::isInstance)
+            .map(SetType.class::cast)
+            .toList();
+    Set<String> converted =
+        retypes.isEmpty() ? Set.of() : new Columns(editor, before).readByUsing(retypes);
+    Map<Pass, List<Alteration>> passes = new EnumMap<>(Pass.class);
+    for (Alteration alteration : alter.alterations()) {
+      passes
+          .computeIfAbsent(Pass.of(alteration, converted), _ -> new ArrayList<>())
+          .add(alteration);
+    }
+    passes.forEach((pass, alterations) -> {
+      if (pass == Pass.TYPES) {
+        new Columns(editor, named(alter)).setTypes(retypes);
+      } else {
+        alterations.forEach(alteration -> apply(named(alter), alteration));
+      }
+    });
   }
-});
-}
 
-private Item named(Alter alter) {
-  Item item = SchemaChanges.named(alter.kind(), alter.name(), false, editor);
-  editor.rights().requireOwner(item);
-  return item;
-}
+  private Item named(Alter alter) {
+    Item item = SchemaChanges.named(alter.kind(), alter.name(), false, editor);
+    editor.rights().requireOwner(item);
+    return item;
+  }
 
   private void apply(Item item, Alteration alteration) {
     switch (alteration) {

@@ -1,12 +1,12 @@
 package turntable.proxy.ddl;
 
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import turntable.catalog.api.Entry;
 import turntable.metadata.Item;
 import turntable.sql.SqlException;
@@ -198,38 +198,42 @@ final class Columns {
   }
 
   /** The names of the columns that the USING expressions read. */
-Set<String> readByUsing(List<SetType> changes) {
-  Set<String> names = new HashSet<>();
-  for (SetType set : changes) {
-    if (set.using() != null) {
-      Binder.checkConstraint(
-        Parser.parseExpression("(" + set.using().text() + "\n) IS NULL"), editor.entries().asRelation(table()), editor.workspace().names())
-        .forEach(column -> names.add(column.name()));
+  Set<String> readByUsing(List<SetType> changes) {
+    Set<String> names = new HashSet<>();
+    for (SetType set : changes) {
+      if (set.using() != null) {
+        Binder.checkConstraint(
+                Parser.parseExpression("(" + set.using().text() + "\n) IS NULL"),
+                editor.entries().asRelation(table()),
+                editor.workspace().names())
+            .forEach(column -> names.add(column.name()));
+      }
     }
+    return names;
   }
-  return names;
-}
 
-/** Rewrites the table once, so that every USING expression reads the old row. */
-void setTypes(List<SetType> changes) {
-  TableDraft draft = TableDraft.of(editor, table());
-  Set<Integer> seen = new HashSet<>();
-  Map<Integer, String> computed = new HashMap<>();
-  for (SetType set : changes) {
-    TableColumn column = column(set.column());
-    if (!seen.add(column.id())) {
-      throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "cannot alter type of column \"" + column.name() + "\" twice");
+  /** Rewrites the table once, so that every USING expression reads the old row. */
+  void setTypes(List<SetType> changes) {
+    TableDraft draft = TableDraft.of(editor, table());
+    Set<Integer> seen = new HashSet<>();
+    Map<Integer, String> computed = new HashMap<>();
+    for (SetType set : changes) {
+      TableColumn column = column(set.column());
+      if (!seen.add(column.id())) {
+        throw new SqlException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "cannot alter type of column \"" + column.name() + "\" twice");
+      }
+      draft.put(retyped(column, set));
+      if (set.using() != null) {
+        computed.put(column.id(), "(" + set.using().text() + "\n)");
+      }
     }
-    draft.put(retyped(column, set));
-    if (set.using() != null) {
-      computed.put(column.id(), "(" + set.using().text() + "\n)");
-    }
+    draft.checkGeneratedColumns();
+    constraints.rewrite(table(), draft, computed);
   }
-  draft.checkGeneratedColumns();
-  constraints.rewrite(table(), draft, computed);
-}
 
-private TableColumn retyped(TableColumn column, SetType set) {
+  private TableColumn retyped(TableColumn column, SetType set) {
     if (!new Views(editor).reading(table(), column).isEmpty()) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED, "cannot alter type of a column used by a view or rule");
@@ -241,8 +245,9 @@ private TableColumn retyped(TableColumn column, SetType set) {
     }
     SqlType type = TableDraft.storable(column.name(), Binder.resolveType(set.type()));
     if (column.isIdentity()) {
-new StoredSequences(editor).retype(StoredSequences.of(table(), column, editor).getFirst(), set.type());
-} else if (column.defaultExpression() != null && !column.generated()) {
+      new StoredSequences(editor)
+          .retype(StoredSequences.of(table(), column, editor).getFirst(), set.type());
+    } else if (column.defaultExpression() != null && !column.generated()) {
       Binder.bindDefault(
           Parser.parseExpression(column.defaultExpression()),
           column.name(),

@@ -122,19 +122,19 @@ final class Constraints {
   }
 
   /** As {@link #drop}, after the views that rely on the constraint. */
-void dropWithViews(Item table, String name, boolean cascade) {
-  Definition.Key key = table.table().primaryKey();
-  if (key != null && key.name().equals(name) && !Views.over(table, editor).isEmpty()) {
-    TableDraft without = TableDraft.of(editor, table);
-    without.removeConstraint(name);
-    List<Item> relying = new Views(editor).ungrouped(without.save());
-    editor.replace(editor.get(table.id()), table.object());
-    Drops.dropViews(relying, "constraint " + name + " on table " + table.name(), cascade, editor);
+  void dropWithViews(Item table, String name, boolean cascade) {
+    Definition.Key key = table.table().primaryKey();
+    if (key != null && key.name().equals(name) && !Views.over(table, editor).isEmpty()) {
+      TableDraft without = TableDraft.of(editor, table);
+      without.removeConstraint(name);
+      List<Item> relying = new Views(editor).ungrouped(without.save());
+      editor.replace(editor.get(table.id()), table.object());
+      Drops.dropViews(relying, "constraint " + name + " on table " + table.name(), cascade, editor);
+    }
+    drop(editor.get(table.id()), name);
   }
-  drop(editor.get(table.id()), name);
-}
 
-/** Drops a check, or a key with its index. */
+  /** Drops a check, or a key with its index. */
   void drop(Item table, String name) {
     TableDraft draft = TableDraft.of(editor, table);
     draft.removeConstraint(name);

@@ -1,22 +1,22 @@
 package turntable.proxy.ddl;
 
-import turntable.sql.parse.Parser;
-import turntable.sql.syntax.Query;
-import turntable.sql.syntax.TypeName;
-import java.util.Set;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
 import turntable.metadata.Item;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.Binder;
+import turntable.sql.parse.Parser;
 import turntable.sql.schema.Definition.Identity;
 import turntable.sql.schema.Definition.Sequence;
 import turntable.sql.schema.Definition.TableColumn;
+import turntable.sql.syntax.Query;
 import turntable.sql.syntax.SchemaChange.*;
 import turntable.sql.syntax.SchemaChange.ChangeSequence;
+import turntable.sql.syntax.TypeName;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Types;
 
@@ -156,9 +156,9 @@ public final class StoredSequences {
       replace(item, fresh, Objects.requireNonNullElse(change.restart().value(), fresh.start()));
     } else if (fresh.increment() == old.increment()) {
       if (fresh.min() > old.min() || fresh.max() < old.max()) {
-  from(Objects.requireNonNullElse(lastValue(item), old.origin()), fresh);
-}
-editor.replace(item, item.rel().with(from(old.origin(), fresh)));
+        from(Objects.requireNonNullElse(lastValue(item), old.origin()), fresh);
+      }
+      editor.replace(item, item.rel().with(from(old.origin(), fresh)));
     } else {
       // Other sessions go on drawing until the commit, so its last value is not known yet.
       throw SqlException.unsupported("changing a sequence's increment without RESTART");
@@ -166,16 +166,24 @@ editor.replace(item, item.rel().with(from(old.origin(), fresh)));
   }
 
   /** Limits that were those of the old type become those of the new one. */
-void retype(Item item, TypeName type) {
-  change(item, new ChangeSequence(new SequenceOptions(null, type, null, null, null, null), Set.of(), null));
-}
+  void retype(Item item, TypeName type) {
+    change(
+        item,
+        new ChangeSequence(
+            new SequenceOptions(null, type, null, null, null, null), Set.of(), null));
+  }
 
-private @Nullable Long lastValue(Item item) {
-  Workspace workspace = editor.workspace();
-  return (Long) workspace.evaluate(workspace.bind((Query) Parser.parseStatement("SELECT pg_catalog.pg_sequence_last_value(" + item.id() + "::regclass)")));
-}
+  private @Nullable Long lastValue(Item item) {
+    Workspace workspace = editor.workspace();
+    return (Long)
+        workspace.evaluate(
+            workspace.bind(
+                (Query)
+                    Parser.parseStatement(
+                        "SELECT pg_catalog.pg_sequence_last_value(" + item.id() + "::regclass)")));
+  }
 
-private static @Nullable Long limit(@Nullable Long stated, long old, boolean lifted) {
+  private static @Nullable Long limit(@Nullable Long stated, long old, boolean lifted) {
     return stated != null || lifted ? stated : Long.valueOf(old);
   }
 

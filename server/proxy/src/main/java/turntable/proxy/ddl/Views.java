@@ -111,27 +111,29 @@ final class Views {
   }
 
   /** The views that select a column which only a key that the table has lost let them group by. */
-List<Item> ungrouped(Item table) {
-  return over(table, editor).stream().filter(this::isUngrouped).toList();
-}
-
-private boolean isUngrouped(Item view) {
-  try {
-    bind(view);
-    return false;
-  } catch (SqlException e) {
-    if (e.state() != SqlState.GROUPING_ERROR) {
-      throw e;
-    }
-    return true;
+  List<Item> ungrouped(Item table) {
+    return over(table, editor).stream().filter(this::isUngrouped).toList();
   }
-}
 
-private BoundStatement bind(Item view) {
-  return editor.workspace().bind((Query) Parser.parseStatement("SELECT * FROM " + editor.entries().sqlName(view)));
-}
+  private boolean isUngrouped(Item view) {
+    try {
+      bind(view);
+      return false;
+    } catch (SqlException e) {
+      if (e.state() != SqlState.GROUPING_ERROR) {
+        throw e;
+      }
+      return true;
+    }
+  }
 
-/** Tells the views that read a relation where it is now. */
+  private BoundStatement bind(Item view) {
+    return editor
+        .workspace()
+        .bind((Query) Parser.parseStatement("SELECT * FROM " + editor.entries().sqlName(view)));
+  }
+
+  /** Tells the views that read a relation where it is now. */
   void follow(Item relation, String schema) {
     for (Item item : over(relation, editor)) {
       Definition.View view = (Definition.View) item.rel().definition();
