@@ -16,6 +16,11 @@ public final class Postgres implements Server {
   private final String directory = asOwner("mktemp", "-d", "/tmp/turntable-oracle.XXXXXX").strip();
 
   public Postgres() {
+    this(System.getProperty("postgres.options", ""));
+  }
+
+  /** With further options of the server's command line. */
+  public Postgres(String options) {
     asOwner(
         BIN + "/initdb",
         "-A",
@@ -40,7 +45,7 @@ public final class Postgres implements Server {
             + " -k "
             + directory
             + " -h 127.0.0.1 -F -c timezone=UTC -c jit=off "
-            + System.getProperty("postgres.options", ""),
+            + options,
         "start");
   }
 

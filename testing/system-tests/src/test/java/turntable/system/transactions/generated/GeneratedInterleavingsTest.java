@@ -1,0 +1,67 @@
+package turntable.system.transactions.generated;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+import turntable.system.Postgres;
+
+/** Its properties are described in docs/simulation.md. */
+@EnabledIfSystemProperty(named = "interleavings.count", matches = ".*")
+class GeneratedInterleavingsTest {
+  private static final int AT_ONCE = Integer.getInteger("interleavings.atOnce", 24);
+  private static final int SHRUNK = Integer.getInteger("interleavings.shrunk", 5);
+
+  @Test
+  void sessionsSeeWhatTheyWouldInPostgres(@TempDir Path root) throws IOException {
+    long first = Long.getLong("interleavings.first", 0);
+    int count = Integer.getInteger("interleavings.count", 300);
+    String cluster = System.getProperty("interleavings.cluster");
+    try (Postgres oracle =
+            new Postgres(
+                "-c deadlock_timeout=1h -c max_connections=" + 10 * AT_ONCE * Script.SESSIONS);
+        Subject subject =
+            cluster == null
+                ? Subject.embedded(root)
+                : Subject.running(System.getProperty("interleavings.launcher"), Path.of(cluster))) {
+      Campaign campaign =
+          new Campaign(subject.endpoint(), oracle.endpoint(), subject.crashEngines(), AT_ONCE);
+      Tally tally = new Tally();
+      List<Campaign.Failure> failures =
+          campaign.run(LongStream.range(first, first + count), scripts(), tally);
+      System.out.println(tally);
+      int shrunk = Math.min(SHRUNK, failures.size());
+      campaign.shrink(failures.subList(0, shrunk)).forEach(System.out::println);
+      failures.subList(shrunk, failures.size()).forEach(System.out::println);
+
+      assertThat(failures.stream().map(failure -> failure.wrong().kind())).isEmpty();
+      assertThat(tally.of("scripts compared to the end")).isGreaterThanOrEqualTo(count * 8L / 10);
+    }
+  }
+
+  private static LongFunction<Script> scripts() throws IOException {
+    String file = System.getProperty("interleavings.script");
+    if (file != null) {
+      Script script = Script.parse(Files.readAllLines(Path.of(file)));
+      return _ -> script;
+    }
+    List<String> themes = list("themes", String.join(",", Generator.THEMES.keySet()));
+    List<Generator.Upset> upsets =
+        list("upsets", "none,flip,flip,flip,flip,force,force,crash").stream()
+            .map(name -> Generator.Upset.valueOf(name.toUpperCase(Locale.ROOT)))
+            .toList();
+    return seed -> Generator.script(seed, themes, upsets);
+  }
+
+  private static List<String> list(String property, String all) {
+    return List.of(System.getProperty("interleavings." + property, all).split(",", -1));
+  }
+}

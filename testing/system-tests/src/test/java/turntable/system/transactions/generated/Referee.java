@@ -1,0 +1,237 @@
+package turntable.system.transactions.generated;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.postgresql.core.TransactionState;
+import turntable.system.transactions.generated.Transaction.Overtaken;
+
+/**
+ * Judges each answer. Where Turntable may differ from PostgreSQL and does, it brings PostgreSQL
+ * into line, or ends the play if it cannot. Every such permission is here or in {@link
+ * Transaction}.
+ */
+final class Referee {
+  /** Ends a play early. */
+  static final class Stop extends RuntimeException {
+    final transient Verdict verdict;
+
+    Stop(Verdict verdict) {
+      this.verdict = verdict;
+    }
+  }
+
+  private final List<Session> sessions;
+  private final Tally tally;
+  private final List<String> transcript = new ArrayList<>();
+
+  Referee(List<Session> sessions, Tally tally) {
+    this.sessions = sessions;
+    this.tally = tally;
+  }
+
+  void note(Object line) {
+    transcript.add(line.toString());
+  }
+
+  /** Turntable has answered, and PostgreSQL has not been asked. */
+  void answeredFirst(Session session) {
+    Answer actual = session.actual().join();
+    if (session.transaction.overtaken != Overtaken.NO) {
+      answeredAfterLosingLock(session, actual);
+    } else if (isAllowedRefusal(session, actual)) {
+      session.failOnOracle();
+      accept(session);
+    } else if (session.statement().isPlainRead()) {
+      compareRead(session, actual, session.readOnOracle(session.statement().sql()));
+    } else {
+      session.askOracle();
+    }
+  }
+
+  void bothAnswered(Session session) {
+    Answer actual = session.actual().join();
+    Answer expected = session.expected().join();
+    if (actual.matches(expected)) {
+      accept(session);
+    } else if (!isAllowedRefusal(session, actual)) {
+      throw differs(session, expected.toString(), actual.isError() && expected.isError());
+    } else if (expected.state() == TransactionState.IDLE && !expected.isError()) {
+      throw parted("refused after a wait, when PostgreSQL had committed");
+    } else {
+      session.failOnOracle();
+      accept(session);
+    }
+  }
+
+  /** Turntable has answered while PostgreSQL waits for the blockers. */
+  void didNotWait(Session session, Set<Session> blockers) {
+    Answer actual = session.actual().join();
+    Statement statement = session.statement();
+    if (isAllowedRefusal(session, actual)) {
+      session.cancelOnOracle();
+      accept(session);
+      return;
+    }
+    for (Session blocker : blockers) {
+      if (involvesReader(statement, blocker.transaction)) {
+        throw parted("readers take no lock");
+      } else if (!blocker.transaction.mayHaveLostLocks()) {
+        throw differs(session, "waits", actual.isError());
+      } else if (blocker.isBusy()) {
+        throw parted("a lock was lost while its holder waited");
+      }
+    }
+    for (Session blocker : blockers) {
+      tally.add("locks lost to a crash or FORCE, and taken by another");
+      note("#   " + statement.session() + " takes a lock that another session has lost");
+      session.transaction.overtake(
+          blocker.transaction,
+          statement.locksTable()
+              ? !actual.isError()
+              : actual.hasRows() && !statement.contains("DO NOTHING", "_seq"));
+      blocker.oracle.run("ROLLBACK");
+    }
+  }
+
+  private static boolean involvesReader(Statement statement, Transaction blocker) {
+    return statement.sources().stream().anyMatch(blocker::locksWhole)
+        || (statement.locksTable()
+            && statement.targets().stream().anyMatch(blocker::holdsAsReader));
+  }
+
+  /** PostgreSQL has answered, and Turntable still waits. */
+  Stop stillWaits(Session session) {
+    Answer expected = session.expected().join();
+    return sessions.stream().anyMatch(each -> each.transaction.mayHaveLostLocks())
+        ? parted("locks were claimed again in another order")
+        : differs(session, expected.toString(), expected.isError());
+  }
+
+  /** PostgreSQL has rolled this transaction back, to let the one that took its lock go on. */
+  private void answeredAfterLosingLock(Session session, Answer actual) {
+    Statement statement = session.statement();
+    boolean hadFailed = session.transaction.failed;
+    if (actual.isError(Answer.REFUSED)
+        || actual.isError(Answer.ALREADY_FAILED)
+        || actual.isError(Answer.UNSUPPORTED)
+        || statement.sql().equals("ROLLBACK")
+        || statement.startsWith("SAVEPOINT", "RELEASE")
+        || (hadFailed && statement.startsWith("COMMIT"))) {
+      accept(session);
+    } else if (session.transaction.overtaken == Overtaken.PERHAPS
+        || actual.isError(Answer.DEADLOCK)
+        || statement.startsWith("ROLLBACK TO", "FETCH", "DECLARE")) {
+      throw parted("a lost lock was granted again or given up");
+    } else {
+      throw wrong(session, "40001, as another has its lock");
+    }
+  }
+
+  /**
+   * PostgreSQL shows a table that was rewritten after the snapshot as empty. Turntable must give
+   * the table as it was.
+   */
+  private void compareRead(Session session, Answer actual, Answer expected) {
+    Transaction transaction = session.transaction;
+    Statement statement = session.statement();
+    boolean blocked = expected.isError(Answer.LOCK_NOT_AVAILABLE);
+    Answer earlier = transaction.atSnapshot.get(statement.sql());
+    boolean knowsEarlier =
+        earlier != null
+            && !earlier.isError()
+            && !actual.isError()
+            && statement.tables().stream().noneMatch(transaction::locks);
+    if (earlier != null && knowsEarlier && (blocked || transaction.meetsNewDefinition(statement))) {
+      if (!actual.text().equals(earlier.text())
+          && !(actual.matches(expected) && expected.text().matches("(.*\\d\\|.*)"))) {
+        throw wrong(session, earlier + ", as at the snapshot");
+      }
+    } else if (blocked && !actual.isError()) {
+      tally.add("reads not compared, as PostgreSQL would wait");
+    } else if (!actual.matches(expected)) {
+      throw differs(session, expected.toString(), false);
+    }
+    accept(session);
+  }
+
+  private boolean isAllowedRefusal(Session session, Answer actual) {
+    if (actual.isError(Answer.UNSUPPORTED)) {
+      tally.add("0A000: " + actual.message());
+      return true;
+    }
+    boolean allowed =
+        actual.isError(Answer.REFUSED) && session.transaction.mayBeRefused(session.statement());
+    if (allowed) {
+      tally.add("40001 where it is allowed");
+    }
+    return allowed;
+  }
+
+  /** Takes Turntable's answer as right. Both servers are now in the same state. */
+  void accept(Session session) {
+    Answer actual = session.actual().join();
+    Statement statement = session.statement();
+    Transaction transaction = session.transaction;
+    note("#   " + statement.session() + " gets " + actual);
+    tally.add(actual.isError() ? "answers: " + actual.text() : "answers: no error");
+    boolean undone = actual.isError() || statement.undoes() || transaction.failed;
+    transaction.failed = actual.state() == TransactionState.FAILED;
+    if (undone) {
+      transaction.mayHaveLetGo();
+    }
+    if (actual.state() == TransactionState.IDLE) {
+      session.transaction = new Transaction();
+      if (!undone) {
+        sessions.forEach(other -> other.transaction.sawCommit(transaction));
+      }
+    }
+    session.answered();
+  }
+
+  /**
+   * @param orderMayDecide whether the order in which the statement met its rows would explain it
+   */
+  private Stop differs(Session session, String expected, boolean orderMayDecide) {
+    Statement statement = session.statement();
+    if (orderMayDecide && statement.takesSeveralLocks()) {
+      return parted("rows were met in another order");
+    }
+    if (session.transaction.meetsNewDefinition(statement)) {
+      return parted("a write met a table that was redefined after its snapshot");
+    }
+    boolean othersWait = sessions.stream().anyMatch(other -> other != session && other.isBusy());
+    if (sessions.stream().anyMatch(each -> each.transaction.mayHaveLostLocks())
+        && (statement.neverWaitsForRows() || othersWait)) {
+      return parted("a lock was lost, and no wait shows who took it");
+    }
+    return wrong(session, expected);
+  }
+
+  Stop wrong(Session session, String expected) {
+    Answer actual = session.actual().getNow(null);
+    return wrong(session.statement().toString(), actual == null ? "waits" : "" + actual, expected);
+  }
+
+  Stop wrong(String step, String actual, String expected) {
+    note("# WRONG: " + step + "\n#   Turntable: " + actual + "\n#   expected:  " + expected);
+    return new Stop(
+        new Verdict.Wrong(
+            "%s: %s, not %s".formatted(form(step), sort(actual), sort(expected)),
+            String.join("\n", transcript)));
+  }
+
+  private static String form(String step) {
+    return step.replaceAll("^\\d: ", "").replaceAll("\\d+", "N").replaceAll("\\bs\\b", "t");
+  }
+
+  private static String sort(String answer) {
+    return answer.matches("(error|waits|40001).*")
+        ? answer.replaceAll("( \\(|,).*", "")
+        : "an answer";
+  }
+
+  Stop parted(String reason) {
+    return new Stop(new Verdict.Parted(reason));
+  }
+}

@@ -1,0 +1,68 @@
+package turntable.system.transactions.generated;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Steps in the order wished for. The steps of a session that is waiting for a lock are put off
+ * until it has its answer, and every session commits at the end.
+ */
+record Script(List<Step> steps) {
+  static final int SESSIONS = 3;
+  static final Map<String, List<String>> TABLES = Sections.of("tables.txt");
+
+  /** Reads what {@link #toString} or a failure printed. */
+  static Script parse(List<String> lines) {
+    return new Script(lines.stream().filter(Sections::isContent).map(Step::parse).toList());
+  }
+
+  Stream<Statement> statements() {
+    return steps.stream().filter(Statement.class::isInstance).map(Statement.class::cast);
+  }
+
+  List<String> tables() {
+    return statements()
+        .flatMap(statement -> statement.tables().stream())
+        .flatMap(table -> table.equals("lines") ? Stream.of("orders", table) : Stream.of(table))
+        .distinct()
+        .toList();
+  }
+
+  Stream<String> setUp() {
+    return definitions().flatMap(lines -> lines.stream().limit(lines.size() - 1));
+  }
+
+  Stream<String> finalReads() {
+    return definitions().map(List::getLast);
+  }
+
+  private Stream<List<String>> definitions() {
+    return tables().stream().map(table -> requireNonNull(TABLES.get(table)));
+  }
+
+  boolean crashes() {
+    return steps.contains(new Step.Crash());
+  }
+
+  Script without(int index) {
+    return new Script(
+        IntStream.range(0, steps.size()).filter(i -> i != index).mapToObj(steps::get).toList());
+  }
+
+  Script withoutSession(int session) {
+    return new Script(
+        steps.stream()
+            .filter(step -> !(step instanceof Statement sent && sent.session() == session))
+            .toList());
+  }
+
+  @Override
+  public String toString() {
+    return steps.stream().map(Step::toString).collect(Collectors.joining("\n"));
+  }
+}

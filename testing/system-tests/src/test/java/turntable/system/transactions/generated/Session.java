@@ -1,0 +1,84 @@
+package turntable.system.transactions.generated;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One session of a script: a connection to each server, and the statement under way on them. */
+final class Session {
+  final Link tested;
+  final Link oracle;
+  Transaction transaction = new Transaction();
+
+  private @Nullable CompletableFuture<Answer> actual;
+  private @Nullable CompletableFuture<Answer> expected;
+
+  Session(Link tested, Link oracle) {
+    this.tested = tested;
+    this.oracle = oracle;
+  }
+
+  void send(Statement statement) {
+    transaction.statements.add(statement);
+    actual = tested.start(statement.sql());
+  }
+
+  void askOracle() {
+    expected = oracle.start(statement().sql());
+  }
+
+  void answered() {
+    actual = null;
+    expected = null;
+  }
+
+  boolean isBusy() {
+    return actual != null;
+  }
+
+  boolean hasAskedOracle() {
+    return expected != null;
+  }
+
+  Statement statement() {
+    return transaction.statements.getLast();
+  }
+
+  CompletableFuture<Answer> actual() {
+    return requireNonNull(actual);
+  }
+
+  CompletableFuture<Answer> expected() {
+    return requireNonNull(expected);
+  }
+
+  /** Leaves PostgreSQL's session as an error of the statement would. */
+  void failOnOracle() {
+    oracle.run(statement().startsWith("COMMIT") ? "ROLLBACK" : "SELECT 1 / 0");
+  }
+
+  void cancelOnOracle() {
+    oracle.cancel();
+    expected().join();
+  }
+
+  /**
+   * Asks PostgreSQL for a plain read as Turntable runs it: it keeps no lock, and it fails with
+   * 55P03 rather than wait for one.
+   */
+  Answer readOnOracle(String sql) {
+    boolean open = oracle.inTransaction();
+    Answer entered =
+        oracle.run((open ? "SAVEPOINT reading" : "BEGIN") + "; SET LOCAL lock_timeout = 1");
+    if (entered.isError()) {
+      return entered;
+    }
+    Answer read = oracle.run(sql);
+    Answer left = oracle.run(open ? "ROLLBACK TO reading; RELEASE reading" : "ROLLBACK");
+    if (read.isError() && !read.isError(Answer.LOCK_NOT_AVAILABLE)) {
+      left = oracle.run("SELECT 1 / 0");
+    }
+    return new Answer(read.text(), left.state(), read.message());
+  }
+}

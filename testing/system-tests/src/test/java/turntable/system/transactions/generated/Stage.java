@@ -1,0 +1,58 @@
+package turntable.system.transactions.generated;
+
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import turntable.client.Endpoint;
+
+/** The connections on which one script after another is played, each in a new schema. */
+final class Stage implements AutoCloseable {
+  private final Endpoint tested;
+  private final Endpoint oracle;
+  private final LockWaits waits;
+  private final Runnable crash;
+
+  /** The first sets up, flips and watches. The others are the script's. */
+  private List<Session> sessions;
+
+  Stage(Endpoint tested, Endpoint oracle, LockWaits waits, Runnable crash) {
+    this.tested = tested;
+    this.oracle = oracle;
+    this.waits = waits;
+    this.crash = crash;
+    sessions = connect();
+  }
+
+  private List<Session> connect() {
+    return Stream.generate(() -> new Session(new Link(tested), new Link(oracle)))
+        .limit(Script.SESSIONS + 1)
+        .toList();
+  }
+
+  private static Stream<Link> links(List<Session> sessions) {
+    return sessions.stream().flatMap(session -> Stream.of(session.tested, session.oracle));
+  }
+
+  Verdict play(Script script, Tally tally) {
+    String schema = "play_" + UUID.randomUUID().toString().substring(24);
+    links(sessions).forEach(link -> link.must("CLOSE ALL; SET search_path = " + schema));
+    for (Link link : links(sessions.subList(0, 1)).toList()) {
+      link.must("CREATE SCHEMA " + schema);
+      script.setUp().forEach(link::must);
+    }
+    Verdict verdict = new Play(script, sessions, () -> waits.count(schema), crash, tally).run();
+    if (verdict instanceof Verdict.Agreed) {
+      sessions.forEach(session -> session.transaction = new Transaction());
+    } else {
+      close();
+      sessions = connect();
+    }
+    links(sessions.subList(0, 1)).forEach(link -> link.run("DROP SCHEMA " + schema + " CASCADE"));
+    return verdict;
+  }
+
+  @Override
+  public void close() {
+    links(sessions).forEach(Link::close);
+  }
+}

@@ -1,0 +1,76 @@
+package turntable.system.transactions.generated;
+
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** What a session, numbered from 1, sends next. Its traits are read off the themes' few forms. */
+record Statement(int session, String sql) implements Step {
+  private static final Pattern TABLE =
+      Pattern.compile("\\b(" + String.join("|", Script.TABLES.keySet()) + ")(?:_id_seq)?\\b");
+
+  /** In the order named, so that the first is the one that a write changes. */
+  List<String> tables() {
+    return TABLE.matcher(sql).results().map(match -> match.group(1)).distinct().toList();
+  }
+
+  /** The table on which it takes locks, if any. */
+  List<String> targets() {
+    return onlyReads() ? List.of() : tables().stream().limit(1).toList();
+  }
+
+  /** The tables that it only reads. */
+  List<String> sources() {
+    return tables().stream().filter(table -> !targets().contains(table)).toList();
+  }
+
+  private boolean onlyReads() {
+    return isPlainRead() || startsWith("DECLARE", "CREATE TABLE", "INSERT INTO c");
+  }
+
+  boolean isPlainRead() {
+    return startsWith("SELECT") && !contains(" FOR ", "_seq");
+  }
+
+  boolean takesSnapshot() {
+    return !startsWith("BEGIN", "LOCK", "SAVEPOINT", "RELEASE", "ROLLBACK", "COMMIT", "FETCH");
+  }
+
+  boolean takesSeveralLocks() {
+    return sql.endsWith("-- several");
+  }
+
+  boolean locksTable() {
+    return startsWith("LOCK") || redefines();
+  }
+
+  boolean redefines() {
+    return startsWith("ALTER TABLE", "TRUNCATE", "DROP", "CREATE INDEX");
+  }
+
+  /** Whether it can lock a row and leave it unchanged. */
+  boolean mayOnlyLock() {
+    return !onlyReads() && contains(" FOR ", "ON CONFLICT");
+  }
+
+  boolean neverWaitsForRows() {
+    return contains("NOWAIT", "SKIP LOCKED");
+  }
+
+  boolean undoes() {
+    return startsWith("ROLLBACK");
+  }
+
+  boolean startsWith(String... prefixes) {
+    return Stream.of(prefixes).anyMatch(sql::startsWith);
+  }
+
+  boolean contains(String... parts) {
+    return Stream.of(parts).anyMatch(sql::contains);
+  }
+
+  @Override
+  public String toString() {
+    return session + ": " + sql;
+  }
+}

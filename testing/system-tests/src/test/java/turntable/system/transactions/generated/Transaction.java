@@ -1,0 +1,109 @@
+package turntable.system.transactions.generated;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * What has befallen one transaction, which decides what it may be told that PostgreSQL's is not.
+ */
+final class Transaction {
+  /** Whether another took one of its locks after a crash or a forced flip. */
+  enum Overtaken {
+    NO,
+    /** The other may have let go, so that the lock can be granted again. */
+    PERHAPS,
+    /** The other holds the lock or committed with it. */
+    SURELY
+  }
+
+  final List<Statement> statements = new ArrayList<>();
+
+  /** PostgreSQL's answers at the snapshot to the reads that may follow, by their text. */
+  final Map<String, Answer> atSnapshot = new HashMap<>();
+
+  Overtaken overtaken = Overtaken.NO;
+
+  /** Whether an error has ended it, so that COMMIT rolls back. */
+  boolean failed;
+
+  private final List<Transaction> passed = new ArrayList<>();
+  private final Set<String> lockedSinceSnapshot = new HashSet<>();
+  private final Set<String> redefinedSinceSnapshot = new HashSet<>();
+  private boolean mayHaveLostLocks;
+
+  boolean keepsSnapshot() {
+    return statements.stream().anyMatch(statement -> statement.contains("REPEATABLE READ"))
+        && statements.stream().anyMatch(Statement::takesSnapshot);
+  }
+
+  boolean mayHaveLostLocks() {
+    return mayHaveLostLocks;
+  }
+
+  void enginesCrashed() {
+    mayHaveLostLocks |= statements.stream().anyMatch(statement -> !statement.tables().isEmpty());
+  }
+
+  void forcedOff(String table) {
+    mayHaveLostLocks |= locks(table);
+  }
+
+  boolean locks(String table) {
+    return statements.stream().anyMatch(statement -> statement.targets().contains(table));
+  }
+
+  boolean locksWhole(String table) {
+    return statements.stream()
+        .anyMatch(statement -> statement.locksTable() && statement.targets().contains(table));
+  }
+
+  /**
+   * Whether PostgreSQL holds a reader's lock on the table for it. Turntable's readers take none.
+   */
+  boolean holdsAsReader(String table) {
+    return statements.stream()
+        .anyMatch(statement -> !statement.isPlainRead() && statement.sources().contains(table));
+  }
+
+  void overtake(Transaction holder, boolean surely) {
+    holder.overtaken = surely ? Overtaken.SURELY : Overtaken.PERHAPS;
+    passed.add(holder);
+  }
+
+  void mayHaveLetGo() {
+    passed.forEach(holder -> holder.overtaken = Overtaken.PERHAPS);
+  }
+
+  void sawCommit(Transaction other) {
+    if (keepsSnapshot()) {
+      for (Statement statement : other.statements) {
+        if (statement.mayOnlyLock()) {
+          lockedSinceSnapshot.addAll(statement.targets());
+        }
+        if (statement.redefines()) {
+          redefinedSinceSnapshot.addAll(statement.tables());
+        }
+      }
+    }
+  }
+
+  boolean meetsNewDefinition(Statement statement) {
+    return !Collections.disjoint(redefinedSinceSnapshot, statement.tables());
+  }
+
+  /**
+   * Whether 40001 is allowed where PostgreSQL goes on: after a lock may have been lost, and under
+   * REPEATABLE READ for a table that was redefined, or had rows locked, since the snapshot. A
+   * planned flip is no reason.
+   */
+  boolean mayBeRefused(Statement statement) {
+    return mayHaveLostLocks
+        || meetsNewDefinition(statement)
+        || !Collections.disjoint(lockedSinceSnapshot, statement.targets());
+  }
+}
