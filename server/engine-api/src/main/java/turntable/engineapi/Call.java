@@ -30,9 +30,19 @@ public record Call(
    * the node should have, and then {@code parts}.
    *
    * @param cachedPart a part's id, or 0
+   * @param unchangedSince a position since which no row may have been written, or 0
    */
   public record Table(
-      long id, long version, long position, long cachedPart, List<StagedPart> parts) {
+      long id,
+      long version,
+      long position,
+      long cachedPart,
+      List<StagedPart> parts,
+      long unchangedSince) {
+    public Table(long id, long version, long position, long cachedPart, List<StagedPart> parts) {
+      this(id, version, position, cachedPart, parts, 0);
+    }
+
     /** The version that was the head at {@code position}. */
     public static final long AT_POSITION = -1;
 

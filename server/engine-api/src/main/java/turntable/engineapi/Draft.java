@@ -10,14 +10,15 @@ public sealed interface Draft {
   /** The epoch that it was computed under. */
   long epoch();
 
-  /**
-   * By slot, the rows of the SAVED slots that were small enough to keep, as Values encodes them.
-   */
-  Map<Integer, byte[]> saved();
+  /** By slot, the rows of the SAVED slots that have been computed. */
+  Map<Integer, Saved> saved();
+
+  /** Rows as Values encodes them, or else a change in the table format that names their files. */
+  record Saved(boolean inFiles, byte[] bytes) {}
 
   /** The rows of the {@code changes} query, as Values encodes them. */
-  record Proposals(long epoch, Map<Integer, byte[]> saved, byte[] rows) implements Draft {}
+  record Proposals(long epoch, Map<Integer, Saved> saved, byte[] rows) implements Draft {}
 
   /** A change to {@code rows} rows, in the table format. */
-  record Bulk(long epoch, Map<Integer, byte[]> saved, byte[] change, long rows) implements Draft {}
+  record Bulk(long epoch, Map<Integer, Saved> saved, byte[] change, long rows) implements Draft {}
 }

@@ -74,11 +74,24 @@ public record Rights(Entries entries, long roleId) {
       }
       Item view = entries.byId(use.viaViewId());
       if (view != null) {
-        new Rights(entries, view.access().owner()).require(object, use.privilege());
+        new Rights(entries, view.access().owner()).requireOnRows(object, use.privilege());
       } else {
         require(requireNonNull(entries.byId(object.parent())), Privilege.USAGE);
-        require(object, use.privilege());
+        requireOnRows(object, use.privilege());
       }
+    }
+  }
+
+  /** There are no policies, so a role that row security applies to gets at no row. */
+  private void requireOnRows(Item relation, Privilege privilege) {
+    require(relation, privilege);
+    List<String> marks = relation.rel().options();
+    if (marks.contains(StoredObject.Rel.ROW_SECURITY)
+        && !administrator()
+        && (marks.contains(StoredObject.Rel.FORCED_ROW_SECURITY)
+            || !memberOf(relation.access().owner()))) {
+      throw SqlException.unsupported(
+          "using table " + relation.name() + " under row security policies");
     }
   }
 

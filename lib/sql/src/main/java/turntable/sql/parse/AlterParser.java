@@ -31,6 +31,7 @@ import turntable.sql.syntax.SchemaChange.SetDefault;
 import turntable.sql.syntax.SchemaChange.SetEngine;
 import turntable.sql.syntax.SchemaChange.SetNotNull;
 import turntable.sql.syntax.SchemaChange.SetOwner;
+import turntable.sql.syntax.SchemaChange.SetRowSecurity;
 import turntable.sql.syntax.SchemaChange.SetSchema;
 import turntable.sql.syntax.SchemaChange.SetType;
 import turntable.sql.syntax.SchemaChange.ValidateConstraint;
@@ -118,6 +119,18 @@ final class AlterParser {
     }
     if (in.accept("validate", "constraint")) {
       return new ValidateConstraint(in.name());
+    }
+    if (in.at("enable", "row")
+        || in.at("disable", "row")
+        || in.at("force")
+        || in.at("no", "force")) {
+      String verb =
+          in.accept("no", "force") ? "no force" : in.expectAny("enable", "disable", "force");
+      in.expect("row");
+      in.expect("level");
+      in.expect("security");
+      return new SetRowSecurity(
+          verb.equals("enable") || verb.equals("force"), verb.endsWith("force"));
     }
     if (in.accept("enable", "trigger") || in.accept("disable", "trigger")) {
       if (in.acceptAny("all", "user").isEmpty()) {

@@ -1,8 +1,11 @@
 package turntable.sql.plan;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.schema.Access;
+import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
 import turntable.sql.type.SqlType;
 
@@ -26,6 +29,33 @@ public record BoundStatement(
   public BoundStatement with(Program<Plan> changed, List<SqlType> itsParameters) {
     return new BoundStatement(
         changed, sources, relations, dependencies, itsParameters, results, volatility, uses);
+  }
+
+  /** Whether what it does can depend on a table's column. A write is taken to use them all. */
+  public boolean uses(long tableId, int columnId) {
+    if (!(program instanceof Program.Read<Plan> read)) {
+      return true;
+    }
+    Set<Column> scanned = new HashSet<>();
+    Plans.forEach(
+        read.query(),
+        node -> {
+          if (node instanceof Plan.Scan scan
+              && relations.get(scan.slot()).id() == tableId
+              && relations.get(scan.slot()).definition() instanceof Definition.Table table) {
+            for (int i = 0; i < scan.fields().size(); i++) {
+              int field = scan.fields().get(i);
+              if (field < table.columns().size() && table.columns().get(field).id() == columnId) {
+                scanned.add(scan.output().get(i));
+              }
+            }
+          }
+        });
+    return read.query().output().stream().anyMatch(scanned::contains)
+        || Plans.anyExpression(
+            read.query(),
+            expr ->
+                expr instanceof Expr.Reference reference && scanned.contains(reference.column()));
   }
 
   /**

@@ -12,11 +12,20 @@ public sealed interface StoredObject {
    * A table, view or sequence.
    *
    * @param comments by column id; 0 is the relation's own
-   * @param options storage parameters such as {@code fillfactor=100}, which change no answer
+   * @param options storage parameters such as {@code fillfactor=100}, which change no answer; and
+   *     the marks of row security
    */
   record Rel(
       Definition definition, Access access, Map<Integer, String> comments, List<String> options)
       implements StoredObject {
+    // No storage parameter looks like these, as each has an equals sign.
+    public static final String ROW_SECURITY = "row security";
+    public static final String FORCED_ROW_SECURITY = "forced row security";
+
+    public List<String> storageOptions() {
+      return options.stream().filter(option -> option.contains("=")).toList();
+    }
+
     public Rel with(Definition changed) {
       return new Rel(changed, access, comments, options);
     }

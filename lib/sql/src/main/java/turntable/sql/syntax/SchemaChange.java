@@ -190,6 +190,9 @@ public sealed interface SchemaChange extends Statement {
   /** SET or, without {@code set}, RESET of storage parameters. */
   record ChangeStorage(boolean set, List<Statement.Option> options) implements Alteration {}
 
+  /** ENABLE or DISABLE ROW LEVEL SECURITY, or with {@code forOwner} FORCE or NO FORCE. */
+  record SetRowSecurity(boolean on, boolean forOwner) implements Alteration {}
+
   /** A change to what cannot exist here: all triggers, or the statistics of a column. */
   record NoEffect(@Nullable String column) implements Alteration {}
 

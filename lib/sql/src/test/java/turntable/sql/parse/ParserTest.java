@@ -93,7 +93,7 @@ class ParserTest {
         "DO $$ BEGIN END $$",
         "CREATE TABLE t (a int REFERENCES u)",
         "CREATE TABLE t (a int) PARTITION BY RANGE (a)",
-        "ALTER TABLE t ENABLE ROW LEVEL SECURITY",
+        "CREATE POLICY p ON t USING (true)",
         "COPY t FROM '/tmp/f'",
         "SELECT * FROM t TABLESAMPLE system (1)",
         "PREPARE TRANSACTION 'x'"

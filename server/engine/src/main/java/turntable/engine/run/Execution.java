@@ -12,19 +12,24 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
 import turntable.engineapi.Call;
+import turntable.engineapi.Draft;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Values;
 import turntable.kernel.DataSource;
 import turntable.kernel.MemorySource;
 import turntable.kernel.vector.BatchStream;
 import turntable.net.Transport;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 import turntable.sql.plan.Program;
 import turntable.sql.plan.Source;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
 import turntable.sql.type.Environment;
 import turntable.sql.type.SqlType;
+import turntable.table.Change;
 import turntable.table.Snapshot;
+import turntable.table.Tables;
 
 /** One run of a statement: its parameters, its clock and the rows in its slots. */
 public final class Execution {
@@ -54,18 +59,22 @@ public final class Execution {
       for (PlannedQuery query : write.saved()) {
         saved.put(
             views.length - write.saved().size() + saved.size(),
-            new SavedRows(() -> open(query), query.types()));
+            new SavedRows(
+                () -> open(query),
+                query.types(),
+                new SavedRows.Place(
+                    services.tables(), slots.get(write.target()).id(), call.position())));
       }
     }
   }
 
-  public Map<Integer, byte[]> exportSaved() {
-    Map<Integer, byte[]> exported = new HashMap<>();
+  public Map<Integer, Draft.Saved> exportSaved() {
+    Map<Integer, Draft.Saved> exported = new HashMap<>();
     saved.forEach((slot, rows) -> exported.compute(slot, (_, _) -> rows.export()));
     return exported;
   }
 
-  public void restoreSaved(Map<Integer, byte[]> exported) {
+  public void restoreSaved(Map<Integer, Draft.Saved> exported) {
     exported.forEach((slot, rows) -> requireNonNull(saved.get(slot)).restore(rows));
   }
 
@@ -116,12 +125,31 @@ public final class Execution {
     for (Call.Table table : call.tables()) {
       if (table.id() == relation.id()) {
         Snapshot committed = committed(table, definition);
+        if (table.unchangedSince() != 0) {
+          requireUnchanged(table, committed);
+        }
         boolean staged = table.cachedPart() != 0 || !table.parts().isEmpty();
         return new View(
             committed, staged ? services.staged().over(committed, table) : committed, staged);
       }
     }
     throw new IllegalStateException("the call has no version of " + relation.name());
+  }
+
+  private void requireUnchanged(Call.Table table, Snapshot now) {
+    Tables tables = services.tables();
+    long then = tables.atPosition(table.id(), table.unchangedSince(), now.definition()).version();
+    for (long version = then; version < now.version(); version++) {
+      // A flip takes a version too, and changes nothing.
+      if (!tables
+          .changesBetween(table.id(), version, version + 1, table.position(), now.definition())
+          .equals(List.of(new Change.Rows(List.of())))) {
+        throw new SqlException(
+                SqlState.SERIALIZATION_FAILURE,
+                "could not serialize access due to concurrent update")
+            .with('H', "Lock the table before the transaction's first query.");
+      }
+    }
   }
 
   private Snapshot committed(Call.Table table, Definition.Table definition) {

@@ -1,11 +1,17 @@
 package turntable.engine.run;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import turntable.engineapi.Draft;
 import turntable.engineapi.Values;
 import turntable.kernel.DataSource;
 import turntable.kernel.MemorySource;
@@ -13,23 +19,57 @@ import turntable.kernel.Restriction;
 import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.BatchStream;
 import turntable.kernel.vector.Batches;
+import turntable.sql.schema.Definition;
 import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeKind;
+import turntable.table.Change;
+import turntable.table.ChangeWriter;
+import turntable.table.Tables;
 
-/** The rows of a SAVED slot. They are computed when first read, and kept if they fit. */
+/**
+ * The rows of a SAVED slot. They are computed when first read, and never again. Many rows go to the
+ * blob store, where any node can read them, as a table of encoded lots that nothing commits.
+ */
 final class SavedRows implements DataSource {
-  private static final int MAX_BYTES = 16 << 20;
+  private static final int MAX_BYTES_IN_MEMORY = 8 << 20;
+  private static final int LOT_BYTES = 32 << 10;
 
   /** Until they are computed. Few, so that the planner seeks the target's rows by them. */
   private static final long GUESSED_ROWS = 100;
 
+  private static final List<SqlType> LOT_FIELDS =
+      List.of(SqlType.of(TypeKind.BYTEA), SqlType.INT8, SqlType.INT8);
+  private static final Definition.Table LOTS =
+      new Definition.Table(
+          List.of(
+              new Definition.TableColumn(
+                  1,
+                  "lot",
+                  SqlType.of(TypeKind.BYTEA),
+                  true,
+                  null,
+                  Definition.Identity.NONE,
+                  null)),
+          null,
+          List.of(),
+          List.of(),
+          2);
+
+  /** Where files go: among those of the table being written, so that its clean-up takes them. */
+  record Place(Tables tables, long tableId, long position) {}
+
   private final Supplier<BatchStream> query;
   private final List<SqlType> types;
-  private @Nullable List<Batch> kept;
-  private boolean tooLarge;
+  private final Place place;
 
-  SavedRows(Supplier<BatchStream> query, List<SqlType> types) {
+  // At most one is set. Both are guarded by this.
+  private @Nullable List<Batch> kept;
+  private @Nullable Change stored;
+
+  SavedRows(Supplier<BatchStream> query, List<SqlType> types, Place place) {
     this.query = query;
     this.types = types;
+    this.place = place;
   }
 
   @Override
@@ -40,51 +80,92 @@ final class SavedRows implements DataSource {
   @Override
   public synchronized List<BatchStream> scan(
       int[] fields, List<Restriction> restrictions, int maxStreams) {
-    if (kept != null) {
-      return new MemorySource(kept).scan(fields, restrictions, maxStreams);
+    if (kept == null && stored == null) {
+      compute();
     }
-    BatchStream rest = query.get();
-    Deque<Batch> first = new ArrayDeque<>();
-    try {
-      for (long bytes = 0; !tooLarge; tooLarge = bytes > MAX_BYTES) {
-        Batch batch = rest.next();
+    return kept != null
+        ? new MemorySource(kept).scan(fields, restrictions, maxStreams)
+        : List.of(read(requireNonNull(stored), fields));
+  }
+
+  private void compute() {
+    try (BatchStream rows = query.get()) {
+      List<Batch> first = new ArrayList<>();
+      for (long bytes = 0; bytes <= MAX_BYTES_IN_MEMORY; ) {
+        Batch batch = rows.next();
         if (batch == null) {
-          kept = List.copyOf(first);
-          rest.close();
-          return scan(fields, restrictions, maxStreams);
+          kept = first;
+          return;
         }
         first.add(batch);
         bytes += Batches.bytes(batch);
       }
-    } catch (RuntimeException failure) {
-      rest.close();
-      throw failure;
+      BatchStream held = Batches.stream(first);
+      stored = store(() -> held.next() instanceof Batch batch ? batch : rows.next());
     }
-    return List.of(
-        new BatchStream() {
-          @Override
-          public @Nullable Batch next() {
-            Batch batch = first.isEmpty() ? rest.next() : first.remove();
-            return batch == null ? null : Batches.select(batch, fields);
-          }
-
-          @Override
-          public void close() {
-            rest.close();
-          }
-        });
   }
 
-  synchronized byte @Nullable [] export() {
+  private Change store(BatchStream rows) {
+    try (ChangeWriter writer = place.tables().writer(place.tableId(), place.position(), LOTS)) {
+      long lots = 0;
+      for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
+        Iterator<@Nullable Object[]> each = Batches.rows(Batches.stream(List.of(batch))).iterator();
+        while (each.hasNext()) {
+          @Nullable Object[] lot = {Values.encodeRows(each, LOT_BYTES), ++lots, 1L};
+          writer.add(Batches.of(LOT_FIELDS, Collections.singletonList(lot)), false);
+        }
+      }
+      return writer.finish();
+    }
+  }
+
+  private BatchStream read(Change change, int[] fields) {
+    BatchStream pages = place.tables().read(change, LOTS);
+    Deque<byte[]> lots = new ArrayDeque<>();
+    return new BatchStream() {
+      @Override
+      public @Nullable Batch next() {
+        while (lots.isEmpty()) {
+          Batch page = pages.next();
+          if (page == null) {
+            return null;
+          }
+          for (int i = 0; i < page.size(); i++) {
+            lots.add((byte[]) requireNonNull(page.columns()[0].get(i)));
+          }
+        }
+        return Batches.select(Batches.of(types, Values.decodeRows(lots.remove())), fields);
+      }
+
+      @Override
+      public void close() {
+        pages.close();
+      }
+    };
+  }
+
+  /** Null if they have not been computed. */
+  synchronized Draft.@Nullable Saved export() {
+    if (stored != null) {
+      return new Draft.Saved(true, place.tables().encode(stored, LOTS));
+    }
     return kept == null
         ? null
-        : Values.encodeRows(Batches.rows(Batches.stream(kept)).iterator(), Integer.MAX_VALUE);
+        : new Draft.Saved(
+            false,
+            Values.encodeRows(Batches.rows(Batches.stream(kept)).iterator(), Integer.MAX_VALUE));
   }
 
-  synchronized void restore(byte[] exported) {
+  synchronized void restore(Draft.Saved saved) {
+    if (saved.inFiles()) {
+      stored = place.tables().decode(saved.bytes(), LOTS);
+      return;
+    }
     int[] fields = IntStream.range(0, types.size()).toArray();
     kept =
-        MemorySource.ofRows(types, Values.decodeRows(exported)).scan(fields, List.of(), 1).stream()
+        MemorySource.ofRows(types, Values.decodeRows(saved.bytes()))
+            .scan(fields, List.of(), 1)
+            .stream()
             .flatMap(stream -> Batches.drain(stream).stream())
             .toList();
   }

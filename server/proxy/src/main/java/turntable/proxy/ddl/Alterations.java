@@ -20,6 +20,7 @@ import turntable.sql.syntax.SchemaChange.ChangeSequence;
 import turntable.sql.syntax.SchemaChange.ChangeStorage;
 import turntable.sql.syntax.SchemaChange.DropExpression;
 import turntable.sql.syntax.SchemaChange.NoEffect;
+import turntable.sql.syntax.SchemaChange.SetRowSecurity;
 import turntable.sql.syntax.SchemaChange.ValidateConstraint;
 
 /** ALTER TABLE, VIEW, INDEX, SEQUENCE and SCHEMA. */
@@ -115,6 +116,7 @@ final class Alterations {
           new Constraints(editor).adopt(Editor.ofKind(item, Entry.Kind.TABLE), adopt);
       case ValidateConstraint validate -> hasConstraint(item, validate.name(), false);
       case ChangeStorage change -> changeStorage(Editor.ofKind(item, Entry.Kind.TABLE), change);
+      case SetRowSecurity set -> setRowSecurity(Editor.ofKind(item, Entry.Kind.TABLE), set);
       case NoEffect none -> {
         Item table = Editor.ofKind(item, Entry.Kind.TABLE);
         if (none.column() != null) {
@@ -135,6 +137,19 @@ final class Alterations {
         .forEach(option -> options.removeIf(old -> old.startsWith(option.name() + "=")));
     if (change.set()) {
       options.addAll(NewTables.storageOptions(change.options()));
+    }
+    editor.replace(
+        table, new StoredObject.Rel(rel.definition(), rel.access(), rel.comments(), options));
+  }
+
+  private void setRowSecurity(Item table, SetRowSecurity set) {
+    StoredObject.Rel rel = table.rel();
+    String mark =
+        set.forOwner() ? StoredObject.Rel.FORCED_ROW_SECURITY : StoredObject.Rel.ROW_SECURITY;
+    List<String> options = new ArrayList<>(rel.options());
+    options.remove(mark);
+    if (set.on()) {
+      options.add(mark);
     }
     editor.replace(
         table, new StoredObject.Rel(rel.definition(), rel.access(), rel.comments(), options));

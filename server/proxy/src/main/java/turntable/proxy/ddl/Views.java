@@ -13,10 +13,6 @@ import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.parse.Parser;
 import turntable.sql.plan.BoundStatement;
-import turntable.sql.plan.Column;
-import turntable.sql.plan.Expr;
-import turntable.sql.plan.Plan;
-import turntable.sql.plan.Plans;
 import turntable.sql.plan.Program;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Definition.TableColumn;
@@ -106,8 +102,9 @@ final class Views {
 
   /** The views whose answers rest on this column. */
   List<Item> reading(Item table, TableColumn column) {
-    int field = table.table().columns().indexOf(column);
-    return over(table, editor).stream().filter(view -> reads(view, table.id(), field)).toList();
+    return over(table, editor).stream()
+        .filter(view -> bind(view).uses(table.id(), column.id()))
+        .toList();
   }
 
   /** The views that select a column which only a key that the table has lost let them group by. */
@@ -190,25 +187,5 @@ final class Views {
           SqlState.INVALID_TABLE_DEFINITION, "cannot change name or data type of a view column");
     }
     editor.replace(old, old.rel().with(view));
-  }
-
-  private boolean reads(Item view, long tableId, int field) {
-    BoundStatement bound = bind(view);
-    Plan plan = ((Program.Read<Plan>) bound.program()).query();
-    Set<Column> scanned = new HashSet<>();
-    Plans.forEach(
-        plan,
-        node -> {
-          if (node instanceof Plan.Scan scan
-              && bound.relations().get(scan.slot()).id() == tableId
-              && scan.fields().contains(field)) {
-            scanned.add(scan.output().get(scan.fields().indexOf(field)));
-          }
-        });
-    return plan.output().stream().anyMatch(scanned::contains)
-        || Plans.anyExpression(
-            plan,
-            expr ->
-                expr instanceof Expr.Reference reference && scanned.contains(reference.column()));
   }
 }

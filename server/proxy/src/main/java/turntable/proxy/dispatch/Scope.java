@@ -9,6 +9,7 @@ import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableHead;
 import turntable.engineapi.Call;
 import turntable.engineapi.Values;
+import turntable.sql.schema.Relation;
 
 /**
  * What one statement sees.
@@ -60,7 +61,8 @@ record Scope(ReadPoint point, ReadPoint snapshot, boolean pinned, @Nullable Stag
       if (staged != null) {
         staged.update(head, point.position());
       }
-      tables.add(staged == null ? table : staged.over(table, node, resend));
+      tables.add(
+          staged == null ? table : atSnapshot(staged.over(table, node, resend), table, statement));
     }
     return new Call(
         shipment.hash(),
@@ -74,6 +76,29 @@ record Scope(ReadPoint point, ReadPoint snapshot, boolean pinned, @Nullable Stag
         invocation.statementTime(),
         snapshot.position(),
         tables);
+  }
+
+  /**
+   * A lock on a table shows its newest rows, which a snapshot from before the lock must not see. A
+   * read stays at the snapshot. A write under the lock re-checks no row, so it goes on only if the
+   * two are the same.
+   */
+  private Call.Table atSnapshot(Call.Table own, Call.Table committed, Statement statement) {
+    if (!pinned
+        || own.version() == Call.Table.UNCOMMITTED
+        || own.position() <= snapshot.position()) {
+      return own;
+    }
+    Relation target = statement.target();
+    boolean written = target != null && target.id() == own.id();
+    Call.Table base = written ? own : committed;
+    return new Call.Table(
+        own.id(),
+        base.version(),
+        base.position(),
+        own.cachedPart(),
+        own.parts(),
+        written ? snapshot.position() : 0);
   }
 
   /** For when the node has answered a call. */

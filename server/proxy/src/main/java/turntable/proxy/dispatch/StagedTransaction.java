@@ -131,6 +131,11 @@ final class StagedTransaction implements Transaction {
   }
 
   @Override
+  public void pin(ReadPoint point) {
+    scopeAt(point);
+  }
+
+  @Override
   public void stage(EntryChange change) {
     work.add(owner.nextStep(), change);
   }

@@ -17,6 +17,9 @@ public interface Transaction extends Runner {
   /** A state that the transaction can go back to, any number of times. */
   record Savepoint(int step) {}
 
+  /** Under REPEATABLE READ, takes the snapshot here unless it has been taken. */
+  void pin(ReadPoint point);
+
   /** Stages a change to the entries. Later statements may use a table that it creates. */
   void stage(EntryChange change);
 

@@ -128,6 +128,11 @@ public final class CachedPlan {
     return scope;
   }
 
+  /** What each of its names meant. */
+  public List<Names.Lookup> lookups() {
+    return lookups;
+  }
+
   public boolean writes() {
     return bound().program() instanceof Program.Write;
   }

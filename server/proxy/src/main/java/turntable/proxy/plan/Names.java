@@ -18,7 +18,7 @@ import turntable.sql.schema.Relation;
 /** The stored and system relations under one scope. It notes each stored name that is looked up. */
 public final class Names implements Namespace {
   /** What a name meant; null for nothing. */
-  record Lookup(String schema, String name, @Nullable Item found) {}
+  public record Lookup(String schema, String name, @Nullable Item found) {}
 
   private final Entries entries;
   private final Scope scope;

@@ -16,6 +16,7 @@ final class Answer implements AutoCloseable {
   private final @Nullable List<Field> fields;
   private final RowReader rows;
   private final LongFunction<String> tag;
+  private boolean readsTablesLater;
 
   /** {@code fields} is null if it returns no rows. {@code tag} is given the number of rows sent. */
   Answer(@Nullable List<Field> fields, RowSource rows, LongFunction<String> tag) {
@@ -43,6 +44,17 @@ final class Answer implements AutoCloseable {
 
   @Nullable List<Field> fields() {
     return fields;
+  }
+
+  /**
+   * Says that it opens tables as rows are taken, and so would see its transaction's later writes.
+   */
+  void setReadsTablesLater(boolean value) {
+    readsTablesLater = value;
+  }
+
+  boolean readsTablesLater() {
+    return readsTablesLater;
   }
 
   RowReader rows() {

@@ -133,6 +133,15 @@ final class Conversation {
   }
 
   private void handle(Message message) {
+    boolean leavesPortal =
+        switch (message.type()) {
+          case 'B', 'D', 'E', 'C' -> false;
+          case 'S' -> session.transaction().inBlock();
+          default -> true;
+        };
+    if (leavesPortal) {
+      extended.startBoundQuery();
+    }
     switch (message.type()) {
       case 'Q' -> simpleQuery(message);
       case 'P' -> extended.parse(message);

@@ -17,7 +17,8 @@ final class Cursor {
   private final Answer answer;
   private final MemoryBudget memory;
   private final boolean held;
-  private final boolean keeps;
+  private final boolean scrolls;
+  private boolean keeps;
   private final List<Chunk> kept = new ArrayList<>();
   private long keptBytes;
 
@@ -33,7 +34,8 @@ final class Cursor {
     this.memory = memory;
     this.answer = answer;
     this.held = held;
-    this.keeps = scroll || held;
+    this.scrolls = scroll || held;
+    this.keeps = scrolls;
   }
 
   Answer answer() {
@@ -45,7 +47,7 @@ final class Cursor {
   }
 
   boolean scrolls() {
-    return keeps;
+    return scrolls;
   }
 
   long position() {
@@ -70,12 +72,20 @@ final class Cursor {
 
   /** Moves back one row and returns it; null at the start. */
   @Nullable Chunk backward() {
-    if (!keeps) {
+    if (!scrolls) {
       throw SqlException.unsupported("moving backward in a cursor that was not declared SCROLL");
     }
     afterLast = false;
     position = Math.max(0, position - 1);
     return position == 0 ? null : kept.get((int) position - 1);
+  }
+
+  /** Called before the first fetch, if other statements may run before the last. */
+  void keepSnapshot() {
+    if (answer.readsTablesLater()) {
+      keeps = true;
+      readAll();
+    }
   }
 
   void readAll() {

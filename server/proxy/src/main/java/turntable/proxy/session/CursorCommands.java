@@ -1,5 +1,7 @@
 package turntable.proxy.session;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.proxy.dispatch.Result.Chunk;
@@ -64,15 +66,16 @@ final class CursorCommands {
             declare.hold(),
             session.services().memory()));
     session.portals().put(declare.name(), portal);
+    requireNonNull(portal.cursor()).keepSnapshot();
     return Answer.done("DECLARE CURSOR");
   }
 
   private Answer fetch(Statement.Fetch fetch, Call call) {
     Portal portal = session.portals().get(fetch.name(), "cursor");
-    if (portal.cursor() == null && portal.statement() instanceof Planned query) {
+    if (portal.cursor() == null && portal.statement() instanceof Planned write) {
       portal.started(
           new Cursor(
-              queries.run(query, portal.call(false)), false, false, session.services().memory()));
+              queries.run(write, portal.call(false)), false, false, session.services().memory()));
     }
     Cursor cursor = portal.cursor();
     List<Field> stored = cursor == null ? null : cursor.answer().fields();

@@ -9,6 +9,7 @@ import turntable.proxy.wire.Replies.Field;
 import turntable.proxy.wire.Utf8;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.syntax.Statement;
 import turntable.sql.type.Environment;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeCodec;
@@ -20,10 +21,52 @@ final class ExtendedQuery {
   private final Statements statements;
   private final Replies replies;
 
+  /** The portal that was bound last, until a message shows whether it is run at once. */
+  private @Nullable String justBound;
+
   ExtendedQuery(Session session, Statements statements) {
     this.session = session;
     this.statements = statements;
     this.replies = session.replies();
+  }
+
+  /**
+   * A query sees the rows that were there at its Bind. Nearly always its Execute comes next. If
+   * not, it is started here, before the client hears anything or does anything else.
+   */
+  void startBoundQuery() {
+    Portal portal = justBound == null ? null : session.portals().find(justBound);
+    justBound = null;
+    if (portal == null || !(portal.statement() instanceof Planned query) || !query.isQuery()) {
+      return;
+    }
+    session.startRunning(portal.cancellation());
+    try {
+      start(portal, false).keepSnapshot();
+    } catch (SqlException error) {
+      portal.failed(error);
+    } finally {
+      session.stopRunning();
+    }
+  }
+
+  /** As {@link #startBoundQuery}, unless the message at hand runs or ends that very portal. */
+  private void startBoundQueryUnless(String portalName) {
+    if (portalName.equals(justBound)) {
+      justBound = null;
+    }
+    startBoundQuery();
+  }
+
+  private Cursor start(Portal portal, boolean last) {
+    Cursor cursor =
+        new Cursor(
+            statements.execute(portal.statement(), portal.call(last)),
+            false,
+            false,
+            session.services().memory());
+    portal.started(cursor);
+    return cursor;
   }
 
   void parse(Message message) {
@@ -45,6 +88,7 @@ final class ExtendedQuery {
   void bind(Message message) {
     String portalName = message.readString();
     String statementName = message.readString();
+    startBoundQueryUnless(portalName);
     Prepared statement = session.statements().get(statementName);
     session.arrive(statement.text());
     statements.requireRunnable(statement);
@@ -64,6 +108,7 @@ final class ExtendedQuery {
     session
         .portals()
         .put(portalName, new Portal(statement, parameters, formats, session.newCancellation()));
+    justBound = portalName;
     replies.bindComplete();
   }
 
@@ -96,6 +141,7 @@ final class ExtendedQuery {
     String name = message.readString();
     int limit = message.readInt();
     message.requireEnd();
+    startBoundQueryUnless(name);
     Portal portal = session.portals().get(name, "portal");
     if (portal.statement() instanceof Prepared.Empty) {
       replies.emptyQuery();
@@ -104,18 +150,19 @@ final class ExtendedQuery {
     session.arrive(portal.statement().text());
     statements.requireRunnable(portal.statement());
     // No answer is owed before a Sync or a Flush, so there is always another message to wait for.
-    boolean last = session.connection().peek().type() == 'S';
+    // A COPY ignores the Sync that comes before its data.
+    boolean last =
+        session.connection().peek().type() == 'S'
+            && !(portal.statement() instanceof Prepared.Utility utility
+                && utility.tree() instanceof Statement.CopyFrom);
     session.startRunning(portal.cancellation());
     try {
       Cursor cursor = portal.cursor();
       if (cursor == null) {
-        cursor =
-            new Cursor(
-                statements.execute(portal.statement(), portal.call(last)),
-                false,
-                false,
-                session.services().memory());
-        portal.started(cursor);
+        cursor = start(portal, last);
+        if (limit > 0) {
+          cursor.keepSnapshot();
+        }
       } else if (cursor.answer().fields() == null) {
         throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "portal cannot be run");
       }

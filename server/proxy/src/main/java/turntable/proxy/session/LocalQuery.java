@@ -16,6 +16,7 @@ import turntable.kernel.Restriction;
 import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.BatchStream;
 import turntable.kernel.vector.Batches;
+import turntable.metadata.Entries;
 import turntable.net.EagerThreads;
 import turntable.proxy.dispatch.Result;
 import turntable.proxy.dispatch.Result.Chunk;
@@ -25,6 +26,7 @@ import turntable.proxy.rows.RowFormat;
 import turntable.proxy.rows.RowReader;
 import turntable.proxy.rows.RowSource;
 import turntable.proxy.session.Planning.Confirmed;
+import turntable.proxy.spi.SessionInfo;
 import turntable.proxy.wire.Replies.Field;
 import turntable.sql.bind.Binder;
 import turntable.sql.parse.Identifiers;
@@ -82,7 +84,15 @@ final class LocalQuery {
     Relation relation = confirmed.plan().bound().relations().get(slot);
     return relation.definition() instanceof Definition.Table
         ? new StoredRows(relation, confirmed.plan().bound().sources().get(slot))
-        : session.services().system().open(relation, context.session());
+        : session.services().system().open(relation, seenBy(relation));
+  }
+
+  /**
+   * The catalogs are tables like any other to a snapshot. Turntable's own views show the present.
+   */
+  private SessionInfo seenBy(Relation view) {
+    Entries older = view.schema().equals("turntable") ? null : session.transaction().olderEntries();
+    return older == null ? context.session() : new SessionView(session, older);
   }
 
   private final class StoredRows implements DataSource {

@@ -9,6 +9,8 @@ import turntable.proxy.plan.PlanCache;
 import turntable.proxy.wire.Replies.Field;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Program;
 import turntable.sql.schema.Relation;
 import turntable.sql.type.SqlType;
 
@@ -29,6 +31,7 @@ final class Planned implements Prepared {
   private final String text;
   private Recipe recipe;
   private List<@Nullable Object> literals;
+  private final boolean query;
   private List<SqlType> boundParameters;
   private @Nullable List<Field> fields;
 
@@ -49,6 +52,9 @@ final class Planned implements Prepared {
     this.literals = literals;
     this.plan = plan;
     this.boundParameters = plan.parameters();
+    this.query =
+        !(plan.bound().program() instanceof Program.Write<Plan> write)
+            || write.command().locksOnly();
     this.fields = plan.writes() && plan.fields().isEmpty() ? null : plan.fields();
   }
 
@@ -83,6 +89,11 @@ final class Planned implements Prepared {
     if (recipe.form() instanceof StatementText.Plain(String cached) && PlanCache.admits(cached)) {
       plan = null;
     }
+  }
+
+  /** Whether it changes no rows, though it may lock some. */
+  boolean isQuery() {
+    return query;
   }
 
   boolean hasLiterals() {

@@ -10,6 +10,7 @@ import turntable.engineapi.StatementText;
 import turntable.metadata.Entries;
 import turntable.net.EagerThreads;
 import turntable.proxy.dispatch.Runner;
+import turntable.proxy.dispatch.StalePlanException;
 import turntable.proxy.plan.CachedPlan;
 import turntable.proxy.plan.Names;
 import turntable.proxy.plan.PlanCache;
@@ -128,6 +129,10 @@ final class Planning {
       ReadPoint point = runner.readPoint(plan.statement().tableIds());
       Entries entries = transaction.entriesAt(point);
       if (plan.agreesWith(entries) && plan.agreesWith(point)) {
+        transaction.pin(point);
+        if (!transaction.snapshotSuits(plan)) {
+          throw Errors.definitionChanged();
+        }
         return new Confirmed(plan, runner, point, entries);
       }
     }
@@ -176,10 +181,30 @@ final class Planning {
       return bind(recipe, tree, known);
     } catch (SqlException error) {
       Entries confirmed = transaction.confirmedEntries();
-      if (confirmed.equals(known)) {
-        throw error;
+      try {
+        if (confirmed.equals(known)) {
+          throw error;
+        }
+        return bind(recipe, tree, confirmed);
+      } catch (SqlException believed) {
+        throw boundAtSnapshot(recipe, tree) ? Errors.definitionChanged() : believed;
       }
-      return bind(recipe, tree, confirmed);
+    }
+  }
+
+  /**
+   * Whether the statement was sound at the transaction's snapshot, so that a later change broke it.
+   */
+  private boolean boundAtSnapshot(Recipe recipe, Statement.@Nullable Plannable tree) {
+    Entries older = transaction.olderEntries();
+    if (older == null) {
+      return false;
+    }
+    try {
+      bind(recipe, tree, older);
+      return true;
+    } catch (SqlException | StalePlanException _) {
+      return false;
     }
   }
 

@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.proxy.dispatch.Cancellation;
 import turntable.proxy.spi.SessionInfo;
+import turntable.sql.SqlException;
 
 /** A statement with its parameters, made by Bind or by DECLARE. */
 final class Portal {
@@ -12,6 +13,7 @@ final class Portal {
   private final List<Boolean> formats;
   private final Cancellation cancellation;
   private @Nullable Cursor cursor;
+  private @Nullable SqlException failure;
 
   Portal(
       Prepared statement,
@@ -40,8 +42,16 @@ final class Portal {
     return new Call(parameters, formats, last);
   }
 
+  /** Keeps an error until the client asks for rows. */
+  void failed(SqlException error) {
+    failure = error;
+  }
+
   /** Null until it has been run. */
   @Nullable Cursor cursor() {
+    if (failure != null) {
+      throw failure;
+    }
     return cursor;
   }
 

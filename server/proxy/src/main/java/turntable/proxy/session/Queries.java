@@ -124,10 +124,13 @@ final class Queries {
     List<Field> fields = described == null ? null : Call.inFormats(described, call.binary());
     List<@Nullable Object> arguments = arguments(statement, confirmed, call.parameters());
     if (runsHere(plan)) {
-      return new Answer(
-          fields,
-          new LocalQuery(session, this, confirmed).open(arguments, requireNonNull(fields)),
-          sent -> SELECT + sent);
+      Answer answer =
+          new Answer(
+              fields,
+              new LocalQuery(session, this, confirmed).open(arguments, requireNonNull(fields)),
+              sent -> SELECT + sent);
+      answer.setReadsTablesLater(plan.statement().tableIds().length > 0);
+      return answer;
     }
     requireWritable(plan);
     Invocation invocation = invocation(arguments, call.binary(), null);

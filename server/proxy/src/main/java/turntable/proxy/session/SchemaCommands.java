@@ -122,6 +122,9 @@ final class SchemaCommands {
       Runnable undo = alone ? transaction::discardWork : transaction.undoPoint();
       try {
         String tag = change.apply(editor(types, call));
+        if (!alone) {
+          transaction.pinNow();
+        }
         if (alone && transaction.atCommit().isEmpty()) {
           transaction.commitWork();
         }

@@ -91,7 +91,7 @@ final class SessionView implements SessionInfo {
 
   @Override
   public List<Activity> activity() {
-    Rights rights = session.roles().rights(entries());
+    Rights rights = session.roles().rights(session.transaction().entries());
     return session.services().sessions().everywhere().stream()
         .map(each ->
             rights.actsAs(each.userId())

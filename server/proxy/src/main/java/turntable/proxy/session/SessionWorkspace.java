@@ -36,7 +36,7 @@ final class SessionWorkspace implements Workspace {
   private final TransactionState transaction;
   private final Planning planning;
   private final Queries queries;
-  private final boolean oldSnapshot;
+
   private final List<SqlType> types;
   private final List<@Nullable Object> parameters;
 
@@ -56,7 +56,6 @@ final class SessionWorkspace implements Workspace {
     this.types = types;
     this.parameters = parameters;
     this.entries = transaction.entries();
-    this.oldSnapshot = transaction.repeatable() && transaction.queried();
   }
 
   @Override
@@ -177,7 +176,6 @@ final class SessionWorkspace implements Workspace {
 
   @Override
   public void rewrite(Item table, String query, Relation before) {
-    requireNewestRows(table);
     Planned insert =
         planning.plan(
             new Recipe(
@@ -210,11 +208,16 @@ final class SessionWorkspace implements Workspace {
     return queries.write(insert, new Call(List.of(), null, false), rows.iterator(), false);
   }
 
-  /** Rows that an older snapshot lacks would be left unchecked, or lost in a rewrite. */
+  /**
+   * Rows that an older snapshot lacks would be left unchecked. A locking read fails if there are
+   * any.
+   */
   private void requireNewestRows(Item table) {
-    if (oldSnapshot && table.entry().definedAt() != 0) {
-      throw SqlException.unsupported(
-          "checking or rewriting a table after a REPEATABLE READ transaction has taken its snapshot");
+    if (transaction.repeatable()) {
+      String probe = "SELECT 1 FROM " + entries.sqlName(table) + " WHERE false FOR UPDATE";
+      queries
+          .run(planning.plan(Recipe.of(probe, List.of())), new Call(List.of(), null, false))
+          .close();
     }
   }
 }

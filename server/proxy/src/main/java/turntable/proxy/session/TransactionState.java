@@ -9,6 +9,7 @@ import turntable.catalog.api.ReadPoint;
 import turntable.metadata.Entries;
 import turntable.proxy.dispatch.Runner;
 import turntable.proxy.dispatch.Transaction;
+import turntable.proxy.plan.CachedPlan;
 import turntable.proxy.settings.Settings;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -61,6 +62,9 @@ final class TransactionState {
   private Entries overlay = Entries.EMPTY;
 
   private @Nullable Entries overlayBase;
+
+  /** Under REPEATABLE READ, once a statement has taken the snapshot. */
+  private @Nullable SnapshotDefinitions snapshot;
 
   TransactionState(Services services, Settings settings, Portals portals) {
     this.services = services;
@@ -204,6 +208,36 @@ final class TransactionState {
     return entries();
   }
 
+  /** Under REPEATABLE READ, makes this the snapshot unless there is one. */
+  void pin(ReadPoint point) {
+    if (snapshot == null && work != null && repeatable()) {
+      queried = true;
+      work.pin(point);
+      snapshot =
+          new SnapshotDefinitions(
+              point.position(), services.mirror().atLeast(point, Services.deadline()));
+    }
+  }
+
+  /** For a statement that takes the snapshot though it reads no table. */
+  void pinNow() {
+    if (snapshot == null && work != null && repeatable()) {
+      pin(work.readPoint(new long[0]));
+    }
+  }
+
+  /** Whether the snapshot's rows may be read by a plan that is right for the newest entries. */
+  boolean snapshotSuits(CachedPlan plan) {
+    return snapshot == null || snapshot.suit(plan, services.mirror().current());
+  }
+
+  /** The snapshot's entries with this transaction's changes; null if those are the newest. */
+  @Nullable Entries olderEntries() {
+    return snapshot == null || snapshot.entries().equals(services.mirror().current())
+        ? null
+        : snapshot.entries().with(staged);
+  }
+
   Entries confirmedEntries() {
     services.mirror().confirmed(Services.deadline());
     return entries();
@@ -300,6 +334,7 @@ final class TransactionState {
     if (work != null) {
       work.rollback();
       work = null;
+      snapshot = null;
       unstageFrom(0);
     }
   }

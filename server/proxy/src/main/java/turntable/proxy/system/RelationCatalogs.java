@@ -72,7 +72,8 @@ final class RelationCatalogs {
             .named("schemaname", "tablename", r -> r)
             .with("tableowner", (r, directory) -> directory.ownerName(r))
             .with("hasindexes", RelationCatalogs::hasIndex)
-            .constant("hasrules hastriggers rowsecurity", false));
+            .with("rowsecurity", RelationInfo::hasRowSecurity)
+            .constant("hasrules hastriggers", false));
     add.accept(
         "pg_views",
         ofKind('v')
@@ -126,6 +127,8 @@ final class RelationCatalogs {
             "relacl",
             (r, directory) ->
                 r.kind() == 'i' ? null : Grants.acl(directory.access(r), r.kind(), directory))
+        .with("relrowsecurity", RelationInfo::hasRowSecurity)
+        .with("relforcerowsecurity", RelationInfo::forcesRowSecurity)
         .with("reloptions", r -> r.options().isEmpty() ? null : r.options());
   }
 

@@ -84,7 +84,17 @@ record RelationInfo(
   }
 
   List<String> options() {
-    return stored() instanceof StoredObject.Rel rel ? rel.options() : List.of();
+    return stored() instanceof StoredObject.Rel rel ? rel.storageOptions() : List.of();
+  }
+
+  boolean hasRowSecurity() {
+    return stored() instanceof StoredObject.Rel rel
+        && rel.options().contains(StoredObject.Rel.ROW_SECURITY);
+  }
+
+  boolean forcesRowSecurity() {
+    return stored() instanceof StoredObject.Rel rel
+        && rel.options().contains(StoredObject.Rel.FORCED_ROW_SECURITY);
   }
 
   String qualifiedName() {

@@ -84,6 +84,36 @@ final class TwoProxiesTest {
   }
 
   @Test
+  void rowSecurityFailsClosed() throws SQLException {
+    run(
+        other,
+        "CREATE TABLE guarded AS SELECT 1 AS a; CREATE ROLE guard_owner; CREATE ROLE guard_reader");
+    run(other, "ALTER TABLE guarded OWNER TO guard_owner; GRANT ALL ON guarded TO guard_reader");
+    run(one, "SET ROLE guard_reader; TABLE guarded");
+    assertFails(other, "CREATE POLICY p ON guarded USING (a = 2)", "0A000");
+    run(other, "ALTER TABLE guarded ENABLE ROW LEVEL SECURITY");
+    for (String use :
+        List.of(
+            "TABLE guarded",
+            "DELETE FROM guarded",
+            "INSERT INTO guarded VALUES (2)",
+            "COPY guarded TO STDOUT")) {
+      assertFails(one, use, "0A000");
+    }
+    run(one, "SET ROLE guard_owner");
+    assertThat(run(one, "TABLE guarded")).isEqualTo("1");
+    run(other, "ALTER TABLE guarded FORCE ROW LEVEL SECURITY");
+    assertFails(one, "TABLE guarded", "0A000");
+    assertThat(
+            run(
+                other,
+                "SELECT relrowsecurity AND reloptions IS NULL FROM pg_class WHERE relname = 'guarded'"))
+        .isEqualTo("t");
+    run(other, "ALTER TABLE guarded DISABLE ROW LEVEL SECURITY");
+    assertThat(run(one, "TABLE guarded")).isEqualTo("1");
+  }
+
+  @Test
   void onlyAdministratorsFlip() throws SQLException {
     run(
         other,

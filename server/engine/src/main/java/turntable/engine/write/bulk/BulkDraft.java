@@ -5,19 +5,14 @@ import static java.util.Objects.requireNonNull;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.run.PlannedQuery;
-import turntable.engine.write.Changes;
 import turntable.engine.write.Constraints;
 import turntable.engine.write.Layout;
 import turntable.engine.write.Proposal;
@@ -57,13 +52,8 @@ public final class BulkDraft implements AutoCloseable {
   /** The rows met so far, if a join can meet one twice. */
   private final @Nullable LongSet met;
 
-  /**
-   * By constraint, hashes of the unique keys of inserted rows. The ChangeWriter checks only the
-   * primary key.
-   */
-  private final LongSet uniqueHashes = new LongOpenHashSet();
-
-  private final Set<RowKey> suspects = new HashSet<>();
+  /** For an insert. The ChangeWriter checks only the primary key. */
+  private final @Nullable UniqueKeys uniqueKeys;
 
   /** For supplied rows: how many came before each run of consecutive ids. */
   private final NavigableMap<Long, Long> rowsBefore = new TreeMap<>();
@@ -76,6 +66,7 @@ public final class BulkDraft implements AutoCloseable {
     this.met = run.program().changes().joins() && !inserts() ? new LongOpenHashSet() : null;
     this.targetEmpty = inserts() && isEmpty(run.view().own());
     this.writer = run.changes().writer(run.position());
+    this.uniqueKeys = inserts() ? new UniqueKeys(run, this::blameDuplicate) : null;
   }
 
   /** Whether each row's fate is its own affair, and the client wants only the count. */
@@ -127,8 +118,9 @@ public final class BulkDraft implements AutoCloseable {
           new Batch(
               Arrays.copyOfRange(batch.columns(), start, batch.columns().length), batch.size()),
           rows);
-      if (inserts()) {
-        checkNewKeys(fields);
+      if (uniqueKeys != null) {
+        requireVacant(fields);
+        uniqueKeys.add(fields);
       } else {
         requireSameKeys(batch, fields);
       }
@@ -136,7 +128,7 @@ public final class BulkDraft implements AutoCloseable {
     try {
       writer.add(fields, deletes);
     } catch (SqlException error) {
-      throw blameDuplicate(error);
+      throw blameDuplicate(error, writer);
     }
     rows += batch.size();
   }
@@ -167,23 +159,16 @@ public final class BulkDraft implements AutoCloseable {
     return rowsBefore.isEmpty() ? error : run.blame(error, numberOf(id));
   }
 
-  private SqlException blameDuplicate(SqlException error) {
-    return error.state() == SqlState.UNIQUE_VIOLATION ? blame(error, writer.duplicateId()) : error;
+  private SqlException blameDuplicate(SqlException error, ChangeWriter sorter) {
+    return error.state() == SqlState.UNIQUE_VIOLATION ? blame(error, sorter.duplicateId()) : error;
   }
 
-  private void checkNewKeys(Batch fields) {
-    boolean mayCollide = layout.constraints() > 1 || (layout.hasPrimaryKey() && !targetEmpty);
+  private void requireVacant(Batch fields) {
+    boolean mayCollide = !targetEmpty && (layout.constraints() > 1 || layout.hasPrimaryKey());
     for (int i = 0; mayCollide && i < fields.size(); i++) {
       for (RowKey key : layout.keys(layout.row(fields, i, false))) {
-        if (!targetEmpty
-            && (!key.primary() || layout.hasPrimaryKey())
-            && key.findIn(run.view().own()) != null) {
+        if ((!key.primary() || layout.hasPrimaryKey()) && key.findIn(run.view().own()) != null) {
           throw run.blame(Constraints.duplicate(run, key), rows + i);
-        }
-        if (!key.primary()
-            && !uniqueHashes.add(key.hash())
-            && suspects.size() < Changes.MAX_LISTED_ROWS) {
-          suspects.add(key);
         }
       }
     }
@@ -216,22 +201,10 @@ public final class BulkDraft implements AutoCloseable {
     try {
       change = writer.finish();
     } catch (SqlException error) {
-      throw blameDuplicate(error);
+      throw blameDuplicate(error, writer);
     }
-    if (!suspects.isEmpty()) {
-      Map<RowKey, Long> seen = new HashMap<>();
-      run.changes()
-          .any(
-              change,
-              row -> {
-                for (RowKey key : layout.keys(row)) {
-                  Long twin = suspects.contains(key) ? seen.put(key, row.id()) : null;
-                  if (twin != null) {
-                    throw blame(Constraints.duplicate(run, key), Math.max(twin, row.id()));
-                  }
-                }
-                return false;
-              });
+    if (uniqueKeys != null) {
+      uniqueKeys.requireDistinct();
     }
     return change;
   }
@@ -239,5 +212,8 @@ public final class BulkDraft implements AutoCloseable {
   @Override
   public void close() {
     writer.close();
+    if (uniqueKeys != null) {
+      uniqueKeys.close();
+    }
   }
 }

@@ -1,0 +1,117 @@
+package turntable.system.transactions;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A snapshot keeps its meaning, whatever happens to its tables' definitions. */
+class SnapshotsTest extends TwoClients {
+  private static final String READ = "SELECT id, amount, late FROM t ORDER BY id";
+  private static final String ROWS = "1|12.00|7, 2|12.00|7";
+  private static final String REFUSED = "error 40001";
+
+  @BeforeEach
+  void takeSnapshot() {
+    other.must(
+        "CREATE TABLE t (id int PRIMARY KEY, amount numeric(12,2), spare int)",
+        "INSERT INTO t VALUES (1, 12, 0), (2, 12, 0)",
+        "ALTER TABLE t ADD late int DEFAULT 7");
+    one.must("BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT count(*) FROM pg_namespace");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE t ALTER amount TYPE bigint",
+        "ALTER TABLE t ALTER amount TYPE numeric(14,4)",
+        "ALTER TABLE t ALTER late TYPE int USING late + 1",
+        "ALTER TABLE t DROP CONSTRAINT t_pkey",
+        "ALTER TABLE t DROP amount",
+        "ALTER TABLE t DROP amount, ADD amount float8 DEFAULT random()",
+        "ALTER TABLE t RENAME late TO x; ALTER TABLE t RENAME spare TO late",
+        "DELETE FROM t WHERE id = 2; ALTER TABLE t ADD UNIQUE (amount)",
+        "CREATE TABLE u AS TABLE t; DROP TABLE t; ALTER TABLE u RENAME TO t",
+        "ALTER TABLE t RENAME TO u; CREATE VIEW t AS SELECT * FROM u WHERE false",
+        "ALTER TABLE t RENAME TO u",
+        "DROP TABLE t"
+      })
+  void aChangeThatWouldAlterTheAnswerIsRefused(String change) {
+    other.must(change);
+    assertThat(one.run(READ)).isEqualTo(REFUSED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TRUNCATE t",
+        "ALTER TABLE t ADD extra float8 DEFAULT random()",
+        "ALTER TABLE t ALTER spare TYPE text",
+        "ALTER TABLE t ALTER amount TYPE numeric(12,2) USING amount + 1",
+        "COMMENT ON TABLE t IS 'x'; GRANT SELECT ON t TO PUBLIC; CREATE INDEX ON t (amount)",
+        "ALTER TABLE t SET ENGINE b"
+      })
+  void anyOtherLeavesTheOldRows(String change) {
+    other.must(change);
+    assertThat(one.run(READ)).isEqualTo(ROWS);
+  }
+
+  @Test
+  void itsOwnChangeDoesNotHideAnothers() {
+    other.must("ALTER TABLE t ALTER amount TYPE bigint");
+    one.must("ALTER TABLE t ADD note text");
+    assertThat(one.run(READ)).isEqualTo(REFUSED);
+  }
+
+  @Test
+  void theCatalogsAreReadAtTheSnapshot() {
+    other.must("CREATE TABLE u (a int)", "DROP TABLE t");
+    assertThat(one.run("SELECT tablename FROM pg_tables WHERE schemaname = '" + schema + "'"))
+        .isEqualTo("t");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"LOCK TABLE t IN EXCLUSIVE MODE", "ALTER TABLE t ADD note text"})
+  void itsOwnLockShowsNoNewerRows(String lock) {
+    other.must("UPDATE t SET amount = 13");
+    one.must(lock);
+    assertThat(one.run(READ)).isEqualTo(ROWS);
+    assertThat(one.run("UPDATE t SET amount = amount + 1")).isEqualTo(REFUSED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ADD CHECK (amount > 0)",
+        "ALTER spare SET NOT NULL",
+        "ADD UNIQUE (late, id)",
+        "ALTER amount TYPE text"
+      })
+  void rowsAreCheckedOrRewrittenOnlyIfTheSnapshotHasThemAll(String change) {
+    other.must("ALTER TABLE t SET ENGINE b");
+    one.must("SAVEPOINT s", "ALTER TABLE t " + change, "ROLLBACK TO s");
+    other.must("INSERT INTO t VALUES (3, -1, NULL)");
+    assertThat(one.run("ALTER TABLE t " + change)).isEqualTo(REFUSED);
+  }
+
+  @Test
+  void aSchemaChangeTakesTheSnapshot() {
+    one.must("COMMIT", "BEGIN ISOLATION LEVEL REPEATABLE READ", "CREATE TABLE u (a int)");
+    other.must("DELETE FROM t");
+    assertThat(one.run(READ)).isEqualTo(ROWS);
+  }
+
+  @Test
+  void aViewIsNotLeftWithoutItsTable() {
+    one.must("CREATE VIEW v AS TABLE t");
+    other.must("DROP TABLE t");
+    assertThat(one.run("COMMIT")).isEqualTo(REFUSED);
+
+    other.must("CREATE TABLE t (a int)");
+    one.must("BEGIN", "DROP TABLE t");
+    other.must("CREATE VIEW v AS TABLE t");
+    assertThat(one.run("COMMIT")).isEqualTo(REFUSED);
+  }
+}

@@ -1,0 +1,27 @@
+package turntable.system.transactions;
+
+import java.sql.SQLException;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import turntable.system.EmbeddedCluster;
+
+/** A test of two sessions, on different proxies, in a schema of their own. */
+abstract class TwoClients {
+  final String schema = "two_" + UUID.randomUUID().toString().substring(0, 8);
+  Client one;
+  Client other;
+
+  @BeforeEach
+  void connect() throws SQLException {
+    one = new Client(EmbeddedCluster.shared().connect("proxy-1"), schema);
+    other = new Client(EmbeddedCluster.shared().connect("proxy-2"), schema);
+  }
+
+  @AfterEach
+  void disconnect() throws SQLException {
+    one.close();
+    other.must("ROLLBACK", "DROP SCHEMA " + schema + " CASCADE");
+    other.close();
+  }
+}
