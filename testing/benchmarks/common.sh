@@ -44,10 +44,15 @@ ticks() {
 
 # Lines of "name ticks": the wall clock, the machine, and each role of the cluster in $WORK/cluster.
 cpu_by_role() {
-  local file node
+  local file node children
   awk -v hz="$(getconf CLK_TCK)" '{ printf "wall %d\n", $1 * hz }' /proc/uptime
   awk '$1 == "cpu" { print "all", $2 + $3 + $4 + $7 + $8 }' /proc/stat
-  for file in "$WORK"/cluster/run/*.pid; do
+  for file in "$WORK"/postgres/*/postmaster.pid; do
+    [ -s "$file" ] || continue
+    mapfile -t children < <(pgrep -P "$(head -n 1 "$file")")
+    echo "postgres $(ticks "${children[@]}")"
+  done
+  for file in "$WORK"/cluster/run/*.pid "$WORK"/postgres/pgbouncer-*.pid; do
     [ -s "$file" ] || continue
     node=$(basename "$file" .pid)
     echo "${node%-*} $(ticks "$(cat "$file")")"

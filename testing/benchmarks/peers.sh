@@ -3,13 +3,14 @@
 # Runs the steps in order. The first that needs Ledgerline loads it into PostgreSQL, in about 13 minutes.
 #   postgres:N, pgbouncer:N, pgpool:N   Ledgerline at N statements/s, with no move. With N,N2,N3 the rate
 #             rises until the server falls behind. CONNECTIONS sets the clients, 9,000 by default
+#   replicated:N   the same on PostgreSQL with two standbys, committing on either, behind four PgBouncers
 #   commits   pgbench on PostgreSQL and Turntable: inserts into one table, and updates of one row
 #   proxies   CPU time of PgBouncer, Pgpool-II and Turntable's proxies for a repeated statement
 #   bulk      COPY in and a large result out, on PostgreSQL and Turntable
 #   iceberg   commits to one table with Iceberg's library, and its catalog in PostgreSQL
 #   rewrites  an uncached rewrite by Turntable, Calcite and SQLGlot (which python3 must find):
 #             a key look-up, a dashboard and TPC-H Q8
-# Needs Debian's postgresql-15, pgbouncer and pgpool2. See also common.sh.
+# Needs Debian's postgresql-15 and pgpool2, and PgBouncer 1.21 or later on the PATH. See also common.sh.
 set -euo pipefail
 # shellcheck source=testing/benchmarks/common.sh
 . "$(dirname "$0")/common.sh"
@@ -39,16 +40,17 @@ load() {
 }
 
 ledgerline() {
-  local server=$1 rates=$2 options=()
-  if [ "$server" = pgbouncer ]; then
-    # Before 1.21, pooling by transaction loses named prepared statements.
-    restart_peers "$connections" transaction "${POOL_SIZE:-$((3 * $(nproc)))}"
-    options=(--unnamed)
-  else
-    restart_peers "$connections" session "$connections"
-  fi
+  local server=$1 rates=$2 options=() pool=${POOL_SIZE:-$((3 * $(nproc)))}
+  case $server in
+    pgbouncer) restart_peers "$connections" transaction "$pool" ;;
+    replicated)
+      restart_peers "$connections" transaction "$pool" "-c synchronous_standby_names='ANY 1 (*)'"
+      start_standbys
+      ;;
+    *) restart_peers "$connections" session "$connections" ;;
+  esac
   [[ $rates != *,* ]] || options+=(--then "${rates#*,}")
-  use "$server"
+  use "${server/replicated/pgbouncer}"
   bench "$server-$connections" "${size[@]}" "${options[@]}" --rate "${rates%%,*}" --connections "$connections" \
     --move none --warm-up "${WARM_UP:-60}" --before "${BEFORE:-15}"
 }
@@ -70,7 +72,7 @@ commits() {
 proxy_processes() {
   case $1 in
     turntable) awk 1 "$WORK"/cluster/run/proxy-*.pid ;;
-    pgbouncer) cat "$peers/pgbouncer.pid" ;;
+    pgbouncer) cat "$peers/pgbouncer-1.pid" ;;
     pgpool) pgrep -P "$(tr -d '\0' <"$peers/pgpool.pid")" ;;
   esac
 }
@@ -124,7 +126,7 @@ rm -rf "$WORK/cluster"
 status=0
 for step; do
   case $step in
-    postgres:* | pgbouncer:* | pgpool:*)
+    postgres:* | pgbouncer:* | pgpool:* | replicated:*)
       load
       ledgerline "${step%:*}" "${step#*:}" || status=1
       ;;

@@ -22,9 +22,24 @@ stop_postgres() {
   [ ! -f "$peers/data/postmaster.pid" ] || unprivileged pg_ctl -s -w -t 600 -D "$peers/data" -m fast stop
 }
 
+# Two copies follow the primary, and a commit waits until either has synced it.
+start_standbys() {
+  local n
+  for n in 1 2; do
+    rm -rf "$peers/standby$n"
+    unprivileged pg_basebackup -h 127.0.0.1 -p "${ports[postgres]}" -U postgres -D "$peers/standby$n" -R -c fast -N &
+  done
+  wait
+  sync
+  for n in 1 2; do
+    unprivileged pg_ctl -s -w -D "$peers/standby$n" -l "$peers/standby$n.log" \
+      -o "-p $((PORT + 92 + n)) -c hot_standby=off -c shared_buffers=4GB" start
+  done
+}
+
 stop_peers() {
-  local file pid
-  for file in "$peers"/{pgbouncer,pgpool}.pid; do
+  local file pid standby
+  for file in "$peers"/{pgbouncer-*,pgpool}.pid; do
     [ -f "$file" ] || continue
     pid=$(tr -d '\0' <"$file")
     # Those of Pgpool-II's children that wait for the accept lock ignore a request to stop.
@@ -35,14 +50,18 @@ stop_peers() {
     rm -f "$file"
   done
   stop_postgres
+  for standby in "$peers"/standby?; do
+    [ ! -f "$standby/postmaster.pid" ] || unprivileged pg_ctl -s -w -D "$standby" -m immediate stop
+    rm -rf "$standby"
+  done
 }
 
-# restart_peers MOST_CLIENTS POOL_MODE POOL_SIZE: PostgreSQL slows down with max_connections, so it
+# restart_peers MOST_CLIENTS POOL_MODE POOL_SIZE [SETTING...]: PostgreSQL slows down with max_connections, so it
 # gets no more than a step needs.
 restart_peers() {
   stop_peers
   configure_proxies "$@"
-  start_postgres -c max_connections=$(($3 + 100))
+  start_postgres -c max_connections=$(($3 + 100)) "${@:4}"
 }
 
 stop_all() {
@@ -70,9 +89,10 @@ END
 }
 
 configure_proxies() {
-  local most=$1 pool_mode=$2 pool_size=$3
+  local most=$1 pool_mode=$2 pool_size=$3 n
+  bouncers=$([ "$pool_mode" = transaction ] && echo "${BOUNCERS:-4}" || echo 1)
   echo '"postgres" ""' >"$peers/users"
-  cat >"$peers/pgbouncer.ini" <<END
+  for n in $(seq "$bouncers"); do cat >"$peers/pgbouncer-$n.ini" <<END
 [databases]
 postgres = host=127.0.0.1 port=${ports[postgres]}
 [pgbouncer]
@@ -83,14 +103,17 @@ auth_type = trust
 auth_file = $peers/users
 pool_mode = $pool_mode
 max_client_conn = $((connections + clients + 50))
-default_pool_size = $pool_size
+default_pool_size = $((pool_size / bouncers))
+so_reuseport = 1
+max_prepared_statements = 1000
 listen_backlog = 4096
 log_connections = 0
 log_disconnections = 0
 ignore_startup_parameters = extra_float_digits
-pidfile = $peers/pgbouncer.pid
-logfile = $peers/pgbouncer.log
+pidfile = $peers/pgbouncer-$n.pid
+logfile = $peers/pgbouncer-$n.log
 END
+  done
   cat >"$peers/pgpool.conf" <<END
 backend_clustering_mode = 'streaming_replication'
 listen_addresses = '127.0.0.1'
@@ -128,8 +151,8 @@ use() {
   fi
   unset PGOPTIONS
   export PGHOST=127.0.0.1 PGPORT=${ports[$1]} PGUSER=postgres PGDATABASE=postgres
-  if [ "$1" = pgbouncer ] && [ ! -f "$peers/pgbouncer.pid" ]; then
-    unprivileged pgbouncer -d -q "$peers/pgbouncer.ini"
+  if [ "$1" = pgbouncer ] && [ ! -f "$peers/pgbouncer-1.pid" ]; then
+    for n in $(seq "$bouncers"); do unprivileged pgbouncer -d -q "$peers/pgbouncer-$n.ini"; done
   elif [ "$1" = pgpool ] && [ ! -f "$peers/pgpool.pid" ]; then
     unprivileged pgpool -n -D -f "$peers/pgpool.conf" -F /dev/null >"$WORK/pgpool.log" 2>&1 &
   fi
