@@ -71,7 +71,12 @@ public final class Bench {
     Loader.Loaded loaded =
         Loader.ensure(
             endpoint,
-            new Dataset(options.schema, options.tables, options.rows, options.seed),
+            new Dataset(
+                options.schema(),
+                options.tables,
+                options.rows,
+                options.seed,
+                options.mix == Workload.Mix.INDEXED),
             counting("Loading tables", options.tables));
     List<Books> tables = loaded.dataset().tables().stream().map(Books::new).toList();
     Share share = Share.parse(options.share);
@@ -89,7 +94,9 @@ public final class Bench {
         IntStream.range(0, options.connections)
             .mapToObj(number -> new Client(endpoint, number, setUp, !options.unnamed))
             .toList();
-    Traffic traffic = new Traffic(clients, samples, findings);
+    Traffic traffic =
+        new Traffic(
+            new Arrivals(workload, options.seed + share.number() - 1), clients, samples, findings);
     try {
       endpoint.forEach(
           clients, counting("Connecting", clients.size()), (_, client) -> client.connection());
@@ -99,7 +106,6 @@ public final class Bench {
             .jobs(options.jobSeconds)
             .forEach(job -> traffic.repeat(job, new Client(endpoint, 0, setUp, !options.unnamed)));
         traffic.setRate(Math.max(1, options.rate / 20.0));
-        traffic.start(workload, options.seed + share.number() - 1);
         runPhases(traffic, afterMove);
       }
 
@@ -206,7 +212,7 @@ public final class Bench {
         Move.run(
             connection,
             engine,
-            options.schema + ".*",
+            options.schema() + ".*",
             status ->
                 progress.show(
                     "Moving to " + engine, status.moved(), status.total(), checked(traffic)));
@@ -249,6 +255,11 @@ public final class Bench {
         period.name(),
         seconds,
         samples.waits(sample -> period.test(sample.dueMicros())).count() / seconds,
+        samples.waits(sample -> period.test(sample.dueMicros() + sample.waitMicros())).count()
+            / seconds,
+        samples.spread(
+            sample -> sample.isShort() && period.test(sample.dueMicros()),
+            Samples.Sample::lateMicros),
         samples.waits(sample -> sample.isShort() && period.test(sample.dueMicros())),
         ofKind.apply(Kind.READ),
         ofKind.apply(Kind.WRITE),
@@ -262,7 +273,7 @@ public final class Bench {
       return _ -> false;
     }
     try (Connection connection = endpoint.connect()) {
-      Map<String, List<Long>> byName = Move.flipTimes(connection, options.schema);
+      Map<String, List<Long>> byName = Move.flipTimes(connection, options.schema());
       List<List<Long>> flips =
           tables.stream()
               .map(books -> byName.getOrDefault(books.table().name(), List.of()))

@@ -1,5 +1,7 @@
 package turntable.bench;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -20,7 +22,7 @@ public final class BenchOptions {
     NONE
   }
 
-  @Option(names = "--mix", description = "ledgerline, one_table, hot_row or long_jobs.")
+  @Option(names = "--mix", description = "ledgerline, indexed, one_table, hot_row or long_jobs.")
   Workload.Mix mix = Workload.Mix.LEDGERLINE;
 
   @Option(names = "--tables", description = "How many tables.")
@@ -82,8 +84,8 @@ public final class BenchOptions {
   @Option(
       names = "--schema",
       description =
-          "The schema that holds the tables. A later run of the same size uses them again.")
-  String schema = "ledgerline";
+          "The schema that holds the tables: ledgerline, or ledgerline_indexed for that mix. A later run of the same size uses them again.")
+  @Nullable String schema;
 
   @Option(
       names = "--seed",
@@ -130,6 +132,11 @@ public final class BenchOptions {
     options.connections = (int) (options.connections * share);
     options.rate = (int) (options.rate * share * Math.sqrt(share));
     return options;
+  }
+
+  String schema() {
+    return requireNonNullElse(
+        schema, mix == Workload.Mix.INDEXED ? "ledgerline_indexed" : "ledgerline");
   }
 
   void validate() {

@@ -37,15 +37,38 @@ public record Report(
     }
   }
 
+  /**
+   * One timed stretch of the run.
+   *
+   * @param rate of the statements that fell due in it
+   * @param servedRate of those that were answered in it
+   * @param lateness the generator's own part of the short statements' waits
+   */
   public record Phase(
       String name,
       double seconds,
       double rate,
+      double servedRate,
+      Waits lateness,
       Waits shortStatements,
       Waits reads,
       Waits writes,
       Waits dashboards,
-      Waits catalog) {}
+      Waits catalog) {
+    String summary() {
+      return String.format(
+          Locale.ROOT,
+          "Short p99, %s: %.2f ms%s%n",
+          name.toLowerCase(Locale.ROOT),
+          shortStatements.p99(),
+          lateness.p99() > shortStatements.p99() / 5
+              ? String.format(
+                  Locale.ROOT,
+                  " (the generator itself was late by %.2f ms, over a fifth of that)",
+                  lateness.p99())
+              : "");
+    }
+  }
 
   /**
    * Nothing was wrong or lost, and every statement got an answer or an error that the contract
@@ -64,12 +87,18 @@ public record Report(
     for (Phase phase : phases) {
       text.append(
           String.format(
-              Locale.ROOT, "%s: %.0f s at %,.0f/s%n", phase.name(), phase.seconds(), phase.rate()));
+              Locale.ROOT,
+              "%s: %.0f s at %,.0f/s, with %,.0f/s served%n",
+              phase.name(),
+              phase.seconds(),
+              phase.rate(),
+              phase.servedRate()));
       Map<String, Waits> lines = new LinkedHashMap<>();
       lines.put("short reads", phase.reads());
       lines.put("short writes", phase.writes());
       lines.put("dashboards", phase.dashboards());
       lines.put("catalog queries", phase.catalog());
+      lines.put("generator's lateness", phase.lateness());
       lines.forEach((label, waits) -> text.append(waits.count() == 0 ? "" : waits.line(label)));
     }
     text.append(String.format("Whole run, seed %d%n", seed))
@@ -92,13 +121,7 @@ public record Report(
             "Longest wait for an answer or a lost connection: %.1f ms%n",
             longestWait));
     examples.forEach(example -> text.append(example).append('\n'));
-    phases.forEach(phase ->
-        text.append(
-            String.format(
-                Locale.ROOT,
-                "Short p99, %s: %.2f ms%n",
-                phase.name().toLowerCase(Locale.ROOT),
-                phase.shortStatements().p99())));
+    phases.forEach(phase -> text.append(phase.summary()));
     return text
         + String.format(
             Locale.ROOT,

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.HdrHistogram.Histogram;
 import turntable.bench.work.Operation;
 
@@ -13,14 +14,23 @@ final class Samples {
   /** Stands for the endless wait of a statement that was never served. */
   static final long NEVER_MICROS = TimeUnit.HOURS.toMicros(1);
 
-  /** {@code dueMicros} is on the wall clock, as the server's record of flips is. */
-  record Sample(Operation.Kind kind, int table, int otherTable, long dueMicros, long waitMicros) {
+  /**
+   * {@code dueMicros} is on the wall clock, as the server's record of flips is. {@code lateMicros}
+   * is the generator's own part of the wait.
+   */
+  record Sample(
+      Operation.Kind kind,
+      int table,
+      int otherTable,
+      long dueMicros,
+      long waitMicros,
+      long lateMicros) {
     boolean isShort() {
       return kind == Operation.Kind.READ || kind == Operation.Kind.WRITE;
     }
   }
 
-  private static final int FIELDS = 3;
+  private static final int FIELDS = 4;
   private static final int CHUNK = FIELDS << 16;
 
   // Packed, because millions of small objects would make this process's collector part of the
@@ -37,6 +47,7 @@ final class Samples {
     chunk[used++] = (long) sample.table() << 32 | sample.otherTable();
     chunk[used++] = sample.dueMicros();
     chunk[used++] = sample.waitMicros() << 8 | sample.kind().ordinal();
+    chunk[used++] = sample.lateMicros();
   }
 
   synchronized void forEach(Consumer<Sample> action) {
@@ -50,16 +61,21 @@ final class Samples {
                 (int) (chunk[i] >> 32),
                 (int) chunk[i],
                 chunk[i + 1],
-                chunk[i + 2] >> 8));
+                chunk[i + 2] >> 8,
+                chunk[i + 3]));
       }
     }
   }
 
   Report.Waits waits(Predicate<Sample> chosen) {
+    return spread(chosen, Sample::waitMicros);
+  }
+
+  Report.Waits spread(Predicate<Sample> chosen, ToLongFunction<Sample> micros) {
     Histogram histogram = new Histogram(3);
     forEach(sample -> {
       if (chosen.test(sample)) {
-        histogram.recordValue(sample.waitMicros());
+        histogram.recordValue(micros.applyAsLong(sample));
       }
     });
     return new Report.Waits(

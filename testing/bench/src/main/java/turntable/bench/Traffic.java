@@ -3,28 +3,32 @@ package turntable.bench;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
-import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Phaser;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
-import org.jspecify.annotations.Nullable;
+import turntable.bench.Arrivals.Due;
 import turntable.bench.check.WrongAnswer;
 import turntable.bench.client.Client;
+import turntable.bench.work.Observer;
 import turntable.bench.work.Operation;
-import turntable.bench.work.Workload;
 import turntable.client.Endpoint;
 
 /**
  * Open-loop load. Statements fall due at random times whatever the server does, and each is timed
  * from then, through any wait for a free client and any retry, until its whole answer has arrived.
+ *
+ * <p>A few threads each sleep until one statement is due, and then send it themselves. They do
+ * little else: with thousands of them busy checking answers, one that held a row lock could wait
+ * seconds for a processor.
  */
 final class Traffic implements AutoCloseable {
   private static final long GIVE_UP_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -33,35 +37,50 @@ final class Traffic implements AutoCloseable {
   /** A sleep ends about this late, which would count as the server's. */
   private static final long OVERSLEEP_NANOS = 100_000;
 
-  private static final long LATE_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
-  private static final int LATE_BATCH = 16;
+  /**
+   * Above this rate, spinning away the rest of each sleep would take processors from the server.
+   */
+  private static final double HIGHEST_SPINNING_RATE = 5_000;
 
-  private record Due(Operation operation, long nanoTime) {}
+  /** Enough threads sleep to cover this much of the traffic, which is time to start another. */
+  private static final double SECONDS_AHEAD = 0.002;
 
+  private static final int MOST_AHEAD = 32;
+
+  /** About a gigabyte. Past it, the senders check for themselves. */
+  private static final int MOST_CHECKS_WAITING = 2_000_000;
+
+  private static final int CHECKERS = Math.max(1, Runtime.getRuntime().availableProcessors() / 8);
+
+  private final Arrivals arrivals;
   private final Samples samples;
   private final Findings findings;
 
-  /**
-   * The kernel wakes these itself when an answer arrives, and shares the processors fairly among
-   * checks.
-   */
-  private final ExecutorService threads = Executors.newCachedThreadPool();
+  /** Platform threads, which the kernel wakes itself when an answer arrives. */
+  private final ExecutorService senders = Executors.newCachedThreadPool();
 
+  private final AtomicInteger sleepers = new AtomicInteger();
+  private final Phaser running = new Phaser(1);
+  private final ExecutorService checkers =
+      new ThreadPoolExecutor(
+          CHECKERS,
+          CHECKERS,
+          0,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(MOST_CHECKS_WAITING),
+          new ThreadPoolExecutor.CallerRunsPolicy());
   private final long originNanos = System.nanoTime();
   private final long originMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
   private final LongAdder served = new LongAdder();
   private final LongAdder arrived = new LongAdder();
   private final LongAccumulator longestWaitNanos = new LongAccumulator(Math::max, 0);
-  // Both queues are guarded by this object's lock, and at most one of them has anything in it.
-  private final Queue<Client> idle;
-  private final Queue<Due> waiting = new ArrayDeque<>();
-  private final ExecutorService arrivals = Executors.newSingleThreadExecutor();
-  private final ExecutorService helpers = Executors.newFixedThreadPool(4);
+  private final IdleClients idle;
   private final ExecutorService jobs = Executors.newCachedThreadPool();
   private volatile double rate;
 
-  Traffic(List<Client> clients, Samples samples, Findings findings) {
-    this.idle = new ArrayDeque<>(clients);
+  Traffic(Arrivals arrivals, List<Client> clients, Samples samples, Findings findings) {
+    this.arrivals = arrivals;
+    this.idle = new IdleClients(clients);
     this.samples = samples;
     this.findings = findings;
   }
@@ -83,52 +102,64 @@ final class Traffic implements AutoCloseable {
     return arrived.sum();
   }
 
+  /** The first call starts the traffic. */
   void setRate(double perSecond) {
     rate = perSecond;
+    arrivals.setRate(perSecond);
+    addSleeperIfShort();
   }
 
   private long wallMicros(long nanoTime) {
     return originMicros + (nanoTime - originNanos) / 1_000;
   }
 
-  void start(Workload workload, long seed) {
-    SplittableRandom random = new SplittableRandom(seed);
-    arrivals.execute(() -> {
-      List<Due> late = new ArrayList<>();
-      for (long due = System.nanoTime();
-          !arrivals.isShutdown();
-          due += (long) (random.nextExponential() * 1e9 / rate)) {
-        Operation operation = workload.next();
-        if (operation == null) {
-          continue;
-        }
-        if (System.nanoTime() - due > LATE_NANOS) {
-          late.add(new Due(operation, due));
-          if (late.size() == LATE_BATCH) {
-            catchUp(late);
-          }
-          continue;
-        }
-        catchUp(late);
-        for (long early = due - System.nanoTime(); early > 0; early = due - System.nanoTime()) {
-          if (early > OVERSLEEP_NANOS) {
-            LockSupport.parkNanos(early - OVERSLEEP_NANOS);
-          }
-        }
-        arrive(new Due(operation, due));
-      }
-      catchUp(late);
-    });
+  private int wantedSleepers() {
+    return Math.clamp((long) (rate * SECONDS_AHEAD), 1, MOST_AHEAD);
   }
 
-  /**
-   * Waking a client takes tens of microseconds, so at high rates one thread cannot wake them all.
-   */
-  private void catchUp(List<Due> late) {
-    if (!late.isEmpty()) {
-      List<Due> batch = List.copyOf(late);
-      late.clear();
-      helpers.execute(() -> batch.forEach(this::arrive));
+  private void addSleeperIfShort() {
+    if (sleepers.get() < wantedSleepers()) {
+      sleepers.incrementAndGet();
+      running.register();
+      senders.execute(() -> {
+        try {
+          sendWhileNeeded();
+        } finally {
+          running.arriveAndDeregister();
+        }
+      });
+    }
+  }
+
+  private void sendWhileNeeded() {
+    for (Due due = arrivals.next(); due != null; due = arrivals.next()) {
+      sleepUntil(due.nanoTime());
+      arrived.increment();
+      Client client = idle.takeOrQueue(due);
+      if (client == null) {
+        continue;
+      }
+      sleepers.decrementAndGet();
+      addSleeperIfShort();
+      serve(due, client, System.nanoTime() - due.nanoTime());
+      for (Due next = idle.nextOrRest(client); next != null; next = idle.nextOrRest(client)) {
+        serve(next, client, 0);
+      }
+      if (sleepers.get() >= 4 * wantedSleepers()) {
+        return;
+      }
+      sleepers.incrementAndGet();
+    }
+  }
+
+  private void sleepUntil(long nanoTime) {
+    long spin = rate > HIGHEST_SPINNING_RATE ? 0 : OVERSLEEP_NANOS;
+    for (long early = nanoTime - System.nanoTime();
+        early > 0;
+        early = nanoTime - System.nanoTime()) {
+      if (early > spin) {
+        LockSupport.parkNanos(early - spin);
+      }
     }
   }
 
@@ -137,7 +168,7 @@ final class Traffic implements AutoCloseable {
     jobs.execute(() -> {
       try (client) {
         while (!jobs.isShutdown()) {
-          if (!serve(new Due(job, System.nanoTime()), client)) {
+          if (!serve(new Due(job, System.nanoTime()), client, 0)) {
             LockSupport.parkNanos(LONGEST_BACK_OFF_NANOS);
           }
         }
@@ -145,33 +176,47 @@ final class Traffic implements AutoCloseable {
     });
   }
 
-  private void arrive(Due due) {
-    arrived.increment();
-    Client client;
-    synchronized (this) {
-      client = idle.poll();
-      if (client == null) {
-        waiting.add(due);
-        return;
-      }
+  private final class Timing implements Observer {
+    private final Due due;
+    private long waitMicros = Samples.NEVER_MICROS;
+    private long lateNanos;
+
+    Timing(Due due) {
+      this.due = due;
     }
-    threads.execute(() -> {
-      for (Due next = due; next != null; next = takeOrRest(client)) {
-        serve(next, client);
-      }
-    });
+
+    @Override
+    public void answered() {
+      waitMicros = (System.nanoTime() - due.nanoTime()) / 1_000;
+    }
+
+    @Override
+    public void delayed(long nanos) {
+      lateNanos += nanos;
+    }
+
+    @Override
+    public void checkLater(Runnable check) {
+      checkers.execute(() -> {
+        try {
+          check.run();
+        } catch (RuntimeException e) {
+          recordWrong(due.operation(), e);
+        }
+      });
+    }
   }
 
-  private synchronized @Nullable Due takeOrRest(Client client) {
-    if (waiting.isEmpty()) {
-      idle.add(client);
-    }
-    return waiting.poll();
+  private void recordWrong(Operation operation, RuntimeException e) {
+    findings.add(
+        Findings.Kind.WRONG,
+        e instanceof WrongAnswer ? e.getMessage() : e + " while checking " + operation);
   }
 
-  private boolean serve(Due due, Client client) {
+  private boolean serve(Due due, Client client, long lateNanos) {
     Operation operation = due.operation();
-    long[] waited = {Samples.NEVER_MICROS};
+    Timing timing = new Timing(due);
+    timing.delayed(lateNanos);
     for (long backOff = TimeUnit.MILLISECONDS.toNanos(2);
         ;
         backOff = Math.min(backOff * 2, LONGEST_BACK_OFF_NANOS)) {
@@ -179,8 +224,7 @@ final class Traffic implements AutoCloseable {
         findings.add(Findings.Kind.UNSERVED, operation.kind() + " on " + operation.table().name());
         break;
       }
-      if (!attempt(
-          operation, client, () -> waited[0] = (System.nanoTime() - due.nanoTime()) / 1_000)) {
+      if (!attempt(operation, client, timing)) {
         break;
       }
       LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(backOff));
@@ -191,25 +235,24 @@ final class Traffic implements AutoCloseable {
             operation.table().number(),
             operation.otherTable().number(),
             wallMicros(due.nanoTime()),
-            waited[0]));
+            timing.waitMicros,
+            timing.lateNanos / 1_000));
     if (operation.kind() != Operation.Kind.JOB) {
       longestWaitNanos.accumulate(System.nanoTime() - due.nanoTime());
     }
     served.increment();
-    return waited[0] != Samples.NEVER_MICROS;
+    return timing.waitMicros != Samples.NEVER_MICROS;
   }
 
   /** Returns whether to try again. A write whose outcome is unknown is never repeated. */
-  private boolean attempt(Operation operation, Client client, Runnable answered) {
+  private boolean attempt(Operation operation, Client client, Observer observer) {
     boolean connected = false;
     try {
       client.connection();
       connected = true;
-      operation.run(client, answered);
+      operation.run(client, observer);
     } catch (RuntimeException e) {
-      findings.add(
-          Findings.Kind.WRONG,
-          e instanceof WrongAnswer ? e.getMessage() : e + " while checking " + operation);
+      recordWrong(operation, e);
     } catch (SQLException e) {
       String message =
           e.getSQLState()
@@ -241,8 +284,9 @@ final class Traffic implements AutoCloseable {
   @Override
   public void close() {
     jobs.close();
-    arrivals.close();
-    helpers.close();
-    threads.close();
+    arrivals.setRate(0);
+    running.arriveAndAwaitAdvance();
+    senders.close();
+    checkers.close();
   }
 }

@@ -3,11 +3,12 @@ package turntable.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.Connection;
+import java.util.Locale;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 import turntable.bench.Bench;
 import turntable.bench.BenchOptions;
@@ -31,21 +32,28 @@ class BenchCheckerTest {
   }
 
   private static Report run(String schema, int seconds) throws Exception {
+    return run(schema, seconds, "LEDGERLINE");
+  }
+
+  private static Report run(String schema, int seconds, String mix) throws Exception {
     BenchOptions options =
         CommandLine.populateCommand(
             new BenchOptions(),
             ("--tables 24 --rows 5000 --connections 8 --rate 300 --warm-up 0 --job-seconds 1 --move NONE --seed 1 --schema "
                     + schema
+                    + " --mix "
+                    + mix
                     + " --before "
                     + seconds)
                 .split(" ", -1));
     return new Bench(postgres.endpoint(), options).run(() -> {});
   }
 
-  @Test
-  void passesOnPostgresAndAgainOnTheSameTables() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"LEDGERLINE", "INDEXED"})
+  void passesOnPostgresAndAgainOnTheSameTables(String mix) throws Exception {
     for (int round = 0; round < 2; round++) {
-      Report report = run("honest", 2);
+      Report report = run("honest_" + mix.toLowerCase(Locale.ROOT), 2, mix);
       assertThat(report.passed()).as(report.text()).isTrue();
       assertThat(report.statements()).isPositive();
     }
@@ -69,7 +77,7 @@ class BenchCheckerTest {
               + ".tamper() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN "
               + tampering
               + "; RETURN NEW; END'");
-      for (LedgerTable table : new Dataset(schema, 24, 5_000, 1).tables()) {
+      for (LedgerTable table : new Dataset(schema, 24, 5_000, 1, false).tables()) {
         Endpoint.executeRetrying(
             connection,
             "CREATE TRIGGER tamper BEFORE UPDATE ON "

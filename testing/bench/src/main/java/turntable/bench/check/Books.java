@@ -1,39 +1,55 @@
 package turntable.bench.check;
 
-import java.util.ArrayDeque;
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.SequencedSet;
+import java.util.NavigableSet;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import turntable.bench.data.LedgerTable;
 
 /**
- * The writes sent to one table since it was loaded. Its own lock guards every change, and its own
- * counter orders events. Checking an answer takes no lock, since statements that are being timed
- * would wait for it.
+ * The writes sent to one table since it was loaded. Its own counter orders events. Reads take no
+ * lock, since on a popular table they would queue for it while they are timed.
  */
 public final class Books {
   private static final long NEVER = Long.MAX_VALUE;
 
   private final LedgerTable table;
   private final NavigableMap<Long, Account> accounts = new ConcurrentSkipListMap<>();
-  private final SequencedSet<Long> openReads = new LinkedHashSet<>();
-  private final Deque<Write> deletable = new ArrayDeque<>();
-  private long clock;
-  private long lastId;
-  private long sweepsStarted;
-  private long sweepsDone;
+  private final NavigableSet<Long> openReads = new ConcurrentSkipListSet<>();
+  private final Queue<Write> deletable = new ConcurrentLinkedQueue<>();
+  private final AtomicLong clock = new AtomicLong();
+  private final AtomicLong lastId;
+  private final AtomicLong sweepsStarted = new AtomicLong();
+  private volatile long sweepsDone;
 
   /** One row: the sum of the writes that every read must see, and the others. */
   private record Account(Effect settled, List<Write> recent) {
     static final Account UNWRITTEN = new Account(Effect.NONE, List.of());
+
+    Account with(Write write, long oldestRead) {
+      Effect sum = settled;
+      List<Write> unsettled = new ArrayList<>(1);
+      for (Write earlier : recent) {
+        if (earlier.acknowledgedAt < oldestRead) {
+          sum = sum.plus(earlier.effect);
+        } else {
+          unsettled.add(earlier);
+        }
+      }
+      unsettled.add(write);
+      return new Account(sum, unsettled);
+    }
   }
 
   /**
@@ -58,29 +74,25 @@ public final class Books {
     }
 
     public void acknowledged() {
-      synchronized (Books.this) {
-        acknowledgedAt = ++clock;
-        if (effect.rows() > 0) {
-          deletable.add(this);
-        }
+      acknowledgedAt = clock.incrementAndGet();
+      if (effect.rows() > 0) {
+        deletable.add(this);
       }
     }
 
     public void refused() {
-      synchronized (Books.this) {
-        accounts.computeIfPresent(
-            id,
-            (_, account) ->
-                new Account(
-                    account.settled,
-                    account.recent.stream().filter(write -> !write.equals(this)).toList()));
-      }
+      accounts.computeIfPresent(
+          id,
+          (_, account) ->
+              new Account(
+                  account.settled,
+                  account.recent.stream().filter(write -> !write.equals(this)).toList()));
     }
   }
 
   /** A read that was sent. It must see every write that was acknowledged by then. */
   public final class Read implements AutoCloseable {
-    private final long startedAt = ++clock;
+    private final long startedAt = clock.incrementAndGet();
     private final long sweepsBefore = sweepsDone;
 
     private Read() {}
@@ -104,85 +116,73 @@ public final class Books {
     }
 
     public void verifySweeps(long seen) {
-      synchronized (Books.this) {
-        if (seen < sweepsBefore || seen > sweepsStarted) {
-          throw new WrongAnswer(
-              table.name()
-                  + " shows "
-                  + seen
-                  + " sweeps, but "
-                  + sweepsBefore
-                  + " were acknowledged and "
-                  + sweepsStarted
-                  + " sent");
-        }
+      if (seen < sweepsBefore || seen > sweepsStarted.get()) {
+        throw new WrongAnswer(
+            table.name()
+                + " shows "
+                + seen
+                + " sweeps, but "
+                + sweepsBefore
+                + " were acknowledged and "
+                + sweepsStarted
+                + " sent");
       }
     }
 
     @Override
     public void close() {
-      synchronized (Books.this) {
-        openReads.remove(startedAt);
-      }
+      openReads.remove(startedAt);
     }
   }
 
   public Books(LedgerTable table) {
     this.table = table;
-    this.lastId = table.rows();
+    this.lastId = new AtomicLong(table.rows());
   }
 
   public LedgerTable table() {
     return table;
   }
 
-  public synchronized Read read() {
+  public Read read() {
     Read read = new Read();
     openReads.add(read.startedAt);
     return read;
   }
 
-  public synchronized Write write(long id, Effect effect) {
-    Account account = accounts.getOrDefault(id, Account.UNWRITTEN);
-    long oldestRead = openReads.isEmpty() ? NEVER : openReads.getFirst();
-    Effect settled = account.settled;
-    List<Write> recent = new ArrayList<>(1);
-    for (Write earlier : account.recent) {
-      if (earlier.acknowledgedAt < oldestRead) {
-        settled = settled.plus(earlier.effect);
-      } else {
-        recent.add(earlier);
-      }
-    }
+  public Write write(long id, Effect effect) {
+    // The clock comes first: a read that is not yet listed has not been sent.
+    long now = clock.get() + 1;
+    long oldestRead = Math.min(now, requireNonNullElse(openReads.ceiling(0L), now));
     Write write = new Write(id, effect);
-    recent.add(write);
-    accounts.put(id, new Account(settled, recent));
-    lastId = Math.max(lastId, id);
+    accounts.compute(
+        id, (_, account) -> requireNonNullElse(account, Account.UNWRITTEN).with(write, oldestRead));
+    lastId.accumulateAndGet(id, Math::max);
     return write;
   }
 
-  public synchronized long newId() {
-    return ++lastId;
+  public long newId() {
+    return lastId.incrementAndGet();
   }
 
-  public synchronized long lastId() {
-    return lastId;
+  public long lastId() {
+    return lastId.get();
   }
 
   /** An acknowledged insert that nobody has tried to delete. */
-  public synchronized @Nullable Write takeDeletable() {
+  public @Nullable Write takeDeletable() {
     return deletable.poll();
   }
 
-  public synchronized void sweepsSent(long count) {
-    sweepsStarted += count;
+  public void sweepsSent(long count) {
+    sweepsStarted.addAndGet(count);
   }
 
   /**
    * Sweeps run one at a time, so after one succeeds the table's own count settles any earlier
    * doubt.
    */
-  public synchronized void sweepsSeen(long count) {
+  public void sweepsSeen(long count) {
     sweepsDone = count;
   }
 }

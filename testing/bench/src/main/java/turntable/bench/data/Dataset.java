@@ -5,7 +5,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
 /** All the tables. Table i has {@code largestRows / i} rows. */
-public record Dataset(String schema, int tableCount, long largestRows, long seed) {
+public record Dataset(String schema, int tableCount, long largestRows, long seed, boolean indexed) {
   private static final long FEWEST_ROWS = 10;
 
   public Dataset {
@@ -23,7 +23,8 @@ public record Dataset(String schema, int tableCount, long largestRows, long seed
     long refs = Math.min(rowsOf(tableCount), 250);
     return IntStream.rangeClosed(1, tableCount)
         .mapToObj(number ->
-            new LedgerTable(schema, number, rowsOf(number), random.nextLong(1_000_000), refs))
+            new LedgerTable(
+                schema, number, rowsOf(number), random.nextLong(1_000_000), refs, indexed))
         .toList();
   }
 

@@ -20,7 +20,10 @@ public enum Field {
   RISK,
   SETTLED,
   DUE_ON,
-  BATCH;
+  BATCH,
+  /** An idempotency key, in no order. Only indexed tables have it and the next. */
+  TOKEN,
+  CUSTOMER;
 
   public String column() {
     return name().toLowerCase(Locale.ROOT);
@@ -30,9 +33,9 @@ public enum Field {
   public @Nullable Object read(ResultSet row, int index) throws SQLException {
     Object value =
         switch (this) {
-          case ID, REF, QTY, BATCH -> row.getLong(index);
+          case ID, REF, QTY, BATCH, CUSTOMER -> row.getLong(index);
           case AMOUNT, FEE -> row.getBigDecimal(index);
-          case STATUS, MEMO -> row.getString(index);
+          case STATUS, MEMO, TOKEN -> row.getString(index);
           case BOOKED_AT -> row.getObject(index, OffsetDateTime.class);
           case RISK -> row.getDouble(index);
           case SETTLED -> row.getBoolean(index);

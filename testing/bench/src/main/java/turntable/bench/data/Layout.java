@@ -8,7 +8,7 @@ import java.util.stream.Stream;
  * One of the table schemas: the common ledger columns, in differing types, and some columns of its
  * own.
  */
-public record Layout(int number) {
+public record Layout(int number, boolean indexed) {
   private static final List<String> NAMES =
       List.of(
           "payments",
@@ -59,19 +59,22 @@ public record Layout(int number) {
         fields.add(optional.get(bit));
       }
     }
+    if (indexed) {
+      fields.addAll(List.of(Field.TOKEN, Field.CUSTOMER));
+    }
     return fields;
   }
 
   public String type(Field field) {
     return switch (field) {
-      case ID, BATCH -> "bigint";
+      case ID, BATCH, CUSTOMER -> "bigint";
       case REF -> number % 2 == 0 ? "bigint" : "integer";
       case AMOUNT -> number % 3 == 0 ? "numeric(14,2)" : "numeric(12,2)";
       case FEE -> "numeric(10,4)";
       case QTY -> number % 5 == 0 ? "smallint" : "integer";
       case STATUS -> number % 4 < 2 ? "text" : "varchar(12)";
       case BOOKED_AT -> "timestamptz";
-      case MEMO -> "text";
+      case MEMO, TOKEN -> "text";
       case RISK -> "double precision";
       case SETTLED -> "boolean";
       case DUE_ON -> "date";

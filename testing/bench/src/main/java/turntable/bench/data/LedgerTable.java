@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
  * @param number counted from one, largest table first
  * @param refs references point to ids 1 to {@code refs}, which every table has
  */
-public record LedgerTable(String schema, int number, long rows, long salt, long refs) {
+public record LedgerTable(
+    String schema, int number, long rows, long salt, long refs, boolean indexed) {
+  public static final int ROWS_PER_CUSTOMER = 8;
   public static final long NULL = Long.MAX_VALUE;
 
   /** In sort order. */
@@ -24,6 +26,11 @@ public record LedgerTable(String schema, int number, long rows, long salt, long 
       List.of("failed", "held", "paid", "pending", "refunded");
 
   private static final long MODULUS = 1_000_003;
+
+  /** Multiplying by the first, modulo the prime second, scatters ids and keeps them distinct. */
+  private static final long SCATTER = 2_654_435_761L;
+
+  private static final long SCATTER_PRIME = 4_294_967_311L;
   private static final long DAY = 86_400;
 
   /** Tables start shortly before a clock change in New York or London. */
@@ -33,7 +40,7 @@ public record LedgerTable(String schema, int number, long rows, long salt, long 
           .toList();
 
   public Layout layout() {
-    return new Layout(number % Layout.COUNT);
+    return new Layout(number % Layout.COUNT, indexed);
   }
 
   public String name() {
@@ -97,6 +104,8 @@ public record LedgerTable(String schema, int number, long rows, long salt, long 
       case SETTLED -> noise(id) % 3 == 0;
       case DUE_ON -> LocalDate.of(2024, 1, 1).plusDays(noise(id) % 366);
       case BATCH -> id / 500;
+      case TOKEN -> "key-" + id * SCATTER % SCATTER_PRIME;
+      case CUSTOMER -> (id - 1) / ROWS_PER_CUSTOMER * SCATTER % SCATTER_PRIME;
     };
   }
 
@@ -117,6 +126,8 @@ public record LedgerTable(String schema, int number, long rows, long salt, long 
       case SETTLED -> "n % 3 = 0";
       case DUE_ON -> "date '2024-01-01' + (n % 366)::integer";
       case BATCH -> "id / 500";
+      case TOKEN -> "'key-' || id * " + SCATTER + " % " + SCATTER_PRIME;
+      case CUSTOMER -> "(id - 1) / " + ROWS_PER_CUSTOMER + " * " + SCATTER + " % " + SCATTER_PRIME;
     };
   }
 
@@ -130,6 +141,14 @@ public record LedgerTable(String schema, int number, long rows, long salt, long 
         + " ("
         + fixed
         + ", balance bigint NOT NULL, rev integer NOT NULL, swept integer NOT NULL, PRIMARY KEY (id))";
+  }
+
+  List<String> indexStatements() {
+    return indexed
+        ? List.of(
+            "CREATE UNIQUE INDEX ON " + qualifiedName() + " (token)",
+            "CREATE INDEX ON " + qualifiedName() + " (customer, booked_at)")
+        : List.of();
   }
 
   String fillStatement() {

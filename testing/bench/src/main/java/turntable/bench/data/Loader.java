@@ -31,7 +31,11 @@ public final class Loader {
         }
         return new Loaded(
             new Dataset(
-                wanted.schema(), wanted.tableCount(), wanted.largestRows(), found.getLong(3)),
+                wanted.schema(),
+                wanted.tableCount(),
+                wanted.largestRows(),
+                found.getLong(3),
+                wanted.indexed()),
             true);
       } catch (SQLException e) {
         if (!"42P01".equals(e.getSQLState())) {
@@ -46,6 +50,9 @@ public final class Loader {
           tablesDone,
           (loading, table) -> {
             Endpoint.executeRetrying(loading, table.createStatement());
+            for (String index : table.indexStatements()) {
+              Endpoint.executeRetrying(loading, index);
+            }
             Endpoint.executeRetrying(loading, table.fillStatement());
           });
       statement.execute(

@@ -25,7 +25,7 @@ record CatalogQuery(LedgerTable table, Question question) implements Operation {
   }
 
   @Override
-  public void run(Client client, Runnable answered) throws SQLException {
+  public void run(Client client, Observer observer) throws SQLException {
     DatabaseMetaData metadata = client.connection().getMetaData();
     String schemaPattern = table.schema().replace("_", "\\_");
     String tablePattern = table.name().replace("_", "\\_");
@@ -49,7 +49,7 @@ record CatalogQuery(LedgerTable table, Question question) implements Operation {
             }
           }
         };
-    answered.run();
+    observer.answered();
     List<String> expected =
         switch (question) {
           case TABLES -> List.of(table.name());

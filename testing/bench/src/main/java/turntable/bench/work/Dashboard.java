@@ -1,15 +1,15 @@
 package turntable.bench.work;
 
-import static java.util.Objects.requireNonNull;
-
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.math.BigDecimal;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongUnaryOperator;
@@ -70,52 +70,69 @@ record Dashboard(Books books, LedgerTable joined, Shape shape, long first, long 
   }
 
   @Override
-  public void run(Client client, Runnable answered) throws SQLException {
-    run(client, sql(""), answered);
+  public void run(Client client, Observer observer) throws SQLException {
+    run(client, sql(""), observer);
   }
 
-  void run(Client client, String sql, Runnable answered) throws SQLException {
+  void run(Client client, String sql, Observer observer) throws SQLException {
     try (PreparedStatement statement = client.prepare(sql, first, last);
         Books.Read read = books.read();
         ResultSet rows = statement.executeQuery()) {
-      answered.run();
-      verify(
-          rows,
-          read,
-          client.zone(),
-          () -> sql + " from " + first + " to " + last + " in " + client.zone());
+      observer.answered();
+      ZoneId zone = client.zone();
+      List<Group> answer = new ArrayList<>();
+      while (rows.next()) {
+        answer.add(
+            new Group(
+                shape.grouping().read(rows, zone),
+                rows.getBigDecimal(3),
+                new Effect(rows.getLong(2), rows.getLong(4), rows.getLong(5))));
+      }
+      LedgerTable table = table();
+      LongUnaryOperator grouping = shape.grouping().of(table, joined, zone);
+      LongUnaryOperator groupOf =
+          id -> shape.condition().keeps(table, id) ? grouping.applyAsLong(id) : LEFT_OUT;
+      // Taken now, since every write that is sent meanwhile would widen what is allowed.
+      Map<Long, Expectation> written = read.expectations(first, last, groupOf);
+      observer.checkLater(() ->
+          verify(
+              answer,
+              groupOf,
+              written,
+              () -> sql + " from " + first + " to " + last + " in " + zone));
     }
   }
 
-  private void verify(ResultSet rows, Books.Read read, ZoneId zone, Supplier<String> what)
-      throws SQLException {
+  private record Group(long key, @Nullable BigDecimal measure, Effect totals) {}
+
+  private void verify(
+      List<Group> answer,
+      LongUnaryOperator groupOf,
+      Map<Long, Expectation> written,
+      Supplier<String> what) {
     LedgerTable table = table();
-    LongUnaryOperator grouping = shape.grouping().of(table, joined, zone);
-    LongUnaryOperator groupOf =
-        id -> shape.condition().keeps(table, id) ? grouping.applyAsLong(id) : LEFT_OUT;
-    Map<Long, Expectation> written = read.expectations(first, last, groupOf);
-    Map<Long, Measure.Totals> groups = new HashMap<>();
+    Long2ObjectMap<Measure.Totals> groups = new Long2ObjectOpenHashMap<>();
     for (long id = first; id <= last; id++) {
       long group = groupOf.applyAsLong(id);
       if (group != LEFT_OUT) {
-        shape.measure().add(groups.computeIfAbsent(group, _ -> new Measure.Totals()), table, id);
+        shape
+            .measure()
+            .add(groups.computeIfAbsent(group, (long _) -> new Measure.Totals()), table, id);
       }
     }
     Comparator<Long> order =
         shape.descending() ? Comparator.reverseOrder() : Comparator.naturalOrder();
-    for (long group : groups.keySet().stream().sorted(order).toList()) {
-      Measure.Totals totals = requireNonNull(groups.get(group));
-      WrongAnswer.expect(
-          group, rows.next() ? Long.valueOf(shape.grouping().read(rows, zone)) : null, what);
-      WrongAnswer.expect(plain(shape.measure().result(totals)), plain(rows.getBigDecimal(3)), what);
+    WrongAnswer.expect(
+        groups.keySet().longStream().boxed().sorted(order).toList(),
+        answer.stream().map(Group::key).toList(),
+        what);
+    for (Group group : answer) {
+      Measure.Totals totals = groups.get(group.key());
+      WrongAnswer.expect(plain(shape.measure().result(totals)), plain(group.measure()), what);
       written
-          .getOrDefault(group, new Expectation())
-          .verify(
-              new Effect(
-                  rows.getLong(2) - totals.rows, rows.getLong(4), rows.getLong(5) - totals.balance),
-              what);
+          .getOrDefault(group.key(), new Expectation())
+          .verify(group.totals().plus(new Effect(-totals.rows, 0, -totals.balance)), what);
     }
-    WrongAnswer.expect(false, rows.next(), () -> "more groups in " + what.get());
   }
 
   private static @Nullable BigDecimal plain(@Nullable BigDecimal value) {

@@ -31,7 +31,7 @@ final class LongJobs {
     }
 
     @Override
-    public void run(Client client, Runnable answered) throws SQLException {
+    public void run(Client client, Observer observer) throws SQLException {
       Dashboard whole =
           new Dashboard(
               books,
@@ -39,7 +39,7 @@ final class LongJobs {
               new Dashboard.Shape(Grouping.STATUS, Measure.TAKE_RATE, Condition.ALL, false),
               1,
               table().rows());
-      whole.run(client, whole.sql(" CROSS JOIN " + pause(seconds)), answered);
+      whole.run(client, whole.sql(" CROSS JOIN " + pause(seconds)), observer);
     }
   }
 
@@ -56,7 +56,7 @@ final class LongJobs {
     }
 
     @Override
-    public void run(Client client, Runnable answered) throws SQLException {
+    public void run(Client client, Observer observer) throws SQLException {
       String name = table().qualifiedName();
       long before = sweeps(client);
       try (PreparedStatement update =
@@ -67,7 +67,7 @@ final class LongJobs {
         WrongAnswer.expect(
             table().rows(), update.executeLargeUpdate(), () -> "rows swept in " + name);
       }
-      answered.run();
+      observer.answered();
       books.sweepsSeen(before + 1);
       WrongAnswer.expect(before + 1, sweeps(client), () -> "sweeps of " + name);
     }

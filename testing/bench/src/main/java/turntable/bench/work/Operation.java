@@ -25,8 +25,8 @@ public interface Operation {
   }
 
   /**
-   * Sends the statement and reads the whole answer, calls {@code answered}, and then checks it. May
-   * be called again after a refusal.
+   * Sends the statement and reads the whole answer, tells the observer, and then checks it. May be
+   * called again after a refusal.
    */
-  void run(Client client, Runnable answered) throws SQLException;
+  void run(Client client, Observer observer) throws SQLException;
 }

@@ -16,8 +16,8 @@ import turntable.bench.client.Client;
 import turntable.bench.data.Field;
 import turntable.bench.data.LedgerTable;
 
-/** A look-up by key, or a range of keys, with every column. */
-record RowRead(Books books, long first, long last) implements Operation {
+/** One row or a range of ids, with every column, found by the column {@code by}. */
+record RowRead(Books books, Field by, long first, long last) implements Operation {
   @Override
   public Kind kind() {
     return Kind.READ;
@@ -29,17 +29,23 @@ record RowRead(Books books, long first, long last) implements Operation {
   }
 
   @Override
-  public void run(Client client, Runnable answered) throws SQLException {
-    String select = "SELECT * FROM " + table().qualifiedName();
-    try (PreparedStatement statement =
-            first == last
-                ? client.prepare(select + " WHERE id = ?", first)
-                : client.prepare(select + " WHERE id BETWEEN ? AND ? ORDER BY id", first, last);
+  public void run(Client client, Observer observer) throws SQLException {
+    try (PreparedStatement statement = prepare(client);
         Books.Read read = books.read();
         ResultSet rows = statement.executeQuery()) {
-      answered.run();
+      observer.answered();
       verify(rows, read);
     }
+  }
+
+  private PreparedStatement prepare(Client client) throws SQLException {
+    String select = "SELECT * FROM " + table().qualifiedName() + " WHERE " + by.column();
+    if (first == last) {
+      return client.prepare(select + " = ?", table().value(by, first));
+    }
+    return by == Field.ID
+        ? client.prepare(select + " BETWEEN ? AND ? ORDER BY id", first, last)
+        : client.prepare(select + " = ? ORDER BY booked_at", table().value(by, first));
   }
 
   private void verify(ResultSet rows, Books.Read read) throws SQLException {

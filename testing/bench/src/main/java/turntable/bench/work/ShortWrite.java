@@ -19,14 +19,23 @@ import turntable.client.Endpoint;
 record ShortWrite(List<Step> steps) implements Operation {
   record Step(Books books, long id, Effect effect, String sql, List<@Nullable Object> parameters) {
     static Step update(Books books, long id, long amount) {
+      return update(books, Field.ID, id, new Effect(0, 1, amount));
+    }
+
+    /** Finds the row by {@code unique}. */
+    static Step update(Books books, Field unique, long id, Effect effect) {
       return new Step(
           books,
           id,
-          new Effect(0, 1, amount),
+          effect,
           "UPDATE "
               + books.table().qualifiedName()
-              + " SET balance = balance + ?, rev = rev + 1 WHERE id = ?",
-          Arrays.asList(amount, id));
+              + " SET balance = balance + ?, rev = rev + "
+              + effect.revisions()
+              + " WHERE "
+              + unique.column()
+              + " = ?",
+          Arrays.asList(effect.balance(), books.table().value(unique, id)));
     }
 
     static Step insert(Books books, long id, long amount) {
@@ -88,12 +97,13 @@ record ShortWrite(List<Step> steps) implements Operation {
   }
 
   @Override
-  public void run(Client client, Runnable answered) throws SQLException {
+  public void run(Client client, Observer observer) throws SQLException {
     Connection connection = client.connection();
     boolean transaction = steps.size() > 1;
     List<Books.Write> writes =
         steps.stream().map(step -> step.books().write(step.id(), step.effect())).toList();
     int[] counts = new int[steps.size()];
+    long waitedBefore = transaction ? ProcessorWait.nanos() : 0;
     try {
       connection.setAutoCommit(!transaction);
       for (int i = 0; i < counts.length; i++) {
@@ -113,7 +123,10 @@ record ShortWrite(List<Step> steps) implements Operation {
       }
       throw e;
     }
-    answered.run();
+    observer.answered();
+    if (transaction) {
+      observer.delayed(ProcessorWait.nanos() - waitedBefore);
+    }
     writes.forEach(Books.Write::acknowledged);
     for (int count : counts) {
       WrongAnswer.expect(

@@ -11,6 +11,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.bench.check.Books;
+import turntable.bench.check.Effect;
+import turntable.bench.data.Field;
 import turntable.bench.data.Layout;
 import turntable.bench.data.LedgerTable;
 import turntable.bench.work.ShortWrite.Step;
@@ -24,6 +26,8 @@ public final class Workload {
      * jobs.
      */
     LEDGERLINE,
+    /** The same, but a third of the short reads and keyed updates go by an indexed column. */
+    INDEXED,
     /** Single-row inserts into one table; one statement in ten reads it. */
     ONE_TABLE,
     /** Updates of one row. */
@@ -46,7 +50,8 @@ public final class Workload {
   private final Set<Books> own;
 
   public Workload(Mix mix, List<Books> bySize, long seed, Share share) {
-    if (share.of() > 1 && (mix != Mix.LEDGERLINE || bySize.size() < 100 * share.of())) {
+    if (share.of() > 1
+        && ((mix != Mix.LEDGERLINE && mix != Mix.INDEXED) || bySize.size() < 100 * share.of())) {
       throw new IllegalArgumentException(
           "--share needs the ledgerline mix, and 100 tables for each share");
     }
@@ -75,7 +80,7 @@ public final class Workload {
 
   public List<Operation> jobs(int seconds) {
     Books swept = bySize.get(mix == Mix.LONG_JOBS ? 0 : Math.min(SWEPT_TABLE, bySize.size()) - 1);
-    return seconds > 0 && (mix == Mix.LEDGERLINE || mix == Mix.LONG_JOBS)
+    return seconds > 0 && (mix == Mix.LEDGERLINE || mix == Mix.INDEXED || mix == Mix.LONG_JOBS)
         ? Stream.<Operation>of(
                 new LongJobs.Report(bySize.getFirst(), seconds), new LongJobs.Sweep(swept, seconds))
             .filter(job -> owns(bySize.get(job.table().number() - 1)))
@@ -89,7 +94,7 @@ public final class Workload {
     Books one = byPopularity.getFirst();
     Books largest = bySize.getFirst();
     return switch (mix) {
-      case LEDGERLINE -> ledgerline(percent);
+      case LEDGERLINE, INDEXED -> ledgerline(percent);
       case ONE_TABLE ->
           percent < 10
               ? read(one)
@@ -128,7 +133,31 @@ public final class Workload {
         random.nextInt(10) == 0
             ? Math.max(1, books.lastId() - rows + 1)
             : Zipf.id(random, books.table());
-    return new RowRead(books, first, first + rows - 1);
+    if (!byIndex()) {
+      return new RowRead(books, Field.ID, first, first + rows - 1);
+    }
+    if (rows == 1) {
+      return new RowRead(books, Field.TOKEN, first, first);
+    }
+    long customersFirst = first - (first - 1) % LedgerTable.ROWS_PER_CUSTOMER;
+    return new RowRead(
+        books, Field.CUSTOMER, customersFirst, customersFirst + LedgerTable.ROWS_PER_CUSTOMER - 1);
+  }
+
+  private boolean byIndex() {
+    return mix == Mix.INDEXED && random.nextInt(3) == 0;
+  }
+
+  /**
+   * A row of another generator's table is locked and written like any other, but keeps its values,
+   * since that generator could not know of a change.
+   */
+  private Step update(Books books, long id, long amount) {
+    return Step.update(
+        books,
+        byIndex() ? Field.TOKEN : Field.ID,
+        id,
+        owns(books) ? new Effect(0, 1, amount) : Effect.NONE);
   }
 
   private Operation dashboard(Books books) {
@@ -163,20 +192,18 @@ public final class Workload {
                     ? Step.insert(books, books.newId(), amount())
                     : tenth < 7
                         ? Step.upsert(books, random.nextBoolean() ? id : books.newId(), amount())
-                        : Step.update(books, id, amount())));
+                        : update(books, id, amount())));
   }
 
   /** Takes its two rows in table order, as careful applications do to avoid deadlocks. */
   private Operation transfer(Books from, long id) {
     Books to = popular(byPopularity);
-    while (to.equals(from) || !owns(to)) {
+    while (to.equals(from)) {
       to = popular(byPopularity);
     }
     long amount = amount();
     return new ShortWrite(
-        Stream.of(
-                Step.update(from, id, -amount),
-                Step.update(to, Zipf.id(random, to.table()), amount))
+        Stream.of(update(from, id, -amount), update(to, Zipf.id(random, to.table()), amount))
             .sorted(Comparator.comparingInt(step -> step.books().table().number()))
             .toList());
   }

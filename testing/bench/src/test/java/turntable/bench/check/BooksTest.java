@@ -7,7 +7,7 @@ import turntable.bench.data.LedgerTable;
 
 class BooksTest {
   private static final Effect CREDIT = new Effect(0, 1, 40);
-  private final Books books = new Books(new LedgerTable("s", 1, 100, 7, 10));
+  private final Books books = new Books(new LedgerTable("s", 1, 100, 7, 10, false));
 
   private static void verify(Books.Read read, Effect seen) {
     read.expectations(5, 5, id -> id).get(5L).verify(seen, () -> "row");

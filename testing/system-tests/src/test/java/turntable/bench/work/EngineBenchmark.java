@@ -74,7 +74,8 @@ public final class EngineBenchmark {
   /** The arguments are the engine, the rounds, the number of tables and the cache's megabytes. */
   public static void main(String[] arguments) {
     int tableCount = Integer.parseInt(arguments[2]);
-    List<LedgerTable> tables = new Dataset("ledger", tableCount, 250L * tableCount, 1).tables();
+    List<LedgerTable> tables =
+        new Dataset("ledger", tableCount, 250L * tableCount, 1, false).tables();
     Workload workload =
         new Workload(
             Workload.Mix.LEDGERLINE, tables.stream().map(Books::new).toList(), 1, Share.WHOLE);
@@ -111,7 +112,7 @@ public final class EngineBenchmark {
     LedgerTable table = operation.table();
     String select = "SELECT * FROM " + table.qualifiedName();
     switch (operation) {
-      case RowRead(var _, long first, long last) when first == last ->
+      case RowRead(var _, _, long first, long last) when first == last ->
           query(
               plan("key", select + " WHERE id = $1", table, table, zone),
               table,
@@ -119,7 +120,7 @@ public final class EngineBenchmark {
               List.of(first),
               zone,
               "key");
-      case RowRead(var _, long first, long last) ->
+      case RowRead(var _, _, long first, long last) ->
           query(
               plan("range", select + " WHERE id BETWEEN $1 AND $2 ORDER BY id", table, table, zone),
               table,

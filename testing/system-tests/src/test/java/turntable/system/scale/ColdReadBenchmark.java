@@ -60,7 +60,8 @@ public final class ColdReadBenchmark {
     new ColdReadBenchmark()
         .run(
             directory,
-            new Dataset("ledger", Integer.parseInt(arguments[1]), Long.parseLong(arguments[2]), 1));
+            new Dataset(
+                "ledger", Integer.parseInt(arguments[1]), Long.parseLong(arguments[2]), 1, false));
   }
 
   private void run(ClusterDirectory directory, Dataset dataset) throws IOException, SQLException {

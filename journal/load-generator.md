@@ -1,0 +1,29 @@
+# The load generator must not be the queue
+
+## Problem
+
+At 40,000 statements/s and more, `turntable bench` showed waits of 8 to 53 s with no fault in the cluster. Sessions that held hot rows
+were idle in their transactions for 1.5 to 6 s. One phase that was offered 25,000/s reported 33,019/s.
+
+## What it was
+
+- Each client's thread recomputed its dashboard's answer, over up to 100,000 rows, before it was free again. After any stall thousands of
+  those threads were runnable at once, and a thread in the middle of a transfer had to wait among them with its row lock held. This is from
+  reading the code; the idle sessions were not reproduced.
+- The arrival times were drawn at the rate of the moment of drawing. A generator that was behind drew an earlier phase at a later phase's rate.
+- Once it reported its own lateness, it showed two locks of its own. These runs were 20,000/s against PostgreSQL on a machine that was full.
+
+| Design | Generator's lateness, p99 | Longest wait for its own lock |
+| --- | --- | --- |
+| Each sender draws its statement under one lock | 69 ms; 766 ms in another run | 71 ms, in drawing |
+| One thread draws 30 ms ahead | 4 ms | 45 ms, in a popular table's books |
+
+The first design was a wrong guess: a lock held for a microsecond becomes a convoy when its next holder has to wait for a processor.
+
+## Choice
+
+One thread draws ahead. A few senders each sleep until their statement is due, and send it without a hand-off. Dashboards are recomputed by
+an eighth of the cores, later; what the answer may show is still fixed when it arrives. The books take no lock.
+
+Lateness is the time from when a statement was due until it was sent, plus, inside a transaction, the time that its thread was ready to
+run and had no processor. Waiting for a free connection is the server's doing and does not count.
