@@ -10,6 +10,7 @@ import turntable.bench.faults.history.Event.Fault;
 import turntable.bench.faults.history.Event.Flip;
 import turntable.bench.faults.history.Event.Operation;
 import turntable.bench.faults.history.Event.Read;
+import turntable.bench.faults.history.Event.Serial;
 import turntable.bench.faults.history.Event.Trail;
 import turntable.bench.faults.history.Event.Trouble;
 import turntable.bench.faults.history.Event.Write;
@@ -46,6 +47,7 @@ public final class Checker {
         .filter(read -> read.call().outcome() == Call.Outcome.DONE)
         .forEach(read -> trails.place(read, order));
     order.check(verdict);
+    Serials.check(all(history, Serial.class), verdict);
     Epochs.check(all(history, Commit.class), all(history, Flip.class), verdict);
     return verdict;
   }

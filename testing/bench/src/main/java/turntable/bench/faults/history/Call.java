@@ -24,4 +24,9 @@ public record Call(
     NO_EFFECT,
     UNKNOWN
   }
+
+  /** A statement within this call that was answered, however the rest ended. */
+  public Call answered(String statement) {
+    return new Call(statement, session, proxy, start, start, end, 0, Outcome.DONE, "", "");
+  }
 }

@@ -12,6 +12,7 @@ import java.util.List;
   @JsonSubTypes.Type(Event.Flip.class),
   @JsonSubTypes.Type(Event.Fault.class),
   @JsonSubTypes.Type(Event.Trail.class),
+  @JsonSubTypes.Type(Event.Serial.class),
   @JsonSubTypes.Type(Event.Commit.class),
   @JsonSubTypes.Type(Event.Trouble.class),
   @JsonSubTypes.Type(Event.End.class)
@@ -33,14 +34,24 @@ public sealed interface Event {
     public static final int MISSED = -1;
   }
 
-  /** A statement, or a repeatable-read transaction, that only reads. */
+  /**
+   * A statement, or a repeatable-read transaction, that only reads. One inside a writing
+   * transaction is recorded with that transaction's own changes taken off.
+   */
   record Read(Call call, List<Scan> scans) implements Operation {}
 
   /** All that was found from one key to another, both included. */
   record Scan(Ledger ledger, long from, long to, List<Seen> found) {}
 
   /** The state of {@code rows} rows under one key. */
-  record Seen(long key, int count, long latest, long total, int rows) {}
+  record Seen(long key, int count, long latest, long total, int rows) {
+    /** The state before its latest write, given the last two ids or more of its trail. */
+    public Seen before(Touch touch, String trailEnd) {
+      String[] ids = trailEnd.split(" ", -1);
+      long previous = count == 1 ? 0 : Long.parseLong(ids[ids.length - 2]);
+      return new Seen(key, count - 1, previous, total - touch.amount(), rows);
+    }
+  }
 
   /** A change of engine or definition, and any routes that the session saw on the way. */
   record Flip(Call call, List<Route> routes) implements Operation {}
@@ -66,6 +77,9 @@ public sealed interface Event {
 
   /** A key as it stood after the run. */
   record Trail(Ledger ledger, Seen state, List<Long> ids) implements Event {}
+
+  /** The serial value in a write's order after the run, and the one that it put in its line. */
+  record Serial(long write, long stored, long told) implements Event {}
 
   /** A row of turntable.commits after the run. */
   record Commit(String operation, Route route) implements Event {}

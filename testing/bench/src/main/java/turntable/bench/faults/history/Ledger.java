@@ -12,6 +12,14 @@ public enum Ledger {
   PAYOUTS(true, 1),
   TALLIES(false, 1),
   ENTRIES(false, 1),
+  /** Each key is read and then written under one kind of lock on another table. */
+  GUARDED(true, 1),
+  /** Is replaced and rewritten while in use. */
+  REBUILT(false, 1),
+  /** Has a serial column. */
+  ORDERS(false, 1),
+  /** Points to the order of the same write. */
+  LINES(false, 1),
   /** A key has so many rows that each write of it goes to files. */
   BATCHES(false, 5_000);
 
@@ -32,6 +40,11 @@ public enum Ledger {
 
   public int rowsPerKey() {
     return rowsPerKey;
+  }
+
+  /** Columns that it has beside those of every ledger, each after a comma. */
+  public String extraColumns() {
+    return this == ORDERS ? ", number bigserial" : this == LINES ? ", number bigint" : "";
   }
 
   public String table() {

@@ -2,6 +2,7 @@ package turntable.bench.faults.work;
 
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -17,6 +18,9 @@ final class Flips {
   /** PostgreSQL's "object not in prerequisite state". */
   private static final String MIGRATION_UNDER_WAY = "55000";
 
+  /** So that flips and faults land inside a transaction. */
+  private static final Duration BETWEEN_STATEMENTS = Duration.ofMillis(10);
+
   private Flips() {}
 
   static Route route(ResultSet row) throws SQLException {
@@ -27,7 +31,7 @@ final class Flips {
         row.getLong("epoch"));
   }
 
-  static Flip flip(Session session, String schema, Ledger ledger, RandomGenerator random) {
+  static Flip flip(Session session, String schema, String table, RandomGenerator random) {
     boolean force = random.nextInt(FORCE_ONE_IN) == 0;
     List<Route> routes = new ArrayList<>();
     Call call =
@@ -39,17 +43,52 @@ final class Flips {
                       "SELECT table_name, version, engine, epoch FROM turntable.routes WHERE table_schema = '"
                           + schema
                           + "' AND table_name = '"
-                          + ledger.table()
+                          + table
                           + "'",
                       Flips::route));
               session.execute(
                   "ALTER TABLE "
-                      + ledger.table()
+                      + table
                       + " SET ENGINE "
                       + (routes.stream().anyMatch(route -> route.engine().equals("a")) ? "b" : "a")
                       + (force ? " FORCE" : ""));
             });
-    return new Flip(call, routes);
+    // A table that is replaced takes its history with it.
+    return new Flip(call, table.equals(Ledger.REBUILT.table()) ? List.of() : routes);
+  }
+
+  static Flip redefine(Session session, Redefinition redefinition) {
+    return new Flip(
+        session.attempt(
+            "redefine: " + Workload.label(redefinition),
+            () -> {
+              session.begin("READ COMMITTED");
+              for (String statement : redefinition.statements()) {
+                session.execute(statement);
+                Workload.pause(BETWEEN_STATEMENTS);
+              }
+              session.commit();
+            }),
+        List.of());
+  }
+
+  /** Each restart has a million values of its own, so that none may repeat in any order. */
+  static Flip restartSequence(Session session, Keys keys, RandomGenerator random) {
+    String restart =
+        random.nextBoolean()
+            ? "ALTER SEQUENCE orders_number_seq RESTART WITH %d"
+            : "SELECT setval('orders_number_seq', %d)";
+    long million = random.nextBoolean() ? keys.nextId() : Integer.MAX_VALUE - keys.nextId();
+    return new Flip(
+        session.attempt(
+            "restart sequence",
+            () -> {
+              session.begin("READ COMMITTED");
+              session.execute(restart.formatted(million * 1_000_000));
+              Workload.pause(BETWEEN_STATEMENTS);
+              session.commit();
+            }),
+        List.of());
   }
 
   static Flip alter(Session session, Ledger ledger, RandomGenerator random) {

@@ -34,9 +34,11 @@ final class Keys {
 
   long windowStart(Ledger ledger) {
     return switch (ledger) {
-      case ACCOUNTS, SAVINGS, TALLIES -> lastId() / IDS_PER_STEP % (Ledger.PREFILLED_KEYS - WINDOW);
+      case ACCOUNTS, SAVINGS, TALLIES, REBUILT ->
+          lastId() / IDS_PER_STEP % (Ledger.PREFILLED_KEYS - WINDOW);
+      case GUARDED -> lastId() / IDS_PER_STEP * WINDOW % Ledger.PREFILLED_KEYS;
       case PAYOUTS -> lastId() / IDS_PER_PAYOUT % (Ledger.PREFILLED_KEYS - WINDOW);
-      case ENTRIES -> lastId() - 3 * WINDOW;
+      case ENTRIES, ORDERS, LINES -> lastId() - 3 * WINDOW;
       case BATCHES -> lastBatch();
     };
   }

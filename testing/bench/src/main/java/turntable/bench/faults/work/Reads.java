@@ -27,7 +27,13 @@ final class Reads {
   }
 
   private static final List<Ledger> SMALL =
-      List.of(Ledger.ACCOUNTS, Ledger.SAVINGS, Ledger.PAYOUTS, Ledger.TALLIES, Ledger.ENTRIES);
+      List.of(
+          Ledger.ACCOUNTS,
+          Ledger.SAVINGS,
+          Ledger.PAYOUTS,
+          Ledger.TALLIES,
+          Ledger.ENTRIES,
+          Ledger.REBUILT);
 
   private final Session session;
   private final Keys keys;
@@ -98,7 +104,9 @@ final class Reads {
             key,
             key,
             session.query(
-                "SELECT k, n, latest, total, 1 AS copies FROM " + ledger.table() + " WHERE k = ?",
+                "SELECT k, n, latest, total::bigint, 1 AS copies FROM "
+                    + ledger.table()
+                    + " WHERE k = ?",
                 Reads::seen,
                 key)));
   }
@@ -106,7 +114,7 @@ final class Reads {
   private void readRepeatably() throws SQLException {
     session.begin("REPEATABLE READ");
     for (Ledger ledger :
-        List.of(Ledger.ACCOUNTS, Ledger.SAVINGS, Ledger.ENTRIES, Ledger.ACCOUNTS)) {
+        List.of(Ledger.ACCOUNTS, Ledger.SAVINGS, Ledger.ENTRIES, Ledger.REBUILT, Ledger.ACCOUNTS)) {
       scan(List.of(window(ledger)));
       Workload.pause(Duration.ofMillis(2));
     }
@@ -120,7 +128,7 @@ final class Reads {
             .mapToObj(i ->
                 "SELECT "
                     + i
-                    + " AS scan, k, n, latest, total, count(*) AS copies FROM "
+                    + " AS scan, k, n, latest, total::bigint, count(*) AS copies FROM "
                     + wanted.get(i).ledger().table()
                     + " WHERE k BETWEEN ? AND ? GROUP BY k, n, latest, total")
             .collect(Collectors.joining(" UNION ALL "));

@@ -28,7 +28,10 @@ public final class Workload implements AutoCloseable {
   private static final Duration BATCH_PAUSE = Duration.ofMillis(600);
   private static final Duration MIGRATE_PAUSE = Duration.ofSeconds(2);
   private static final Duration ALTER_PAUSE = Duration.ofMillis(500);
+  private static final Duration REDEFINE_PAUSE = Duration.ofMillis(300);
   private static final Duration SILENCE = Duration.ofSeconds(1);
+  private static final boolean ALL_LOCKS = System.getenv("ALL_LOCKS") != null;
+  private static final int IDS_PER_MUTEX = 40;
   private static final List<String> ENGINES = List.of("auto", "a", "b");
 
   /** Each of the proxies is a host:port. */
@@ -42,7 +45,7 @@ public final class Workload implements AutoCloseable {
 
   /** Chooses a client's next operation. A refused one is run again. */
   private interface Script {
-    Function<Session, Event> next(RandomGenerator random);
+    Function<Session, List<Event>> next(RandomGenerator random);
   }
 
   private final Settings settings;
@@ -78,9 +81,12 @@ public final class Workload implements AutoCloseable {
   public void start() throws SQLException {
     createTables();
     List<Writes.Kind> small =
-        Stream.of(Writes.Kind.values()).filter(kind -> !label(kind).contains("batch")).toList();
+        Stream.of(Writes.Kind.values())
+            .filter(kind -> !label(kind).contains("batch"))
+            .filter(kind -> ALL_LOCKS || !kind.name().matches("ORDER|READ_INSIDE"))
+            .toList();
     List<Writes.Kind> large =
-        Stream.of(Writes.Kind.values()).filter(kind -> !small.contains(kind)).toList();
+        Stream.of(Writes.Kind.values()).filter(kind -> label(kind).contains("batch")).toList();
     List<Reads.Kind> reads =
         Stream.of(Reads.Kind.values()).filter(kind -> kind != Reads.Kind.READ_BATCHES).toList();
     for (int i = 0; i < settings.clients(); i++) {
@@ -102,28 +108,51 @@ public final class Workload implements AutoCloseable {
                   ? write(any(large, random), random)
                   : read(Reads.Kind.READ_BATCHES, random));
     }
-    for (Ledger ledger : Ledger.values()) {
+    for (int i = 0; ALL_LOCKS && i < Math.max(2, settings.clients() / 4); i++) {
       launch(
-          settings.flipPause(), random -> session -> Flips.flip(session, schema, ledger, random));
+          CLIENT_PAUSE,
+          random -> session -> new Writes(session, keys, random).guardedBy(busyMutex()));
     }
+    if (ALL_LOCKS) {
+      launch(
+          REDEFINE_PAUSE,
+          random ->
+              session ->
+                  List.of(
+                      random.nextInt(4) == 0
+                          ? Flips.restartSequence(session, keys, random)
+                          : Flips.redefine(session, any(List.of(Redefinition.values()), random))));
+    }
+    Stream.concat(Stream.of(Ledger.values()).map(Ledger::table), Mutex.TABLES.stream())
+        .forEach(table ->
+            launch(
+                settings.flipPause(),
+                random -> session -> List.of(Flips.flip(session, schema, table, random))));
     if (settings.alters()) {
       launch(
           ALTER_PAUSE,
-          random -> session -> Flips.alter(session, any(List.of(Ledger.values()), random), random));
+          random ->
+              session ->
+                  List.of(Flips.alter(session, any(List.of(Ledger.values()), random), random)));
     }
-    launch(MIGRATE_PAUSE, random -> session -> Flips.migrate(session, schema, random));
+    launch(MIGRATE_PAUSE, random -> session -> List.of(Flips.migrate(session, schema, random)));
+  }
+
+  /** All want the same one for a while, so that they contend for it. */
+  private Mutex busyMutex() {
+    return Mutex.values()[(int) (keys.lastId() / IDS_PER_MUTEX % Mutex.values().length)];
   }
 
   private static <T> T any(List<T> choices, RandomGenerator random) {
     return choices.get(random.nextInt(choices.size()));
   }
 
-  private Function<Session, Event> write(Writes.Kind kind, RandomGenerator random) {
+  private Function<Session, List<Event>> write(Writes.Kind kind, RandomGenerator random) {
     return session -> new Writes(session, keys, random).run(kind);
   }
 
-  private Function<Session, Event> read(Reads.Kind kind, RandomGenerator random) {
-    return session -> new Reads(session, keys).run(kind, random);
+  private Function<Session, List<Event>> read(Reads.Kind kind, RandomGenerator random) {
+    return session -> List.of(new Reads(session, keys).run(kind, random));
   }
 
   private Session connect(String proxy) throws SQLException {
@@ -133,11 +162,16 @@ public final class Workload implements AutoCloseable {
   private void createTables() throws SQLException {
     try (Session session = connect(settings.proxies().getFirst())) {
       session.execute("CREATE SCHEMA " + schema);
+      for (String statement : Mutex.SET_UP) {
+        session.execute(statement);
+      }
       for (Ledger ledger : Ledger.values()) {
         session.execute(
             "CREATE TABLE "
                 + ledger.table()
-                + " (k bigint, part integer, n integer NOT NULL, latest bigint NOT NULL, total bigint NOT NULL, trail text NOT NULL, PRIMARY KEY ("
+                + " (k bigint, part integer, n integer NOT NULL, latest bigint NOT NULL, total bigint NOT NULL, trail text NOT NULL"
+                + ledger.extraColumns()
+                + ", PRIMARY KEY ("
                 + (ledger.rowsPerKey() == 1 ? "k" : "k, part")
                 + "))");
         if (ledger.prefilled()) {
@@ -171,9 +205,9 @@ public final class Workload implements AutoCloseable {
       session.execute("SET turntable.engine = '" + any(ENGINES, random) + "'");
       session.execute("SET turntable.result_cache = " + (random.nextBoolean() ? "on" : "off"));
       for (int left = random.nextInt(50, 500); left > 0 && running && session.isOpen(); left--) {
-        Function<Session, Event> operation = script.next(random);
+        Function<Session, List<Event>> operation = script.next(random);
         do {
-          history.add(operation.apply(session));
+          operation.apply(session).forEach(history::add);
           pause(
               Duration.ofNanos(random.nextLong(2 * meanPause.toNanos() + 1))
                   .dividedBy(session.wasRefused() ? 10 : 1));
@@ -257,7 +291,7 @@ public final class Workload implements AutoCloseable {
     for (Ledger ledger : Ledger.values()) {
       state.addAll(
           session.query(
-              "SELECT k, n, latest, total, trail, count(*) AS copies FROM "
+              "SELECT k, n, latest, total::bigint, trail, count(*) AS copies FROM "
                   + ledger.table()
                   + " WHERE n <> 0 OR trail <> '' GROUP BY k, n, latest, total, trail",
               row ->
@@ -269,6 +303,10 @@ public final class Workload implements AutoCloseable {
                           .map(Long::valueOf)
                           .toList())));
     }
+    state.addAll(
+        session.query(
+            "SELECT k, orders.number, lines.number FROM orders JOIN lines USING (k)",
+            row -> new Event.Serial(row.getLong(1), row.getLong(2), row.getLong(3))));
     session.commit();
     state.addAll(
         session.query(

@@ -7,7 +7,10 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import turntable.bench.faults.history.Call;
+import turntable.bench.faults.history.Event;
+import turntable.bench.faults.history.Event.Read;
+import turntable.bench.faults.history.Event.Scan;
+import turntable.bench.faults.history.Event.Seen;
 import turntable.bench.faults.history.Event.Touch;
 import turntable.bench.faults.history.Event.Write;
 import turntable.bench.faults.history.Ledger;
@@ -27,9 +30,13 @@ final class Writes {
     ROLLBACK,
     PAYOUT,
     REPEATABLE_WRITE,
+    READ_INSIDE,
+    ORDER,
+    UPSERT_REBUILT,
     INSERT_BATCH,
     COPY_BATCH,
     UPDATE_BATCH,
+    UPSERT_BATCH,
     MOVE_BATCH
   }
 
@@ -37,6 +44,12 @@ final class Writes {
   private static final String APPEND =
       " SET n = n + 1, latest = ?, total = total + ?, trail = trail || ' ' || CAST(? AS text) WHERE k = ?";
   private static final String NEW_ROW = " VALUES (?, 0, 1, ?, ?, ' ' || CAST(? AS text))";
+  private static final String INSERT_BATCH =
+      "INSERT INTO batches AS t SELECT ?, p, 1, ?, ?, ' ' || CAST(? AS text) FROM generate_series(1, "
+          + Ledger.BATCHES.rowsPerKey()
+          + ") AS g (p)";
+  private static final String MERGE =
+      " DO UPDATE SET n = t.n + 1, latest = excluded.latest, total = t.total + excluded.total, trail = t.trail || excluded.trail";
   private static final int LONGEST_THOUGHT_MILLIS = 8;
 
   private final Session session;
@@ -44,6 +57,7 @@ final class Writes {
   private final RandomGenerator random;
   private final long id;
   private final List<Touch> touches = new ArrayList<>();
+  private final List<Scan> scans = new ArrayList<>();
 
   Writes(Session session, Keys keys, RandomGenerator random) {
     this.session = session;
@@ -52,42 +66,75 @@ final class Writes {
     this.id = keys.nextId();
   }
 
-  Write run(Kind kind) {
-    Call call =
-        session.attempt(
-            Workload.label(kind),
-            switch (kind) {
-              case INSERT -> this::insertEntry;
-              case APPEND ->
-                  () -> append(Ledger.ACCOUNTS, pick(Ledger.ACCOUNTS), id, Touch.ANYWHERE);
-              case APPEND_RETURNING -> this::appendReturning;
-              case UPSERT -> this::upsert;
-              case TRANSFER ->
-                  () -> {
-                    transfer();
-                    session.commit();
-                  };
-              case SAVEPOINT -> this::transferWithSavepoint;
-              case ROLLBACK ->
-                  () -> {
-                    transfer();
-                    session.rollBack();
-                  };
-              case PAYOUT -> this::payOnce;
-              case REPEATABLE_WRITE -> this::readThenWrite;
-              case INSERT_BATCH -> this::insertBatch;
-              case COPY_BATCH -> this::copyBatch;
-              case UPDATE_BATCH -> this::updateBatch;
-              case MOVE_BATCH ->
-                  () -> {
-                    session.begin(READ_COMMITTED);
-                    updateBatch();
-                    insertEntry();
-                    think();
-                    session.commit();
-                  };
-            });
-    return new Write(call, id, touches);
+  List<Event> run(Kind kind) {
+    return attempt(
+        Workload.label(kind),
+        switch (kind) {
+          case INSERT -> this::insertEntry;
+          case APPEND -> () -> append(Ledger.ACCOUNTS, pick(Ledger.ACCOUNTS), id, Touch.ANYWHERE);
+          case APPEND_RETURNING -> this::appendReturning;
+          case UPSERT -> () -> upsert(Ledger.TALLIES);
+          case TRANSFER ->
+              () -> {
+                transfer();
+                session.commit();
+              };
+          case SAVEPOINT -> this::transferWithSavepoint;
+          case ROLLBACK ->
+              () -> {
+                transfer();
+                session.rollBack();
+              };
+          case PAYOUT -> this::payOnce;
+          case REPEATABLE_WRITE -> this::readThenWrite;
+          case READ_INSIDE -> this::transferAndRead;
+          case ORDER -> this::order;
+          case UPSERT_REBUILT -> () -> upsert(Ledger.REBUILT);
+          case UPSERT_BATCH -> this::upsertBatch;
+          case INSERT_BATCH -> this::insertBatch;
+          case COPY_BATCH -> this::copyBatch;
+          case UPDATE_BATCH -> this::updateBatch;
+          case MOVE_BATCH ->
+              () -> {
+                session.begin(READ_COMMITTED);
+                updateBatch();
+                insertEntry();
+                think();
+                session.commit();
+              };
+        });
+  }
+
+  /** Reads a count and takes the next place, with only the mutex to keep others from between. */
+  List<Event> guardedBy(Mutex mutex) {
+    long key = keys.windowStart(Ledger.GUARDED) + mutex.ordinal();
+    return attempt(
+        "under lock: " + Workload.label(mutex),
+        () -> {
+          session.begin(READ_COMMITTED);
+          if (enter(mutex)) {
+            appendAfterReading(Ledger.GUARDED, key);
+            if (!mutex.leave().isEmpty()) {
+              session.execute(mutex.leave());
+            }
+          }
+          session.commit();
+        });
+  }
+
+  private boolean enter(Mutex mutex) throws SQLException {
+    if (mutex.givesRow()) {
+      return !session.query(mutex.enter(), _ -> true).isEmpty();
+    }
+    session.execute(mutex.enter());
+    return true;
+  }
+
+  private List<Event> attempt(String kind, Session.Action action) {
+    Write write = new Write(session.attempt(kind, action), id, touches);
+    return scans.isEmpty()
+        ? List.of(write)
+        : List.of(write, new Read(write.call().answered("read inside, its query"), scans));
   }
 
   private long pick(Ledger ledger) {
@@ -140,14 +187,12 @@ final class Writes {
     expectOwnWrite("UPDATE savings" + APPEND + " RETURNING n, latest", id, id, id, key);
   }
 
-  private void upsert() throws SQLException {
-    long key = pick(Ledger.TALLIES);
-    touches.add(new Touch(Ledger.TALLIES, key, id, Touch.ANYWHERE));
+  private void upsert(Ledger ledger) throws SQLException {
+    long key = pick(ledger);
+    touches.add(new Touch(ledger, key, id, Touch.ANYWHERE));
     expectWholeKey(
         session.execute(
-            "INSERT INTO tallies AS t"
-                + NEW_ROW
-                + " ON CONFLICT (k) DO UPDATE SET n = t.n + 1, latest = excluded.latest, total = t.total + excluded.total, trail = t.trail || excluded.trail",
+            "INSERT INTO " + ledger.table() + " AS t" + NEW_ROW + " ON CONFLICT (k)" + MERGE,
             key,
             id,
             id,
@@ -173,7 +218,7 @@ final class Writes {
   private void transferWithSavepoint() throws SQLException {
     transfer();
     session.execute("SAVEPOINT s");
-    upsert();
+    upsert(Ledger.TALLIES);
     session.execute("ROLLBACK TO s");
     touches.removeLast();
     session.commit();
@@ -194,26 +239,70 @@ final class Writes {
   }
 
   private void readThenWrite() throws SQLException {
-    long key = pick(Ledger.SAVINGS);
     session.begin("REPEATABLE READ");
+    appendAfterReading(Ledger.SAVINGS, pick(Ledger.SAVINGS));
+    session.commit();
+  }
+
+  private void appendAfterReading(Ledger ledger, long key) throws SQLException {
     List<Integer> counts =
-        session.query("SELECT n FROM savings WHERE k = ?", row -> row.getInt(1), key);
+        session.query(
+            "SELECT n FROM " + ledger.table() + " WHERE k = ?", row -> row.getInt(1), key);
     think();
-    append(Ledger.SAVINGS, key, id, counts.size() == 1 ? counts.getFirst() + 1 : Touch.MISSED);
+    append(ledger, key, id, counts.size() == 1 ? counts.getFirst() + 1 : Touch.MISSED);
+  }
+
+  /**
+   * Under its own changes, what it reads must be one committed snapshot, even if it never commits.
+   */
+  private void transferAndRead() throws SQLException {
+    transfer();
+    think();
+    long from = touches.stream().mapToLong(Touch::key).min().orElseThrow();
+    long to = from + Keys.WINDOW - 1;
+    List<Scan> found =
+        touches.stream()
+            .map(touch -> new Scan(touch.ledger(), from, to, new ArrayList<>()))
+            .toList();
+    session.query(
+        IntStream.range(0, found.size())
+            .mapToObj(i ->
+                "SELECT %d AS touch, k, n, latest, total, 1 AS copies, right(trail, 40) AS tail FROM %s WHERE k BETWEEN %d AND %d"
+                    .formatted(i, found.get(i).ledger().table(), from, to))
+            .collect(Collectors.joining(" UNION ALL ")),
+        row -> {
+          int i = row.getInt("touch");
+          Seen seen = Reads.seen(row);
+          return found
+              .get(i)
+              .found()
+              .add(seen.latest() == id ? seen.before(touches.get(i), row.getString("tail")) : seen);
+        });
+    scans.addAll(found);
+    session.commit();
+  }
+
+  /** The update makes it collide with others, which must not cause the value to be drawn again. */
+  private void order() throws SQLException {
+    session.begin(READ_COMMITTED);
+    append(Ledger.ACCOUNTS, pick(Ledger.ACCOUNTS), id, Touch.ANYWHERE);
+    touches.add(new Touch(Ledger.ORDERS, id, id, 1));
+    expectWholeKey(session.execute("INSERT INTO orders" + NEW_ROW, id, id, id, id));
+    think();
+    touches.add(new Touch(Ledger.LINES, id, id, 1));
+    expectWholeKey(
+        session.execute(
+            "INSERT INTO lines VALUES (?, 0, 1, ?, ?, ' ' || CAST(? AS text), currval('orders_number_seq'))",
+            id,
+            id,
+            id,
+            id));
     session.commit();
   }
 
   private void insertBatch() throws SQLException {
     touches.add(new Touch(Ledger.BATCHES, id, id, 1));
-    expectWholeKey(
-        session.execute(
-            "INSERT INTO batches SELECT ?, p, 1, ?, ?, ' ' || CAST(? AS text) FROM generate_series(1, "
-                + Ledger.BATCHES.rowsPerKey()
-                + ") AS g (p)",
-            id,
-            id,
-            id,
-            id));
+    expectWholeKey(session.execute(INSERT_BATCH, id, id, id, id));
     keys.inserted(id);
   }
 
@@ -226,6 +315,15 @@ final class Writes {
                 .mapToObj(part -> id + "\t" + part + "\t1\t" + id + "\t" + id + "\t " + id + "\n")
                 .collect(Collectors.joining())));
     keys.inserted(id);
+  }
+
+  private void upsertBatch() throws SQLException {
+    long key = keys.lastBatch();
+    if (key > 0) {
+      touches.add(new Touch(Ledger.BATCHES, key, id, Touch.ANYWHERE));
+      expectWholeKey(
+          session.execute(INSERT_BATCH + " ON CONFLICT (k, part)" + MERGE, key, id, id, id));
+    }
   }
 
   private void updateBatch() throws SQLException {

@@ -21,6 +21,7 @@ import turntable.bench.faults.history.Event.Read;
 import turntable.bench.faults.history.Event.Route;
 import turntable.bench.faults.history.Event.Scan;
 import turntable.bench.faults.history.Event.Seen;
+import turntable.bench.faults.history.Event.Serial;
 import turntable.bench.faults.history.Event.Touch;
 import turntable.bench.faults.history.Event.Trail;
 import turntable.bench.faults.history.Event.Write;
@@ -94,6 +95,27 @@ class CheckerTest {
     }
     assertThat(History.read(directory.resolve("history"))).isEqualTo(events);
     assertThat(Checker.check(events).broken()).isEmpty();
+  }
+
+  @Test
+  void catchesASerialValueThatRepeatsOrIsNotTheOneTold() {
+    assertThat(broken(new Serial(1, 7, 7), new Serial(2, 8, 8))).isEmpty();
+    assertThat(broken(new Serial(1, 7, 7), new Serial(2, 7, 7))).containsExactly(Promise.SEQUENCE);
+    assertThat(broken(new Serial(1, 8, 7))).containsExactly(Promise.SEQUENCE);
+  }
+
+  @Test
+  void catchesAReadOfOwnChangesOverHalfOfAnothersCommit() {
+    Seen own = seen(1, 1, 9).before(new Touch(Ledger.TALLIES, 1, 9, Touch.ANYWHERE), " 1 9");
+    assertThat(own).isEqualTo(seen(1, 1));
+    assertThat(
+            broken(
+                write(1, 0, 1, Outcome.DONE, 1),
+                write(2, 2, 9, Outcome.DONE, 1, 2),
+                read(9, 2, 9, own, seen(2, 2)),
+                trail(1, 1, 2),
+                trail(2, 2)))
+        .containsExactly(Promise.SNAPSHOT);
   }
 
   @Test
