@@ -1,6 +1,7 @@
 package turntable.engineapi;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param parameters as Values encodes them
  * @param binary the result formats: none for all text, one for all columns, or one for each
  * @param zone the session's time zone
+ * @param alterations by sequence, the transaction's latest alteration of it
  */
 public record Call(
     PlanHash hash,
@@ -24,6 +26,7 @@ public record Call(
     long transactionTime,
     long statementTime,
     long position,
+    Map<Long, Long> alterations,
     List<Call.Table> tables) {
   /**
    * What the statement sees of a table: a version, the staged parts up to {@code cachedPart}, which

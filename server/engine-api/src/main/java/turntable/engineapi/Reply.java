@@ -58,9 +58,9 @@ public sealed interface Reply {
    * Any other reply, from a request that called nextval. It has the last step of each sequence, the
    * latest last.
    */
-  record Drew(List<Step> steps, Reply reply) implements Reply {}
+  record Drew(List<LastValue> values, Reply reply) implements Reply {}
 
-  record Step(long sequenceId, long step) {}
+  record LastValue(long sequenceId, long value) {}
 
   enum Why {
     /** The node lacks the statement's text or a cached part. */

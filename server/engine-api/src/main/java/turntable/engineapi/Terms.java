@@ -1,9 +1,12 @@
 package turntable.engineapi;
 
 import java.util.Locale;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 
 /**
  * What a session's settings ask of each request for one of its statements.
@@ -36,5 +39,17 @@ public record Terms(int lockTimeoutMillis, long memoryBytes, @Nullable String tr
     log(
         String.format(
             Locale.ROOT, "%s after %.2f ms", event, (System.nanoTime() - startNanos) / 1e6));
+  }
+
+  /**
+   * Throws if a wait for a lock, which began at this reading of the nanosecond clock, has lasted
+   * too long.
+   */
+  public void checkLockTimeout(long waitingSince) {
+    if (lockTimeoutMillis != 0
+        && System.nanoTime() - waitingSince > TimeUnit.MILLISECONDS.toNanos(lockTimeoutMillis)) {
+      throw new SqlException(
+          SqlState.LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
+    }
   }
 }

@@ -165,7 +165,10 @@ public final class Entries {
             case EntryChange.Replace replace ->
                 result.put(new Item(replace.entry(), UnaryOperator.identity()));
             case EntryChange.Drop drop -> result.remove(drop.id());
-            case EntryChange.Require _, EntryChange.RequireNoChildren _ -> result;
+            case EntryChange.Require _,
+                EntryChange.RequireNoChildren _,
+                EntryChange.KeepSequence _ ->
+                result;
           };
     }
     return result;

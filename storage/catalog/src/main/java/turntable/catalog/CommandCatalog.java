@@ -6,6 +6,8 @@ import turntable.catalog.api.Commit;
 import turntable.catalog.api.CommitId;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.Outcome;
+import turntable.catalog.api.SequenceReply;
+import turntable.catalog.api.SequenceRequest;
 import turntable.catalog.state.Command;
 import turntable.catalog.state.Command.Result;
 import turntable.net.Deadline;
@@ -47,6 +49,12 @@ abstract class CommandCatalog implements Catalog {
   @Override
   public CompletableFuture<Long> reserve(long counter, long count, Deadline deadline) {
     return valueOf(new Command.Reserve(counter, count), deadline);
+  }
+
+  @Override
+  public CompletableFuture<SequenceReply> useSequence(SequenceRequest request, Deadline deadline) {
+    return submit(new Command.UseSequence(request), deadline)
+        .thenApply(result -> ((Result.OfSequence) result).reply());
   }
 
   @Override

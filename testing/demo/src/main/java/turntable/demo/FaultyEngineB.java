@@ -65,6 +65,7 @@ public final class FaultyEngineB implements BiFunction<String, Transport, Transp
             call.transactionTime(),
             call.statementTime(),
             call.position(),
+            call.alterations(),
             call.tables())
         : call;
   }

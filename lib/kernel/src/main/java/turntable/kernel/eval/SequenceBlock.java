@@ -3,20 +3,21 @@ package turntable.kernel.eval;
 import turntable.sql.function.Functions;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.type.Environment;
+import turntable.sql.type.SequenceRef;
 
 /**
- * Serves a batch's calls of nextval from one request, for exactly as many steps as the batch has
+ * Serves a batch's calls of nextval from one request, for exactly as many values as the batch has
  * rows.
  */
 final class SequenceBlock implements Environment.Forwarding {
   private final Environment base;
-  private final int rows;
-  private long first;
+  private int rowsLeft;
+  private SequenceRef.Drawn block = new SequenceRef.Drawn(0, 0, 0);
   private int used;
 
   SequenceBlock(Environment base, int rows) {
     this.base = base;
-    this.rows = rows;
+    this.rowsLeft = rows;
   }
 
   /** Whether it is nextval, whose first argument is a constant that names the sequence. */
@@ -25,14 +26,16 @@ final class SequenceBlock implements Environment.Forwarding {
   }
 
   @Override
-  public long takeFromSequence(long sequenceId, int count) {
-    if (count != 1 || used == rows) {
-      throw new IllegalStateException("a row takes one step");
+  public SequenceRef.Drawn takeFromSequence(SequenceRef sequence, int count) {
+    if (count != 1 || rowsLeft == 0) {
+      throw new IllegalStateException("a row takes one value");
     }
-    if (used == 0) {
-      first = base.takeFromSequence(sequenceId, rows);
+    if (used == block.count()) {
+      block = base.takeFromSequence(sequence, rowsLeft);
+      used = 0;
     }
-    return first + used++;
+    rowsLeft--;
+    return new SequenceRef.Drawn(block.value(used++), block.increment(), 1);
   }
 
   @Override

@@ -153,8 +153,8 @@ final class FromBinder {
             false,
             scope);
       }
-      case Definition.Sequence sequence -> {
-        Plan state = state(relation.id(), sequence, binding);
+      case Definition.Sequence _ -> {
+        Plan state = state(relation.id(), binding);
         yield rows(
             state,
             Range.ofRelation(relation, table.alias(), Field.of(state.output())),
@@ -165,17 +165,12 @@ final class FromBinder {
   }
 
   /** The one row that a sequence has. */
-  private static Plan state(long id, Definition.Sequence sequence, Binding binding) {
+  private static Plan state(long id, Binding binding) {
+    List<Expr> oid = List.of(new Expr.Constant(id, SqlType.of(TypeKind.REGCLASS)));
     Plan drawn =
         binding.project(
             ONE_ROW,
-            List.of(
-                new Field(
-                    "drawn",
-                    CallBinder.scalar(
-                        binding,
-                        "pg_sequence_last_value",
-                        List.of(new Expr.Constant(id, SqlType.of(TypeKind.REGCLASS)))))));
+            List.of(new Field("drawn", CallBinder.scalar(binding, "pg_sequence_last_value", oid))));
     Expr last = new Expr.Reference(drawn.output().getFirst());
     return binding.project(
         drawn,
@@ -183,7 +178,7 @@ final class FromBinder {
             new Field(
                 "last_value",
                 new Expr.Coalesce(
-                    List.of(last, new Expr.Constant(sequence.origin(), SqlType.INT8)),
+                    List.of(last, CallBinder.scalar(binding, "pg_sequence_position", oid)),
                     SqlType.INT8)),
             new Field("log_cnt", new Expr.Constant(0L, SqlType.INT8)),
             new Field("is_called", new Expr.Not(new Expr.IsNull(last)))));

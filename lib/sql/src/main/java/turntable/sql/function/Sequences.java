@@ -4,10 +4,10 @@ import java.util.Collections;
 import java.util.List;
 import turntable.sql.function.ScalarFunction.Intrinsic;
 import turntable.sql.function.ScalarFunction.Volatility;
-import turntable.sql.schema.Definition;
+import turntable.sql.type.SequenceRef;
 import turntable.sql.type.SqlType;
 
-/** Turns the steps that the catalog counts for a sequence into its values. */
+/** The nextval of a sequence that was found when the statement was bound. */
 final class Sequences {
   static final ScalarFunction NEXT_VALUE =
       bind(Signature.parse("nextval(int8, int8, int8, int8, int8, text): int8"));
@@ -21,7 +21,8 @@ final class Sequences {
   }
 
   private static Object next(Arguments a) {
-    return new Definition.Sequence(a.int8(1), a.int8(1), a.int8(2), a.int8(3), a.int8(4), 0)
-        .valueAt(a.environment().takeFromSequence(a.int8(0), 1), a.text(5));
+    SequenceRef sequence =
+        new SequenceRef(a.int8(0), a.int8(1), a.int8(2), a.int8(3), a.int8(4), a.text(5));
+    return a.environment().takeFromSequence(sequence, 1).first();
   }
 }

@@ -51,6 +51,7 @@ public enum SessionFunction {
   SET_VALUE("setval(regclass, int8; bool): int8"),
   NEXT_VALUE("nextval(regclass): int8"),
   LAST_DRAWN("pg_sequence_last_value(regclass): int8"),
+  SEQUENCE_POSITION("pg_sequence_position(regclass): int8"),
   CURRENT_VALUE("currval(regclass): int8"),
   LAST_VALUE("lastval(): int8");
 

@@ -5,8 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import turntable.sql.SqlException;
-import turntable.sql.SqlState;
+import turntable.sql.type.SequenceRef;
 import turntable.sql.type.SqlType;
 
 /** The shape of a relation. Expressions are kept as PostgreSQL text. */
@@ -59,24 +58,12 @@ public sealed interface Definition {
   /**
    * A sequence.
    *
-   * @param origin the value of its first step: the start, or what it was last restarted at
+   * @param origin its first value. Once it has been used, the catalog knows where it stands.
    */
   record Sequence(long start, long origin, long increment, long min, long max, long ownerTableId)
       implements Definition {
-    /** The value of a step, counted from zero. Throws past the last. */
-    public long valueAt(long step, String name) {
-      if (Long.compareUnsigned(step, lastStep()) > 0) {
-        throw new SqlException(
-            SqlState.SEQUENCE_GENERATOR_LIMIT_EXCEEDED,
-            "nextval: reached %s value of sequence \"%s\" (%d)"
-                .formatted(increment > 0 ? "maximum" : "minimum", name, increment > 0 ? max : min));
-      }
-      return origin + step * increment;
-    }
-
-    /** As {@link #valueAt}, but steps past the last, which failed, do not count. */
-    public long lastValueUpTo(long step) {
-      return origin + (Long.compareUnsigned(step, lastStep()) > 0 ? lastStep() : step) * increment;
+    public SequenceRef ref(long id, String name) {
+      return new SequenceRef(id, origin, increment, min, max, name);
     }
 
     /** It keeps only its limits, which tell its type unless they were chosen by hand. */
@@ -84,10 +71,6 @@ public sealed interface Definition {
       return (max == Short.MAX_VALUE || min == Short.MIN_VALUE)
           ? SqlType.INT2
           : (max == Integer.MAX_VALUE || min == Integer.MIN_VALUE) ? SqlType.INT4 : SqlType.INT8;
-    }
-
-    private long lastStep() {
-      return Long.divideUnsigned(increment > 0 ? max - origin : origin - min, Math.abs(increment));
     }
   }
 

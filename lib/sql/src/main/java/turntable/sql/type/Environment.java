@@ -40,11 +40,8 @@ public interface Environment {
     }
   }
 
-  /**
-   * Takes {@code count} consecutive steps of a sequence, and returns how many had been taken
-   * before.
-   */
-  default long takeFromSequence(long sequenceId, int count) {
+  /** Takes the next {@code count} values of a sequence, or all that are left. Throws if none is. */
+  default SequenceRef.Drawn takeFromSequence(SequenceRef sequence, int count) {
     throw SqlException.unsupported("a sequence in this context");
   }
 
@@ -88,8 +85,8 @@ public interface Environment {
     }
 
     @Override
-    default long takeFromSequence(long sequenceId, int count) {
-      return base().takeFromSequence(sequenceId, count);
+    default SequenceRef.Drawn takeFromSequence(SequenceRef sequence, int count) {
+      return base().takeFromSequence(sequence, count);
     }
 
     @Override

@@ -23,6 +23,7 @@ import turntable.sql.plan.Program;
 import turntable.sql.plan.Rewritten;
 import turntable.sql.plan.Source;
 import turntable.sql.type.Environment;
+import turntable.sql.type.SequenceRef;
 import turntable.sql.type.SqlType;
 
 /**
@@ -129,7 +130,7 @@ public record Trial(List<Round> rounds, String zone, long time) {
   private final class Sandbox implements Environment {
     private final ZoneId timeZone;
     private int steps;
-    private long sequence;
+    private long drawn;
 
     Sandbox(ZoneId timeZone) {
       this.timeZone = timeZone;
@@ -161,9 +162,10 @@ public record Trial(List<Round> rounds, String zone, long time) {
     }
 
     @Override
-    public long takeFromSequence(long sequenceId, int count) {
-      sequence += count;
-      return sequence - count;
+    public SequenceRef.Drawn takeFromSequence(SequenceRef sequence, int count) {
+      drawn += count;
+      return new SequenceRef.Drawn(
+          sequence.origin() + (drawn - count) * sequence.increment(), sequence.increment(), count);
     }
   }
 }

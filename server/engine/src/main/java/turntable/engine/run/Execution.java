@@ -14,11 +14,11 @@ import turntable.catalog.api.Engine;
 import turntable.engineapi.Call;
 import turntable.engineapi.Draft;
 import turntable.engineapi.Reply;
+import turntable.engineapi.SequenceClient;
 import turntable.engineapi.Values;
 import turntable.kernel.DataSource;
 import turntable.kernel.MemorySource;
 import turntable.kernel.vector.BatchStream;
-import turntable.net.Transport;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.plan.Program;
@@ -26,6 +26,7 @@ import turntable.sql.plan.Source;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
 import turntable.sql.type.Environment;
+import turntable.sql.type.SequenceRef;
 import turntable.sql.type.SqlType;
 import turntable.table.Change;
 import turntable.table.Snapshot;
@@ -240,22 +241,35 @@ public final class Execution {
     @Override
     public void sleep(Duration duration) {
       if (!recheck) {
-        job.setIdle(true);
-        try {
-          Environment.super.sleep(duration);
-        } finally {
-          job.setIdle(false);
-        }
+        idle(duration);
+      }
+    }
+
+    private void idle(Duration duration) {
+      job.setIdle(true);
+      try {
+        Environment.super.sleep(duration);
+      } finally {
+        job.setIdle(false);
       }
     }
 
     @Override
-    public long takeFromSequence(long sequenceId, int count) {
-      long first =
-          Transport.await(
-              services.catalog().reserve(sequenceId, count, Services.catalogDeadline()));
-      job.noteDraw(sequenceId, first + count - 1);
-      return first;
+    public SequenceRef.Drawn takeFromSequence(SequenceRef sequence, int count) {
+      SequenceRef.Drawn drawn =
+          new SequenceClient(
+                  services.transport(),
+                  services.catalog(),
+                  Services.CATALOG_WAIT,
+                  this::awaitSequence)
+              .draw(sequence, call.alterations().getOrDefault(sequence.id(), 0L), count);
+      job.noteDraw(sequence.id(), drawn.last());
+      return drawn;
+    }
+
+    private void awaitSequence(Duration pause, long since) {
+      job.checkLockTimeout(since);
+      idle(pause);
     }
   }
 }

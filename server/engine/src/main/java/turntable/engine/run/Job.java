@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -54,9 +53,9 @@ public final class Job {
   private final AtomicLong worked = new AtomicLong();
 
   /**
-   * The last step of each sequence since the last reply. Guarded by this; null if there is none.
+   * The last value of each sequence since the last reply. Guarded by this; null if there is none.
    */
-  private volatile @Nullable Map<Long, Reply.Step> drawn;
+  private volatile @Nullable Map<Long, Reply.LastValue> drawn;
 
   private volatile boolean cancelled;
   private volatile boolean abandoned;
@@ -92,11 +91,7 @@ public final class Job {
    * too long.
    */
   public void checkLockTimeout(long waitingSince) {
-    long lockTimeoutNanos = TimeUnit.MILLISECONDS.toNanos(terms.lockTimeoutMillis());
-    if (lockTimeoutNanos != 0 && System.nanoTime() - waitingSince > lockTimeoutNanos) {
-      throw new SqlException(
-          SqlState.LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
-    }
+    terms.checkLockTimeout(waitingSince);
   }
 
   public boolean olderThan(Duration age) {
@@ -202,11 +197,11 @@ public final class Job {
     return answer(rows);
   }
 
-  synchronized void noteDraw(long sequenceId, long step) {
-    Map<Long, Reply.Step> steps = drawn == null ? new LinkedHashMap<>() : drawn;
-    steps.remove(sequenceId);
-    steps.put(sequenceId, new Reply.Step(sequenceId, step));
-    drawn = steps;
+  synchronized void noteDraw(long sequenceId, long value) {
+    Map<Long, Reply.LastValue> values = drawn == null ? new LinkedHashMap<>() : drawn;
+    values.remove(sequenceId);
+    values.put(sequenceId, new Reply.LastValue(sequenceId, value));
+    drawn = values;
   }
 
   /** The reply, with what the session must know for currval. */
@@ -215,9 +210,9 @@ public final class Job {
       return reply;
     }
     synchronized (this) {
-      List<Reply.Step> steps = List.copyOf(requireNonNull(drawn).values());
+      List<Reply.LastValue> values = List.copyOf(requireNonNull(drawn).values());
       drawn = null;
-      return new Reply.Drew(steps, reply);
+      return new Reply.Drew(values, reply);
     }
   }
 

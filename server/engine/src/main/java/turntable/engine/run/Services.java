@@ -18,7 +18,7 @@ public record Services(
     PlanCache plans,
     StagedViews staged) {
   /** An engine gives up on the catalog early enough for the proxy to try elsewhere. */
-  private static final Duration CATALOG_WAIT = Duration.ofSeconds(3);
+  static final Duration CATALOG_WAIT = Duration.ofSeconds(3);
 
   public static Deadline catalogDeadline() {
     return Deadline.after(CATALOG_WAIT);

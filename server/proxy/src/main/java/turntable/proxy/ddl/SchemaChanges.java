@@ -109,7 +109,7 @@ public final class SchemaChanges {
       if (truncate.restartIdentity()) {
         for (Item sequence : StoredSequences.ownedBy(table, editor)) {
           editor.rights().requireOwner(sequence);
-          new StoredSequences(editor).restart(sequence, null);
+          new StoredSequences(editor).restart(sequence);
         }
       }
     }

@@ -9,21 +9,17 @@ import turntable.metadata.Item;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.Binder;
-import turntable.sql.parse.Parser;
 import turntable.sql.schema.Definition.Identity;
 import turntable.sql.schema.Definition.Sequence;
 import turntable.sql.schema.Definition.TableColumn;
-import turntable.sql.syntax.Query;
 import turntable.sql.syntax.SchemaChange.*;
 import turntable.sql.syntax.SchemaChange.ChangeSequence;
 import turntable.sql.syntax.TypeName;
+import turntable.sql.type.SequenceRef;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Types;
 
-/**
- * Defines sequences. A sequence's value is its origin plus as many steps as the catalog's counter
- * of its id has counted.
- */
+/** Defines sequences. Their values are in the catalog, apart from their entries. */
 public final class StoredSequences {
   static final SequenceOptions NO_OPTIONS = new SequenceOptions(null, null, null, null, null, null);
 
@@ -116,10 +112,10 @@ public final class StoredSequences {
     }
   }
 
-  /** A null value means the start. */
-  public Item restart(Item item, @Nullable Long value) {
-    Sequence old = (Sequence) item.rel().definition();
-    return replace(item, old, value == null ? old.start() : value);
+  void restart(Item item) {
+    Sequence options = (Sequence) item.rel().definition();
+    editor.relyOn(item);
+    alter(item, options, options.start());
   }
 
   /**
@@ -152,17 +148,13 @@ public final class StoredSequences {
                         || (retyped && old.max() == widest.max() && old.max() != -1))),
             type,
             old.ownerTableId());
-    if (change.restart() != null) {
-      replace(item, fresh, Objects.requireNonNullElse(change.restart().value(), fresh.start()));
-    } else if (fresh.increment() == old.increment()) {
-      if (fresh.min() > old.min() || fresh.max() < old.max()) {
-        from(Objects.requireNonNullElse(lastValue(item), old.origin()), fresh);
-      }
-      editor.replace(item, item.rel().with(from(old.origin(), fresh)));
-    } else {
-      // Other sessions go on drawing until the commit, so its last value is not known yet.
-      throw SqlException.unsupported("changing a sequence's increment without RESTART");
-    }
+    editor.replace(item, item.rel().with(fresh));
+    alter(
+        item,
+        fresh,
+        change.restart() == null
+            ? null
+            : Objects.requireNonNullElse(change.restart().value(), fresh.start()));
   }
 
   /** Limits that were those of the old type become those of the new one. */
@@ -173,48 +165,23 @@ public final class StoredSequences {
             new SequenceOptions(null, type, null, null, null, null), Set.of(), null));
   }
 
-  private @Nullable Long lastValue(Item item) {
-    Workspace workspace = editor.workspace();
-    return (Long)
-        workspace.evaluate(
-            workspace.bind(
-                (Query)
-                    Parser.parseStatement(
-                        "SELECT pg_catalog.pg_sequence_last_value(" + item.id() + "::regclass)")));
-  }
-
   private static @Nullable Long limit(@Nullable Long stated, long old, boolean lifted) {
     return stated != null || lifted ? stated : Long.valueOf(old);
   }
 
-  private static Sequence from(long origin, Sequence options) {
-    if (origin < options.min() || origin > options.max()) {
+  private void alter(Item item, Sequence options, @Nullable Long restart) {
+    SequenceRef sequence = ((Sequence) item.rel().definition()).ref(item.id(), item.name());
+    long value = editor.workspace().session().sequences().alter(sequence, options, restart).last();
+    if (value < options.min() || value > options.max()) {
       throw invalid(
           "RESTART value ("
-              + origin
+              + value
               + ") must be between MINVALUE ("
               + options.min()
               + ") and MAXVALUE ("
               + options.max()
               + ")");
     }
-    return new Sequence(
-        options.start(),
-        origin,
-        options.increment(),
-        options.min(),
-        options.max(),
-        options.ownerTableId());
-  }
-
-  /** A counter cannot be rolled back, so the sequence gets a new id, and with it a new counter. */
-  private Item replace(Item item, Sequence options, long origin) {
-    Sequence restarted = from(origin, options);
-    if (!Views.over(item, editor).isEmpty()) {
-      throw SqlException.unsupported("restarting a sequence that a view uses");
-    }
-    editor.drop(item);
-    return editor.create(item.entry().name(), Entry.Kind.SEQUENCE, item.rel().with(restarted));
   }
 
   void setOwningTable(Item item, @Nullable ColumnOf column) {

@@ -18,6 +18,8 @@ public interface Dispatcher extends Runner {
 
   Transaction begin(Transaction.Isolation isolation);
 
+  SequenceAccess sequences();
+
   /**
    * Returns once the tables are on {@code to}. With {@code force}, work under way can never commit.
    */

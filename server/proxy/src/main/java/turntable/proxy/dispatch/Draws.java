@@ -6,14 +6,14 @@ public interface Draws {
   Draws IGNORED =
       new Draws() {
         @Override
-        public void drew(long sequenceId, long step) {}
+        public void drew(long sequenceId, long value) {}
 
         @Override
         public void lost() {}
       };
 
-  /** The last step that was taken of a sequence, counted from zero. */
-  void drew(long sequenceId, long step);
+  /** The last value that was taken of a sequence. */
+  void drew(long sequenceId, long value);
 
   /** The statement may have drawn values, but its engine died before it said which. */
   void lost();

@@ -223,7 +223,7 @@ final class Exchange {
       if (!(answer instanceof Reply.Drew drew)) {
         return answer;
       }
-      drew.steps().forEach(step -> draws.drew(step.sequenceId(), step.step()));
+      drew.values().forEach(last -> draws.drew(last.sequenceId(), last.value()));
       return drew.reply();
     } catch (RpcException failure) {
       if (failure.reason() != RpcException.Reason.HANDLER_FAILED) {

@@ -125,6 +125,11 @@ public final class FleetDispatcher implements Dispatcher {
   }
 
   @Override
+  public SequenceAccess sequences() {
+    return new SequenceAccess(links);
+  }
+
+  @Override
   public void flip(long[] tableIds, Engine to, boolean force) {
     links.flip(tableIds, to, force, new RetryBudget());
   }

@@ -3,6 +3,7 @@ package turntable.proxy.dispatch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.ReadPoint;
@@ -75,6 +76,7 @@ record Scope(ReadPoint point, ReadPoint snapshot, boolean pinned, @Nullable Stag
         invocation.transactionTime(),
         invocation.statementTime(),
         snapshot.position(),
+        work == null ? Map.of() : work.alterations(),
         tables);
   }
 

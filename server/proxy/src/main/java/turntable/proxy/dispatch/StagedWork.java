@@ -26,6 +26,9 @@ final class StagedWork {
   /** By id, the last change that made, redefined or dropped an entry. */
   private final Map<Long, EntryChange> latest = new HashMap<>(0);
 
+  /** By sequence, its latest alteration. */
+  private final Map<Long, Long> alterations = new HashMap<>(0);
+
   private final List<Undo> undo = new ArrayList<>();
 
   boolean isEmpty() {
@@ -34,6 +37,10 @@ final class StagedWork {
 
   List<EntryChange> changes() {
     return changes;
+  }
+
+  Map<Long, Long> alterations() {
+    return Map.copyOf(alterations);
   }
 
   @Nullable StagedTable table(long id) {
@@ -97,6 +104,8 @@ final class StagedWork {
       }
       case EntryChange.Replace replace -> remember(step, latest, replace.entry().id(), change);
       case EntryChange.Drop drop -> remember(step, latest, drop.id(), change);
+      case EntryChange.KeepSequence keep ->
+          remember(step, alterations, keep.id(), keep.alteration());
       case EntryChange.Require _, EntryChange.RequireNoChildren _ -> {}
     }
   }

@@ -7,42 +7,42 @@ import org.jspecify.annotations.Nullable;
 import turntable.proxy.dispatch.Draws;
 
 /**
- * The last step that one session took of each sequence. It outlives a rollback, as in PostgreSQL.
+ * The last value that one session took of each sequence. It outlives a rollback, as in PostgreSQL.
  */
 final class DrawnValues implements Draws {
   private static final long NONE = 0;
 
   /** The latest comes last. Null until the first, since most sessions never draw. */
-  private @Nullable LinkedHashMap<Long, Long> steps;
+  private @Nullable LinkedHashMap<Long, Long> values;
 
   @Override
-  public void drew(long sequenceId, long step) {
-    if (steps == null) {
-      steps = new LinkedHashMap<>();
+  public void drew(long sequenceId, long value) {
+    if (values == null) {
+      values = new LinkedHashMap<>();
     }
-    steps.putLast(sequenceId, step);
+    values.putLast(sequenceId, value);
   }
 
-  /** Makes a step the current one without making its sequence the latest, as setval does. */
-  void set(long sequenceId, long step) {
-    if (steps == null) {
+  /** Makes a value the current one without making its sequence the latest, as setval does. */
+  void set(long sequenceId, long value) {
+    if (values == null) {
       drew(NONE, 0);
     }
-    if (requireNonNull(steps).replace(sequenceId, step) == null) {
-      steps.putFirst(sequenceId, step);
+    if (requireNonNull(values).replace(sequenceId, value) == null) {
+      values.putFirst(sequenceId, value);
     }
   }
 
   @Override
   public void lost() {
-    steps = null;
+    values = null;
   }
 
-  @Nullable Long stepOf(long sequenceId) {
-    return steps == null ? null : steps.get(sequenceId);
+  @Nullable Long valueOf(long sequenceId) {
+    return values == null ? null : values.get(sequenceId);
   }
 
   long latestSequence() {
-    return steps == null ? NONE : steps.lastEntry().getKey();
+    return values == null ? NONE : values.lastEntry().getKey();
   }
 }

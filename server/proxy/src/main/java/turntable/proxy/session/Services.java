@@ -36,7 +36,7 @@ public record Services(
     Map<String, Procedure> procedures,
     ScheduledExecutorService timer) {
   /** Under the ten seconds that a statement may wait for a failover. */
-  private static final Duration MAX_CATALOG_WAIT = Duration.ofSeconds(9);
+  static final Duration MAX_CATALOG_WAIT = Duration.ofSeconds(9);
 
   static Deadline deadline() {
     return Deadline.after(MAX_CATALOG_WAIT);

@@ -9,6 +9,7 @@ import turntable.metadata.Rights;
 import turntable.proxy.settings.Settings;
 import turntable.proxy.spi.Activity;
 import turntable.proxy.spi.SessionInfo;
+import turntable.proxy.spi.SessionSequences;
 import turntable.proxy.spi.SystemCatalog;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Namespace;
@@ -54,6 +55,11 @@ final class SessionView implements SessionInfo {
       entries = session.transaction().confirmedEntries();
     }
     return entries;
+  }
+
+  @Override
+  public SessionSequences sequences() {
+    return new StatementSequences(session, List.of());
   }
 
   @Override

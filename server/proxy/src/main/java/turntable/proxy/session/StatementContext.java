@@ -21,6 +21,7 @@ import turntable.sql.plan.SessionValues;
 import turntable.sql.schema.Relation;
 import turntable.sql.syntax.Expression;
 import turntable.sql.type.Environment;
+import turntable.sql.type.SequenceRef;
 import turntable.sql.type.SqlType;
 
 /** What functions and codecs see during one statement in the proxy. */
@@ -75,8 +76,8 @@ final class StatementContext implements Environment {
   }
 
   @Override
-  public long takeFromSequence(long sequenceId, int count) {
-    return new StatementSequences(session, drawnLater).take(sequenceId, count);
+  public SequenceRef.Drawn takeFromSequence(SequenceRef sequence, int count) {
+    return new StatementSequences(session, drawnLater).draw(sequence, count);
   }
 
   @Override

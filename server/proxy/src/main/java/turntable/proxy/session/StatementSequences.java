@@ -3,48 +3,51 @@ package turntable.proxy.session;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import turntable.metadata.Item;
-import turntable.net.Transport;
-import turntable.proxy.ddl.Editor;
-import turntable.proxy.ddl.StoredSequences;
+import turntable.catalog.api.EntryChange;
+import turntable.catalog.api.SequenceRequest;
+import turntable.catalog.api.SequenceState;
+import turntable.engineapi.SequenceClient;
+import turntable.proxy.dispatch.SequenceAccess;
 import turntable.proxy.spi.SessionSequences;
 import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
+import turntable.sql.type.SequenceRef;
 
 /**
  * @param drawnLater the relations of a statement whose session values are worked out before an
  *     engine runs it
  */
 record StatementSequences(Session session, List<Relation> drawnLater) implements SessionSequences {
+  /** The catalog keeps each of them until the transaction ends. */
+  private static final int MAX_ALTERATIONS = 1000;
+
   @Override
-  public long draw(long sequenceId) {
-    return take(sequenceId, 1);
+  public SequenceRef.Drawn draw(SequenceRef sequence, int count) {
+    session.transaction().requireWritable("nextval()");
+    SequenceRef.Drawn drawn = client().draw(sequence, alteration(sequence), count);
+    session.drawn().drew(sequence.id(), drawn.last());
+    return drawn;
   }
 
-  /** Returns the first of the steps. */
-  long take(long sequenceId, int count) {
-    session.transaction().requireWritable("nextval()");
-    if (session.transaction().changesSchema()
-        && session.transaction().entries().byId(sequenceId) == null) {
-      throw SqlException.unsupported("nextval in the statement that moves its sequence back");
-    }
-    long first =
-        Transport.await(
-            session.services().catalog().reserve(sequenceId, count, Services.deadline()));
-    session.drawn().drew(sequenceId, first + count - 1);
-    return first;
+  @Override
+  public SequenceState state(SequenceRef sequence) {
+    return send(sequence, new SequenceRequest.Read());
   }
 
   @Override
   public @Nullable Long current(long sequenceId) {
     requireSettled(relation -> relation.id() == sequenceId);
-    return session.drawn().stepOf(sequenceId);
+    return session.drawn().valueOf(sequenceId);
   }
 
   @Override
-  public void setCurrent(long sequenceId, long step) {
-    session.drawn().set(sequenceId, step);
+  public void set(SequenceRef sequence, long value, boolean called) {
+    send(sequence, new SequenceRequest.SetValue(access().newCommitId(), value, called));
+    if (called) {
+      session.drawn().set(sequence.id(), value);
+    }
   }
 
   @Override
@@ -63,12 +66,48 @@ record StatementSequences(Session session, List<Relation> drawnLater) implements
   }
 
   @Override
-  public Item restart(Item sequence, long value) {
-    Planning planning = new Planning(session);
-    return new StoredSequences(
-            new Editor(
-                new SessionWorkspace(
-                    session, planning, new Queries(session, planning), List.of(), List.of())))
-        .restart(sequence, value);
+  public SequenceState alter(
+      SequenceRef sequence, Definition.Sequence options, @Nullable Long restart) {
+    if (session.transaction().alterationsOf(sequence.id()).size() >= MAX_ALTERATIONS) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a transaction can alter one sequence at most " + MAX_ALTERATIONS + " times");
+    }
+    SequenceRequest.Holder holder = access().beginAlteration();
+    try {
+      SequenceState state =
+          send(
+              sequence,
+              new SequenceRequest.Alter(
+                  holder, options.increment(), options.min(), options.max(), restart));
+      session.transaction().stage(new EntryChange.KeepSequence(sequence.id(), holder.alteration()));
+      return state;
+    } catch (RuntimeException failure) {
+      access().endAlteration(holder.alteration());
+      throw failure;
+    }
+  }
+
+  private SequenceState send(SequenceRef sequence, SequenceRequest.Action action) {
+    return client().send(sequence, alteration(sequence), action).state();
+  }
+
+  private long alteration(SequenceRef sequence) {
+    List<Long> made = session.transaction().alterationsOf(sequence.id());
+    return made.isEmpty() ? 0 : made.getLast();
+  }
+
+  private SequenceAccess access() {
+    return session.services().dispatcher().sequences();
+  }
+
+  private SequenceClient client() {
+    return access()
+        .client(
+            Services.MAX_CATALOG_WAIT,
+            (pause, since) -> {
+              session.settings().values().terms().checkLockTimeout(since);
+              new StatementContext(session).sleep(pause);
+            });
   }
 }

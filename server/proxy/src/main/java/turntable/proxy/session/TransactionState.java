@@ -1,7 +1,9 @@
 package turntable.proxy.session;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.EntryChange;
@@ -46,6 +48,9 @@ final class TransactionState {
   private final List<Savepoint> savepoints = new ArrayList<>();
   private final List<EntryChange> staged = new ArrayList<>();
   private final List<Deferred> atCommit = new ArrayList<>();
+
+  /** By sequence, the staged alterations of it, oldest first. */
+  private final Map<Long, List<Long>> alterations = new HashMap<>(0);
 
   private Block block = Block.NONE;
   private String isolation = "";
@@ -246,9 +251,16 @@ final class TransactionState {
   void stage(EntryChange change) {
     work().stage(change);
     staged.add(change);
+    if (change instanceof EntryChange.KeepSequence(long id, long alteration)) {
+      alterations.computeIfAbsent(id, _ -> new ArrayList<>()).add(alteration);
+    }
     if (overlayBase != null) {
       overlay = overlay.with(List.of(change));
     }
+  }
+
+  List<Long> alterationsOf(long sequenceId) {
+    return alterations.getOrDefault(sequenceId, List.of());
   }
 
   List<Deferred> atCommit() {
@@ -360,6 +372,17 @@ final class TransactionState {
   }
 
   private void unstageFrom(int count) {
+    for (EntryChange change : staged.subList(count, staged.size()).reversed()) {
+      if (change instanceof EntryChange.KeepSequence(long id, long alteration)) {
+        services.dispatcher().sequences().endAlteration(alteration);
+        alterations.computeIfPresent(
+            id,
+            (_, made) -> {
+              made.removeLast();
+              return made.isEmpty() ? null : made;
+            });
+      }
+    }
     staged.subList(count, staged.size()).clear();
     overlayBase = null;
     overlay = Entries.EMPTY;

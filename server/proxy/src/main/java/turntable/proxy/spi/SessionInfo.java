@@ -38,6 +38,8 @@ public interface SessionInfo {
   /** Confirmed after the statement arrived, with the transaction's own changes on top. */
   Entries entries();
 
+  SessionSequences sequences();
+
   /** Stored and system relations under this session's search path. */
   Namespace namespace();
 

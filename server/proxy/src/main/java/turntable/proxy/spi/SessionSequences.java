@@ -1,27 +1,28 @@
 package turntable.proxy.spi;
 
 import org.jspecify.annotations.Nullable;
-import turntable.metadata.Item;
+import turntable.catalog.api.SequenceState;
+import turntable.sql.schema.Definition;
+import turntable.sql.type.SequenceRef;
 
-/**
- * What a session knows of sequences, and may do to them, during one statement. A step is a value's
- * number, counted from zero.
- */
+/** What a session knows of sequences, and may do to them, during one statement. */
 public interface SessionSequences {
-  /** Takes the next step. */
-  long draw(long sequenceId);
+  SequenceRef.Drawn draw(SequenceRef sequence, int count);
 
-  /** The step that {@code currval} stands for, if there is one. */
+  SequenceState state(SequenceRef sequence);
+
+  /** The value that {@code currval} stands for, if there is one. */
   @Nullable Long current(long sequenceId);
 
-  void setCurrent(long sequenceId, long step);
+  /** Takes effect at once, and no rollback undoes it. */
+  void set(SequenceRef sequence, long value, boolean called);
 
   /** The id of the sequence that was last drawn from, or zero. */
   long latest();
 
   /**
-   * Replaces the sequence by one that counts from this value, as part of the transaction, and
-   * returns the new one.
+   * Gives the sequence these options as part of the transaction, and returns its state. Until the
+   * transaction ends, others wait to use it.
    */
-  Item restart(Item sequence, long value);
+  SequenceState alter(SequenceRef sequence, Definition.Sequence options, @Nullable Long restart);
 }

@@ -8,7 +8,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
-import turntable.catalog.api.Catalog;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.StoredObject;
@@ -25,7 +24,7 @@ final class RelationCatalogs {
 
   private RelationCatalogs() {}
 
-  static void register(BiConsumer<String, Contents<?>> add, Catalog catalog) {
+  static void register(BiConsumer<String, Contents<?>> add) {
     add.accept(
         "pg_namespace",
         new Contents<>(Contents.PER_SCHEMA, Seek::schemas)
@@ -62,10 +61,10 @@ final class RelationCatalogs {
             .with("seqincrement", r -> sequence(r).increment())
             .with("seqmin", r -> sequence(r).min())
             .with("seqmax", r -> sequence(r).max()));
-    registerViews(add, catalog);
+    registerViews(add);
   }
 
-  private static void registerViews(BiConsumer<String, Contents<?>> add, Catalog catalog) {
+  private static void registerViews(BiConsumer<String, Contents<?>> add) {
     add.accept(
         "pg_tables",
         ofKind('r')
@@ -97,7 +96,9 @@ final class RelationCatalogs {
             .with(
                 "last_value",
                 (r, directory) ->
-                    directory.isDisclosed(r) ? SequenceFunctions.lastDrawn(catalog, r) : null)
+                    directory.isDisclosed(r)
+                        ? SequenceFunctions.lastDrawn(directory.session().sequences(), r)
+                        : null)
             .constant("cycle", false)
             .constant("cache_size", 1)
             .with("start_value", r -> sequence(r).start())

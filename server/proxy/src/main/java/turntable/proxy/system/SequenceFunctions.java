@@ -4,33 +4,30 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import turntable.catalog.api.Catalog;
+import turntable.catalog.api.SequenceState;
 import turntable.metadata.Item;
 import turntable.metadata.Rights;
-import turntable.net.Transport;
 import turntable.proxy.spi.SessionSequences;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.schema.Access.Privilege;
 import turntable.sql.schema.Definition;
+import turntable.sql.type.SequenceRef;
 
-/**
- * The functions of sequences that need the session. A sequence is a count of steps in the catalog,
- * which only grows.
- */
-record SequenceFunctions(Directory directory, Catalog catalog, SessionSequences session) {
+/** The functions of sequences that need the session. */
+record SequenceFunctions(Directory directory, SessionSequences session) {
   long next(long oid) {
     RelationInfo relation = sequence(oid, Privilege.USAGE, Privilege.UPDATE);
-    return RelationCatalogs.sequence(relation).valueAt(session.draw(oid), relation.name());
+    return session.draw(ref(relation), 1).first();
   }
 
   long current(long oid) {
     RelationInfo relation = sequence(oid, Privilege.USAGE, Privilege.SELECT);
-    Long step = session.current(oid);
-    if (step == null) {
+    Long value = session.current(oid);
+    if (value == null) {
       throw notYetDefined("currval of sequence \"" + relation.name() + '"');
     }
-    return RelationCatalogs.sequence(relation).lastValueUpTo(step);
+    return value;
   }
 
   long latest() {
@@ -46,7 +43,6 @@ record SequenceFunctions(Directory directory, Catalog catalog, SessionSequences 
         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, what + " is not yet defined in this session");
   }
 
-  /** Steps forward if that reaches the value. Otherwise the sequence starts anew from it. */
   long set(long oid, long value, boolean used) {
     RelationInfo relation = sequence(oid, Privilege.UPDATE);
     Definition.Sequence sequence = RelationCatalogs.sequence(relation);
@@ -67,35 +63,23 @@ record SequenceFunctions(Directory directory, Catalog catalog, SessionSequences 
               + sequence.max()
               + ")");
     }
-    long id = oid;
-    long step = (value - sequence.origin()) / sequence.increment();
-    long taken = reserve(catalog, id, 0);
-    boolean reached =
-        step >= 0
-            && sequence.lastValueUpTo(step) == value
-            && (used ? step + 1 >= taken : step == 0 && taken == 0);
-    if (!reached) {
-      id = session.restart(requireNonNull(relation.item()), value).id();
-      step = 0;
-      taken = 0;
-    }
-    if (used) {
-      reserve(catalog, id, step + 1 - taken);
-      session.setCurrent(id, step);
-    }
+    session.set(ref(relation), value, used);
     return value;
   }
 
   @Nullable Long lastDrawn(long oid) {
-    return lastDrawn(catalog, sequence(oid, Privilege.SELECT, Privilege.USAGE));
+    return lastDrawn(session, sequence(oid, Privilege.SELECT, Privilege.USAGE));
+  }
+
+  /** Its last value, whether or not that has been given out. */
+  long position(long oid) {
+    return session.state(ref(sequence(oid, Privilege.SELECT, Privilege.USAGE))).last();
   }
 
   /** By any session; null before the first. */
-  static @Nullable Long lastDrawn(Catalog catalog, RelationInfo relation) {
-    long taken = reserve(catalog, relation.id(), 0);
-    return taken == 0
-        ? null
-        : Long.valueOf(RelationCatalogs.sequence(relation).lastValueUpTo(taken - 1));
+  static @Nullable Long lastDrawn(SessionSequences session, RelationInfo relation) {
+    SequenceState state = session.state(ref(relation));
+    return state.called() ? Long.valueOf(state.last()) : null;
   }
 
   private RelationInfo sequence(long oid, Privilege needed, Privilege... alternatives) {
@@ -115,7 +99,7 @@ record SequenceFunctions(Directory directory, Catalog catalog, SessionSequences 
     return relation;
   }
 
-  private static long reserve(Catalog catalog, long id, long steps) {
-    return Transport.await(catalog.reserve(id, steps, ClusterViews.deadline()));
+  private static SequenceRef ref(RelationInfo relation) {
+    return RelationCatalogs.sequence(relation).ref(relation.id(), relation.name());
   }
 }

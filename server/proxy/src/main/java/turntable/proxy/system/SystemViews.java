@@ -36,7 +36,7 @@ public final class SystemViews implements SystemCatalog {
     SchemaInfo.SYSTEM.stream()
         .flatMap(schema -> layouts.from(schema, ""))
         .forEach(relation -> serve(relation, Contents.empty()));
-    RelationCatalogs.register(into("pg_catalog"), catalog);
+    RelationCatalogs.register(into("pg_catalog"));
     TypeCatalogs.register(into("pg_catalog"));
     ServerCatalogs.register(into("pg_catalog"));
     InformationSchema.register(into("information_schema"));

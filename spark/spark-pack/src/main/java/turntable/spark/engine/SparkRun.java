@@ -1,5 +1,7 @@
 package turntable.spark.engine;
 
+import turntable.sql.type.SequenceRef;
+
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -226,9 +228,9 @@ final class SparkRun {
     }
 
     @Override
-    public long takeFromSequence(long sequenceId, int count) {
+    public SequenceRef.Drawn takeFromSequence(SequenceRef sequence, int count) {
       SparkRun run = withId(runId);
-      return run.outsideSpark(() -> run.environment.takeFromSequence(sequenceId, count));
+      return run.outsideSpark(() -> run.environment.takeFromSequence(sequence, count));
     }
   }
 }

@@ -64,6 +64,8 @@ public interface Catalog {
    */
   CompletableFuture<Long> reserve(long counter, long count, Deadline deadline);
 
+  CompletableFuture<SequenceReply> useSequence(SequenceRequest request, Deadline deadline);
+
   /** The tables whose tails most need flushing, largest first. */
   CompletableFuture<Tails> largestTails(int limit, Deadline deadline);
 

@@ -19,4 +19,7 @@ public sealed interface EntryChange {
 
   /** Changes nothing, but the entry must be the parent of nothing. */
   record RequireNoChildren(long id) implements EntryChange {}
+
+  /** Commits an alteration of a sequence, which must not have been released. */
+  record KeepSequence(long id, long alteration) implements EntryChange {}
 }

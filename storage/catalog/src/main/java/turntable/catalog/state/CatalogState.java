@@ -26,6 +26,8 @@ import turntable.catalog.api.Outcome.Reason;
 import turntable.catalog.api.Outcome.Rejected;
 import turntable.catalog.api.Part;
 import turntable.catalog.api.ReadPoint;
+import turntable.catalog.api.SequenceReply;
+import turntable.catalog.api.SequenceRequest;
 import turntable.catalog.api.TableHead;
 import turntable.catalog.api.TableLog;
 import turntable.catalog.api.Tails;
@@ -49,6 +51,7 @@ public final class CatalogState {
   private final Entries entries;
   private final IdMemory ids;
   private final Map<Long, Long> counters;
+  private final Sequences sequences = new Sequences();
   private final Map<Reason, Long> rejections = new EnumMap<>(Reason.class);
   private long position;
   private long horizon;
@@ -73,6 +76,7 @@ public final class CatalogState {
         case StateChunk.TableRun run -> run.tables().forEach(tables::put);
         case StateChunk.KeyRun run -> run.writes().forEach(tables.recentKeys()::add);
         case StateChunk.OutcomeRun run -> run.outcomes().forEach(ids::add);
+        case StateChunk.SequenceRun run -> run.sequences().forEach(sequences::put);
       }
     }
   }
@@ -87,8 +91,12 @@ public final class CatalogState {
       case Command.Flip flip -> new Result.Ended(once(flip.id(), () -> flip(flip, timeMillis)));
       case Command.SwapCheckpoint swap -> new Result.Swapped(swap(swap));
       case Command.Reserve(long counter, long count) -> reserve(counter, count);
+      case Command.UseSequence(SequenceRequest request) -> new Result.OfSequence(use(request));
       case Command.AdvanceHorizon(long wanted) -> {
-        horizon = Math.clamp(wanted, horizon, position - 1);
+        if (wanted > horizon) {
+          horizon = Math.clamp(wanted, horizon, position - 1);
+          sequences.forgetDroppedBefore(horizon);
+        }
         yield new Result.Value(horizon);
       }
     };
@@ -119,6 +127,9 @@ public final class CatalogState {
   private Outcome attempt(Commit commit, long timeMillis) {
     Rejected rejected = checkParts(commit);
     if (rejected == null) {
+      rejected = sequences.check(commit.changes());
+    }
+    if (rejected == null) {
       rejected = entries.apply(commit.changes(), position);
     }
     if (rejected != null) {
@@ -130,6 +141,7 @@ public final class CatalogState {
         tables.put(TableState.created(entry.id(), engine, position));
       }
     }
+    sequences.commit(commit.changes(), position);
     long[] versions = new long[commit.parts().size()];
     for (int i = 0; i < versions.length; i++) {
       versions[i] = tables.commit(commit.parts().get(i), position, timeMillis);
@@ -139,7 +151,10 @@ public final class CatalogState {
         case EntryChange.Replace replace ->
             tables.updateIfPresent(replace.entry().id(), table -> table.redefined(position));
         case EntryChange.Drop drop -> tables.remove(drop.id());
-        case EntryChange.Create _, EntryChange.Require _, EntryChange.RequireNoChildren _ -> {}
+        case EntryChange.Create _,
+            EntryChange.Require _,
+            EntryChange.RequireNoChildren _,
+            EntryChange.KeepSequence _ -> {}
       }
     }
     return new Outcome.Committed(position, versions);
@@ -206,6 +221,19 @@ public final class CatalogState {
     // A request that was sent twice finds its own checkpoint in place.
     return table.checkpointVersion() == swap.version()
         && Arrays.equals(table.checkpoint(), swap.checkpoint());
+  }
+
+  private SequenceReply use(SequenceRequest request) {
+    return sequences.apply(
+        request,
+        counters.getOrDefault(request.id(), 0L),
+        (id, action) ->
+            once(
+                id,
+                () -> {
+                  action.run();
+                  return new Outcome.Committed(position, new long[0]);
+                }));
   }
 
   private Result reserve(long counter, long count) {
@@ -301,6 +329,7 @@ public final class CatalogState {
     split(entries.all(), run -> chunks.add(new StateChunk.EntryRun(run)));
     tables.recentKeys().runs().forEach(run -> chunks.add(new StateChunk.KeyRun(run)));
     ids.runs().forEach(run -> chunks.add(new StateChunk.OutcomeRun(run)));
+    split(sequences.all(), run -> chunks.add(new StateChunk.SequenceRun(run)));
     split(
         tables.all(),
         run -> {

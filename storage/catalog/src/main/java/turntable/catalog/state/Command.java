@@ -4,6 +4,8 @@ import turntable.catalog.api.Commit;
 import turntable.catalog.api.CommitId;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.Outcome;
+import turntable.catalog.api.SequenceReply;
+import turntable.catalog.api.SequenceRequest;
 
 /** A change to the catalog, as it is stored in the log. */
 public sealed interface Command {
@@ -21,6 +23,8 @@ public sealed interface Command {
 
   record AdvanceHorizon(long position) implements Command {}
 
+  record UseSequence(SequenceRequest request) implements Command {}
+
   /** What applying a command gave. */
   sealed interface Result {
     record Ended(Outcome outcome) implements Result {}
@@ -31,5 +35,7 @@ public sealed interface Command {
 
     /** The command made no sense, and changed nothing. */
     record Invalid(String why) implements Result {}
+
+    record OfSequence(SequenceReply reply) implements Result {}
   }
 }

@@ -93,6 +93,7 @@ final class Entries {
               : new Rejected(Reason.SCHEMA, entry.id());
       case EntryChange.Drop(long id, long expected) ->
           isAsSeen(id, expected, before) ? drop(id, before) : new Rejected(Reason.SCHEMA, id);
+      case EntryChange.KeepSequence _ -> null;
       case EntryChange.RequireNoChildren(long id) ->
           childCounts.get(id) == 0 ? null : new Rejected(Reason.NOT_EMPTY, id);
       case EntryChange.Require(long id, long expected) ->

@@ -25,4 +25,6 @@ public sealed interface StateChunk {
   record KeyRun(List<KeyWindow.Written> writes) implements StateChunk {}
 
   record OutcomeRun(List<IdMemory.Remembered> outcomes) implements StateChunk {}
+
+  record SequenceRun(List<Sequences.Stored> sequences) implements StateChunk {}
 }

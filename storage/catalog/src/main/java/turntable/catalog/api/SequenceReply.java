@@ -1,0 +1,13 @@
+package turntable.catalog.api;
+
+/** What became of a {@link SequenceRequest}. */
+public sealed interface SequenceReply {
+  /** The state after it. A draw gives fewer values than were wanted only at the limit. */
+  record Done(SequenceState state, int drawn) implements SequenceReply {}
+
+  /** Nothing was done, as another transaction has altered the sequence. */
+  record Held(SequenceRequest.Holder holder) implements SequenceReply {}
+
+  /** The request's id is too old to tell whether it was applied before. */
+  record Unknown() implements SequenceReply {}
+}

@@ -1,0 +1,34 @@
+package turntable.catalog.api;
+
+import org.jspecify.annotations.Nullable;
+import turntable.net.Address;
+
+/**
+ * One use of a sequence. It takes effect at once, and no rollback undoes it, except that an
+ * alteration is its transaction's own until {@link EntryChange.KeepSequence} commits it.
+ *
+ * @param initial the state of a sequence that has never been used
+ * @param alteration the sender's latest uncommitted alteration of it, or 0
+ */
+public record SequenceRequest(long id, SequenceState initial, long alteration, Action action) {
+  /** An alteration, and the proxy that knows whether its transaction is still open. */
+  public record Holder(long alteration, Address proxy) {}
+
+  /** Each is safe to send twice. */
+  public sealed interface Action {}
+
+  /** Never held up: it shows what is committed, or the sender's own alteration. */
+  public record Read() implements Action {}
+
+  /** Sent twice, it leaves a gap. */
+  public record Draw(int count) implements Action {}
+
+  public record SetValue(CommitId once, long value, boolean called) implements Action {}
+
+  /** Keeps all others off the sequence until it is committed or released. */
+  public record Alter(Holder holder, long increment, long min, long max, @Nullable Long restart)
+      implements Action {}
+
+  /** Undoes an alteration that is not committed, and those made on top of it. */
+  public record Release(long alteration) implements Action {}
+}

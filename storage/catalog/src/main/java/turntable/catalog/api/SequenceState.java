@@ -1,0 +1,26 @@
+package turntable.catalog.api;
+
+/**
+ * Where a sequence stands.
+ *
+ * @param called whether {@code last} has been given out; if not, it comes next
+ */
+public record SequenceState(long last, boolean called, long increment, long min, long max) {
+  public SequenceState at(long value, boolean isCalled) {
+    return new SequenceState(value, isCalled, increment, min, max);
+  }
+
+  /** How many of the wanted values are left before the limit. */
+  public long available(long wanted) {
+    if (last < min || last > max) {
+      return 0;
+    }
+    long steps = Long.divideUnsigned(increment > 0 ? max - last : last - min, Math.abs(increment));
+    return Long.compareUnsigned(steps, wanted) >= 0 ? wanted : called ? steps : steps + 1;
+  }
+
+  /** Once this many values, which must be available, have been given out. */
+  public SequenceState after(long count) {
+    return count == 0 ? this : at(last + (called ? count : count - 1) * increment, true);
+  }
+}

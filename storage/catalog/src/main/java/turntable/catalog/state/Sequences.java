@@ -1,0 +1,145 @@
+package turntable.catalog.state;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.CommitId;
+import turntable.catalog.api.EntryChange;
+import turntable.catalog.api.Outcome;
+import turntable.catalog.api.SequenceReply;
+import turntable.catalog.api.SequenceRequest;
+import turntable.catalog.api.SequenceRequest.Holder;
+import turntable.catalog.api.SequenceState;
+
+/**
+ * The state of each sequence that has been used. Every node draws from here, and caches nothing.
+ */
+final class Sequences {
+  /** An alteration that is not committed, with what its transaction has drawn since. */
+  record Altered(Holder holder, SequenceState state) {}
+
+  /**
+   * @param altered one transaction's alterations, oldest first, as it may roll back to any
+   * @param droppedAt a log position, or 0. Statements under way may still draw from it.
+   */
+  record Stored(long id, SequenceState committed, List<Altered> altered, long droppedAt) {
+    int indexOf(long alteration) {
+      int index = altered.size() - 1;
+      while (index >= 0 && altered.get(index).holder().alteration() != alteration) {
+        index--;
+      }
+      return index;
+    }
+
+    SequenceState seenBy(long alteration) {
+      int index = indexOf(alteration);
+      return index < 0 ? committed : altered.get(index).state();
+    }
+
+    Stored withAltered(List<Altered> changed) {
+      return new Stored(id, committed, List.copyOf(changed), droppedAt);
+    }
+
+    /** Any alteration after this one has been rolled back. */
+    Stored with(long alteration, SequenceState state) {
+      int index = indexOf(alteration);
+      if (index < 0) {
+        return new Stored(id, state, altered, droppedAt);
+      }
+      List<Altered> kept = new ArrayList<>(altered.subList(0, index));
+      kept.add(new Altered(altered.get(index).holder(), state));
+      return withAltered(kept);
+    }
+  }
+
+  private final Map<Long, Stored> byId = new TreeMap<>();
+
+  List<Stored> all() {
+    return new ArrayList<>(byId.values());
+  }
+
+  void put(Stored sequence) {
+    byId.put(sequence.id(), sequence);
+  }
+
+  /**
+   * {@code counted} is the number of values that format version 1 counted for the sequence. {@code
+   * once} runs an action unless its id has been seen, and gives the id's outcome.
+   */
+  SequenceReply apply(
+      SequenceRequest request, long counted, BiFunction<CommitId, Runnable, Outcome> once) {
+    Stored stored = byId.get(request.id());
+    SequenceState initial = request.initial();
+    Stored sequence =
+        stored != null
+            ? stored
+            : new Stored(request.id(), initial.after(initial.available(counted)), List.of(), 0);
+    long own = request.alteration();
+    SequenceState state = sequence.seenBy(own);
+    return switch (request.action()) {
+      case SequenceRequest.Read _ -> new SequenceReply.Done(state, 0);
+      case SequenceRequest.Release(long alteration) -> {
+        if (sequence.indexOf(alteration) >= 0) {
+          put(sequence.withAltered(sequence.altered().subList(0, sequence.indexOf(alteration))));
+        }
+        yield new SequenceReply.Done(state, 0);
+      }
+      case SequenceRequest.Alter alter when sequence.indexOf(alter.holder().alteration()) >= 0 ->
+          new SequenceReply.Done(sequence.seenBy(alter.holder().alteration()), 0);
+      case SequenceRequest.Action _
+          when !sequence.altered().isEmpty() && sequence.indexOf(own) < 0 ->
+          new SequenceReply.Held(sequence.altered().getFirst().holder());
+      case SequenceRequest.Draw(int wanted) -> {
+        int count = (int) state.available(Math.max(0, wanted));
+        put(sequence.with(own, state.after(count)));
+        yield new SequenceReply.Done(state.after(count), count);
+      }
+      case SequenceRequest.SetValue(CommitId id, long value, boolean called) ->
+          once.apply(id, () -> put(sequence.with(own, state.at(value, called))))
+                  instanceof Outcome.Committed
+              ? new SequenceReply.Done(state.at(value, called), 0)
+              : new SequenceReply.Unknown();
+      case SequenceRequest.Alter alter -> {
+        SequenceState from = alter.restart() == null ? state : state.at(alter.restart(), false);
+        SequenceState changed =
+            new SequenceState(
+                from.last(), from.called(), alter.increment(), alter.min(), alter.max());
+        List<Altered> altered = new ArrayList<>(sequence.with(own, state).altered());
+        altered.add(new Altered(alter.holder(), changed));
+        put(sequence.withAltered(altered));
+        yield new SequenceReply.Done(changed, 0);
+      }
+    };
+  }
+
+  /** Refuses a commit one of whose alterations has been released. */
+  Outcome.@Nullable Rejected check(List<EntryChange> changes) {
+    for (EntryChange change : changes) {
+      if (change instanceof EntryChange.KeepSequence(long id, long alteration)
+          && (!byId.containsKey(id) || byId.get(id).indexOf(alteration) < 0)) {
+        return new Outcome.Rejected(Outcome.Reason.SCHEMA, id);
+      }
+    }
+    return null;
+  }
+
+  void commit(List<EntryChange> changes, long position) {
+    // The last alteration of a sequence takes in those before it.
+    for (EntryChange change : changes.reversed()) {
+      if (change instanceof EntryChange.KeepSequence(long id, long alteration)) {
+        byId.computeIfPresent(
+            id, (_, old) -> new Stored(id, old.seenBy(alteration), List.of(), old.droppedAt()));
+      } else if (change instanceof EntryChange.Drop drop) {
+        byId.computeIfPresent(
+            drop.id(), (id, old) -> new Stored(id, old.committed(), old.altered(), position));
+      }
+    }
+  }
+
+  void forgetDroppedBefore(long horizon) {
+    byId.values().removeIf(sequence -> sequence.droppedAt() != 0 && sequence.droppedAt() < horizon);
+  }
+}
