@@ -1,5 +1,6 @@
 package turntable.rewrite;
 
+import java.util.List;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -37,10 +38,12 @@ record Literals(Context context) {
     if (own != null) {
       return own;
     }
-    if (type.kind() == TypeKind.RECORD) {
+    if (type.kind() == TypeKind.RECORD && !(type.array() && value.equals(List.of()))) {
       throw SqlException.unsupported("a constant of type record on engine B");
     }
-    return packed(type, string(Types.codec(type.unmodified()).toText(value, FixedZone.UTC)));
+    String text = Types.codec(type.unmodified()).toText(value, FixedZone.UTC);
+// The least interval's own text cannot be read, as its size overflows before the sign applies.
+return packed(type, string(type.kind() == TypeKind.INTERVAL ? text.replace("-2562047788:00:54.775808", Long.MIN_VALUE + " microseconds") : text));
   }
 
   private @Nullable Sql simple(Object value, Simple type) {

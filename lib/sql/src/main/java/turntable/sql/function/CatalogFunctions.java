@@ -25,18 +25,12 @@ final class CatalogFunctions {
           "pg_get_functiondef or pg_get_function_result or pg_get_function_arguments or pg_get_function_identity_arguments(oid): text",
           "shobj_description(oid, name): text");
 
-  /** A proxy reads no files, so it knows no sizes. */
-  private static final List<String> SIZES =
-      List.of(
-          "pg_table_size or pg_indexes_size or pg_total_relation_size(regclass): int8",
-              "pg_relation_size(regclass; text): int8",
-          "pg_database_size or pg_tablespace_size(name): int8",
-              "pg_database_size or pg_tablespace_size(oid): int8");
+  
 
   private CatalogFunctions() {}
 
   static void register(Registry r) {
-    Stream.concat(OF_ABSENT_OBJECTS.stream(), SIZES.stream())
+    OF_ABSENT_OBJECTS
         .forEach(signature -> r.add(signature, _ -> null));
     r.table("pg_partition_ancestors(regclass): regclass", _ -> Collections.emptyIterator());
     r.nullAware(

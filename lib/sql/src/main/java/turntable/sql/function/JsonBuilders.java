@@ -58,9 +58,20 @@ final class JsonBuilders {
                               .map(row -> field(row, 0))
                               .collect(Collectors.joining(", ", "{ ", " }")))));
     }
-    r.showing("row_to_json(record): json", a -> a.isNull(0) ? null : of(a, 0));
-    r.showing("array_to_json(anyarray): json", a -> a.isNull(0) ? null : of(a, 0));
-  }
+    r.showing("row_to_json(record; bool): json", JsonBuilders::composite);
+r.showing("array_to_json(anyarray; bool): json", JsonBuilders::composite);
+}
+
+/** If asked, it starts a line for each outermost member. */
+private static @Nullable String composite(Arguments a) {
+ return a.anyNull() ? null : members((List<?>) a.get(0), a.type(0).element(), a.count() > 1 && a.bool(1) ? ",\n " : ",", a.environment());
+}
+
+private static String members(List<?> value, SqlType type, String separator, Environment environment) {
+ return value instanceof RowValue row
+  ? IntStream.range(0, row.size()).mapToObj(i -> Json.quote(row.names().get(i)) + ":" + of(row.get(i), row.types().get(i).element(), environment)).collect(Collectors.joining(separator, "{", "}"))
+  : value.stream().map(element -> of(element, type, environment)).collect(Collectors.joining(separator, "[", "]"));
+}
 
   private static String aggregate(List<Arguments> rows) {
     StringBuilder out = new StringBuilder();
@@ -84,9 +95,10 @@ final class JsonBuilders {
   private static String fromPairs(Arguments a) {
     List<?> first = SqlArrays.flatten(a.array(0));
     int pairs = a.count() > 1 ? first.size() : first.size() / 2;
-    if (a.count() > 1
-        ? !SqlArrays.dimensions(a.array(1)).equals(SqlArrays.dimensions(first))
-        : first.size() % 2 != 0) {
+    List<Integer> shape = SqlArrays.dimensions(a.array(0));
+boolean paired = a.count() > 1 ? shape.size() <= 1 && shape.equals(SqlArrays.dimensions(a.array(1)))
+ : shape.size() <= 1 ? first.size() % 2 == 0 : shape.equals(List.of(pairs, 2));
+if (!paired) {
       throw new SqlException(SqlState.ARRAY_SUBSCRIPT_ERROR, "each key must have one value");
     }
     StringJoiner out = new StringJoiner(", ", "{", "}");
@@ -129,17 +141,7 @@ final class JsonBuilders {
     return switch (value) {
       case null -> "null";
       case Boolean flag -> flag.toString();
-      case RowValue row ->
-          IntStream.range(0, row.size())
-              .mapToObj(i ->
-                  Json.quote(row.names().get(i))
-                      + ":"
-                      + of(row.get(i), row.types().get(i).element(), environment))
-              .collect(Collectors.joining(",", "{", "}"));
-      case List<?> array ->
-          array.stream()
-              .map(element -> of(element, type, environment))
-              .collect(Collectors.joining(",", "[", "]"));
+      case List<?> composite -> members(composite, type, ",", environment);
       case Long moment when Types.category(type) == 'D' ->
           Json.quote(DateTimeText.of(moment, type.kind(), environment.timeZone(), true));
       default -> {

@@ -26,8 +26,8 @@ final class JsonFunctions {
     for (String type : List.of("json", "jsonb")) {
       registerAccess(r, type, type, Json::text);
       registerAccess(r, type, "text", JsonFunctions::unquoted);
-      r.add(type + "_typeof(" + type + "): text", a -> json(a, 0).typeName());
-      r.add(type + "_array_length(" + type + "): int4", a -> (long) items(a).size());
+      r.add(type + "_typeof(" + type + "): text", a -> outline(a).typeName());
+      r.add(type + "_array_length(" + type + "): int4", a -> (long) items(outline(a)).size());
       r.table(
           type + "_object_keys(" + type + "): text",
           a -> fields(a).stream().map(Map.Entry::getKey).iterator());
@@ -67,7 +67,7 @@ final class JsonFunctions {
             List.of("value"),
             List.of(),
             true,
-            a -> SqlArrays.map(items(a), item -> shown.apply((Json) item)).iterator()));
+            a -> SqlArrays.map(items(suffix.isEmpty() ? outline(a) : json(a, 0)), item -> shown.apply((Json) item)).iterator()));
     r.put(
         type + "_each" + suffix + "(" + type + "): text",
         new Registry.Table(
@@ -94,12 +94,14 @@ final class JsonFunctions {
         : json.equals(Json.Literal.NULL) ? null : json.text();
   }
 
-  private static List<Json> items(Arguments a) {
-    if (json(a, 0) instanceof Items array) {
-      return array.items();
-    }
-    throw Errors.invalid("cannot get the elements of a JSON " + json(a, 0).typeName());
-  }
+  private static Json outline(Arguments a) {
+return Json.outline(a.text(0), a.type(0).kind());
+}
+
+private static List<Json> items(Json json) {
+if (json instanceof Items array) { return array.items(); }
+throw Errors.invalid("cannot get the elements of a JSON " + json.typeName());
+}
 
   private static List<Map.Entry<String, Json>> fields(Arguments a) {
     if (json(a, 0) instanceof Fields object) {

@@ -1,5 +1,6 @@
 package turntable.sql.parse;
 
+import turntable.sql.SqlState;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -121,8 +122,7 @@ final class SchemaParser {
     return new CreateView(name, orReplace, temporary, columns, query);
   }
 
-  private static CreateIndex index(Tokens in, boolean unique) {
-    in.accept("concurrently");
+  private static CreateIndex index(Tokens in, boolean unique) { in.accept("concurrently");
     boolean ifNotExists = ifNotExists(in);
     String name = in.at("on") && !ifNotExists ? null : in.name();
     in.expect("on");
@@ -131,10 +131,7 @@ final class SchemaParser {
     List<Sourced<Expression>> keys = in.parenthesizedList(SchemaParser::indexKey);
     TableParser.indexOptions(in);
     return new CreateIndex(
-        name,
-        table,
-        unique,
-        ifNotExists,
+        name, table, unique, ifNotExists,
         method,
         keys,
         in.accept("where") ? in.sourced(ExpressionParser::expression) : null);
@@ -171,7 +168,8 @@ final class SchemaParser {
     String name = null;
     TypeName type = null;
     Restart restart = null;
-    Set<String> unlimited = new HashSet<>();
+    Set<String> stated = new HashSet<>();
+Set<String> unlimited = new HashSet<>();
     Map<String, Long> numbers = new HashMap<>();
     while (!in.atStatementEnd()
         && !in.at(")")
@@ -191,7 +189,9 @@ final class SchemaParser {
               "minvalue",
               "maxvalue",
               "cache");
-      switch (word) {
+      String option = word.equals("no") ? in.peek().symbol() : word;
+if (!stated.add(option)) { throw Tokens.syntaxError("conflicting or redundant options", in.position()); }
+switch (word) {
         case "as" -> type = TypeParser.type(in);
         case "no" -> unlimited.add(in.expectAny("minvalue", "maxvalue", "cycle"));
         case "restart" ->
@@ -206,13 +206,10 @@ final class SchemaParser {
         }
         default -> {
           in.acceptAny("with", "by");
-          int position = in.position();
-          if (numbers.put(word, in.signedInteger()) != null) {
-            throw Tokens.syntaxError("conflicting or redundant options", position);
-          }
-        }
-      }
-    }
+          numbers.put(word, in.signedInteger()); } } }
+if (numbers.getOrDefault("cache", 1L) < 1) {
+ throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "CACHE (" + numbers.get("cache") + ") must be greater than zero");
+}
     return new ChangeSequence(
         new SequenceOptions(
             name,
@@ -227,12 +224,13 @@ final class SchemaParser {
 
   static Drop drop(Tokens in) {
     ObjectKind kind = kind(in, "DROP");
-    if (kind == ObjectKind.INDEX) {
-      in.accept("concurrently");
-    }
-    boolean ifExists = ifExists(in);
-    return new Drop(kind, in.list(Tokens::qualifiedName), ifExists, cascade(in));
-  }
+    boolean concurrently = kind == ObjectKind.INDEX && in.accept("concurrently");
+boolean ifExists = ifExists(in);
+Drop drop = new Drop(kind, in.list(Tokens::qualifiedName), ifExists, cascade(in));
+if (concurrently && (drop.names().size() > 1 || drop.cascade())) {
+ throw in.unsupported("DROP INDEX CONCURRENTLY with several indexes or CASCADE");
+}
+return drop; }
 
   static Truncate truncate(Tokens in) {
     in.accept("table");

@@ -38,12 +38,8 @@ final class ArrayLiteral {
     while (accept('[')) {
       int end = text.indexOf(']', at);
       String bound = end < 0 ? "" : text.substring(at, end);
-      if (!bound.matches("(-?[0-9]{1,9}:)?-?[0-9]{1,9}")) {
-        throw malformed();
-      }
-      if (bound.contains(":") && !bound.startsWith("1:")) {
-        throw unusualLowerBound();
-      }
+      if (bound.matches("-?[0-9]+:-?[0-9]+") && !bound.startsWith("1:")) { throw unusualLowerBound(); }
+if (!bound.matches("(1:)?-?[0-9]{1,9}")) { throw malformed(); }
       lengths.add(Integer.parseInt(bound.substring(bound.indexOf(':') + 1)));
       at = end + 1;
     }
@@ -58,10 +54,10 @@ final class ArrayLiteral {
     if (!accept('{')) {
       throw malformed();
     }
-    if (accept('}')) {
-      return List.of();
+    if (depth == 1 && accept('}')) { return List.of();
     }
-    boolean nested = text.startsWith("{", at);
+    skipSpaces();
+boolean nested = text.startsWith("{", at);
     List<@Nullable Object> items = new ArrayList<>();
     do {
       items.add(nested ? list(depth + 1) : element());

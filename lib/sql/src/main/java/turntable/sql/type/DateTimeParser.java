@@ -27,7 +27,8 @@ final class DateTimeParser {
   private @Nullable ZoneId zone;
   private @Nullable Long special;
   private boolean dateAllowed;
-  private boolean shortYear;
+  private boolean zoneNeedsDate;
+private boolean shortYear;
   private boolean namedMonth;
   private boolean dayIsOfYear;
   private boolean beforeChrist;
@@ -68,7 +69,7 @@ final class DateTimeParser {
     if (dateAllowed && (month == UNSET || day == UNSET)) {
       date(field);
     } else if (!Texts.isDigit(field.charAt(0))) {
-      setZone(Zones.parse(field));
+      setZone(Zones.parse(field)); zoneNeedsDate = Zones.needsDate(field);
     } else {
       int sign = field.indexOf('-');
       require(sign > 0);
@@ -249,7 +250,7 @@ final class DateTimeParser {
     int named = CalendarNames.month(word);
     if (named == 0) {
       if (!CalendarNames.isWeekday(word)) {
-        setZone(Zones.find(word));
+        setZone(Zones.find(word)); zoneNeedsDate = Zones.needsDate(word);
       }
       return;
     }
@@ -272,8 +273,7 @@ final class DateTimeParser {
     }
     long clock = timeOfDay();
     if (kind == TypeKind.TIME) {
-      require(time != UNSET);
-      if (hasDate()) {
+      require(time != UNSET && (hasDate() || !zoneNeedsDate)); if (hasDate()) {
         epochDay();
       }
       return clock;
@@ -282,7 +282,8 @@ final class DateTimeParser {
     if (kind == TypeKind.DATE) {
       return DateTimes.checkDate(date);
     }
-    long local = DateTimes.midnight(date) + clock;
+    DateTimes.refuseLastYears(date);
+long local = DateTimes.midnight(date) + clock;
     return kind == TypeKind.TIMESTAMP
         ? DateTimes.checkTimestamp(local)
         : DateTimes.toInstant(local, zone == null ? environment.timeZone() : zone);

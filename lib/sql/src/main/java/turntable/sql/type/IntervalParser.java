@@ -138,6 +138,7 @@ final class IntervalParser {
       }
     }
     if (end < body.length()) {
+if (text.matches("P[-0-9.eE:TYMWDHS]+")) { throw SqlException.unsupported("the ISO 8601 interval \"" + text + '"'); }
       throw badFormat();
     }
   }
@@ -150,7 +151,10 @@ final class IntervalParser {
     long whole = value.toBigInteger().longValueExact();
     double fraction = value.remainder(BigDecimal.ONE).doubleValue();
     claim(unit);
-    switch (unit) {
+if (unit == TimeField.SECOND && fraction != 0) {
+ EnumSet.of(TimeField.MILLISECOND, TimeField.MICROSECOND).forEach(this::claim);
+}
+switch (unit) {
       case MICROSECOND -> addMicros(whole, fraction, 1);
       case MILLISECOND -> addMicros(whole, fraction, 1000);
       case SECOND -> addMicros(whole, fraction, DateTimes.SECOND);

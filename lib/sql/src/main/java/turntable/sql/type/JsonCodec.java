@@ -93,7 +93,7 @@ record JsonCodec(TypeKind kind) implements TypeCodec {
   }
 
   private String validated(String text) {
-    Json json = Json.parse(text, kind);
+    Json json = Json.outline(text, kind);
     return kind == TypeKind.JSONB ? json.text() : text;
   }
 

@@ -20,9 +20,13 @@ final class JsonParser {
 
   private final String text;
   private final boolean canonical;
-  private int at;
+  
+/** Whether the escapes in strings must stand for characters that text can hold. */
+private final boolean decodes;
 
-  JsonParser(String text, boolean canonical) {
+private int at;
+
+JsonParser(String text, boolean canonical, boolean decodes) { this.decodes = decodes;
     this.text = text;
     this.canonical = canonical;
   }
@@ -87,7 +91,7 @@ final class JsonParser {
       out.append(c == '\\' ? escape() : c);
     }
     require(
-        !canonical || out.codePoints().noneMatch(c -> Character.getType(c) == Character.SURROGATE));
+        !decodes || out.codePoints().noneMatch(c -> Character.getType(c) == Character.SURROGATE));
     return out.toString();
   }
 
@@ -104,7 +108,7 @@ final class JsonParser {
       require(HexFormat.isHexDigit(digit));
       code = code * 16 + HexFormat.fromHexDigit(digit);
     }
-    if (code == 0 && canonical) {
+    if (code == 0 && decodes) {
       throw new SqlException(
           SqlState.UNTRANSLATABLE_CHARACTER, "unsupported Unicode escape sequence");
     }

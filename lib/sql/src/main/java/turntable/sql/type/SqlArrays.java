@@ -102,7 +102,7 @@ public final class SqlArrays {
     return shapes.contains(List.<Integer>of()) ? List.of() : of(rows);
   }
 
-  static void checkDimensions(int count) {
+  public static void checkDimensions(int count) {
     if (count > MAX_DIMENSIONS) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,

@@ -47,7 +47,10 @@ public final class ZoneHistories extends ZoneRulesProvider {
               before,
               ZoneOffset.ofTotalSeconds(Integer.parseInt(parts[1]))));
     }
-    ZoneRules merged = ZoneId.of(name).getRules();
+    if (history.getLast().equals("never")) {
+ return ZoneRules.of(first, first, List.of(), changes, List.of());
+}
+ZoneRules merged = ZoneId.of(name).getRules();
     merged.getTransitions().stream()
         .filter(change -> change.toEpochSecond() >= Long.parseLong(history.getLast()))
         .forEach(changes::add);

@@ -19,10 +19,15 @@ import turntable.sql.SqlState;
 
 /** Time zone names as PostgreSQL reads them. In a POSIX name such as UTC+3, positive is west. */
 public final class Zones {
-  /** Each name in lower case, with the id that has its whole history. */
+  private static final String MOSCOW_TIME = ZoneHistories.PREFIX + "MSK";
+
+/** Of the JDK's three prefixes for a fixed offset, the one that stands for any label but UTC and GMT. */
+private static final String OTHER_LABEL = "UT";
+
+/** Each name in lower case, with the id that has its whole history. */
   private static final Map<String, String> NAMES =
       ZoneId.getAvailableZoneIds().stream()
-          .filter(id -> !id.startsWith("SystemV"))
+          .filter(id -> !id.startsWith("SystemV") && !id.equals(MOSCOW_TIME))
           .collect(
               Collectors.toUnmodifiableMap(
                   id -> Texts.lower(withoutPrefix(id)),
@@ -35,11 +40,7 @@ public final class Zones {
       Pattern.compile(
           "(?:[a-z]*|<[^>]*>)([+-]?)([0-9]{1,3})(?::([0-5]?[0-9])(?::([0-5]?[0-9]))?)?([a-z<].*)?");
 
-  /** The abbreviations that the tz database still uses; elsewhere it gives numbers. */
-  private static final Set<String> IN_USE =
-      Set.of(
-          "UTC GMT BST IST IDT WET WEST CET CEST EET EEST MSK EST EDT CST CDT MST MDT PST PDT AKST AKDT HST AST ADT NST NDT JST KST HKT PKT WIB WITA WIT AEST AEDT ACST ACDT AWST NZST NZDT SAST EAT CAT WAT SST"
-              .split(" ", -1));
+  private static final Properties CALLED = Resources.properties("zone-names.properties");
 
   private Zones() {}
 
@@ -59,16 +60,28 @@ public final class Zones {
       return fixed((long) (Double.parseDouble(text) * 3600));
     }
     String name = Texts.lower(text);
-    ZoneId zone = Set.of("est", "mst", "hst").contains(name) ? abbreviation(name) : named(name);
+    ZoneId zone = named(name);
     if (zone == null) {
       throw new SqlException(
           SqlState.INVALID_PARAMETER_VALUE,
-          "invalid value for parameter \"TimeZone\": \"" + text + "\"");
-    }
-    return zone;
-  }
+          "invalid value for parameter \"TimeZone\": \"" + text + "\""); }
+return zone instanceof ZoneOffset offset ? labelled(offset, name) : zone; }
 
-  static @Nullable ZoneId find(String lowerCase) {
+/** A POSIX zone is called by its label. A bare offset is one whose label is that offset. */
+private static ZoneId labelled(ZoneOffset offset, String name) {
+ if (name.startsWith("<" + DateTimeText.offset(offset.getTotalSeconds()) + ">")) { return offset; }
+ return ZoneId.ofOffset(name.matches("(utc|gmt)[-+0-9].*") ? Texts.upper(name.substring(0, 3)) : OTHER_LABEL, offset);
+}
+
+/** Whether the zone is an abbreviation's meaning, under which a skipped clock reading takes the later offset. */
+public static boolean isAbbreviation(ZoneId zone) { return zone.getId().equals(MOSCOW_TIME); }
+
+/** Whether the name gives no offset without a date. */
+static boolean needsDate(String lowerCase) {
+ return abbreviation(lowerCase) == null && named(lowerCase) instanceof ZoneId zone && !zone.getRules().isFixedOffset();
+}
+
+static @Nullable ZoneId find(String lowerCase) {
     ZoneId zone = abbreviation(lowerCase);
     return zone != null ? zone : named(lowerCase);
   }
@@ -78,7 +91,7 @@ public final class Zones {
     if (meaning == null) {
       return null;
     }
-    return meaning.contains("/") ? named(Texts.lower(meaning)) : fixed(Integer.parseInt(meaning));
+    return meaning.contains("/") ? ZoneId.of(NAMES.getOrDefault(Texts.lower(meaning), meaning)) : fixed(Integer.parseInt(meaning));
   }
 
   private static @Nullable ZoneId named(String name) {
@@ -111,19 +124,19 @@ public final class Zones {
 
   /** What the zone is called at an instant, such as EDT or +04. */
   public static String abbreviationAt(long instant, ZoneId zone) {
-    List<ZoneOffsetTransition> changes = zone.getRules().getTransitions();
-    if (!changes.isEmpty() && instant < DateTimes.micros(changes.getFirst().getInstant())) {
-      return "LMT";
-    }
-    boolean summer =
-        isSummerTime(Instant.ofEpochSecond(Math.floorDiv(instant, DateTimes.SECOND)), zone);
-    String name =
-        java.util.TimeZone.getTimeZone(ZoneId.of(name(zone)))
-            .getDisplayName(summer, java.util.TimeZone.SHORT, Locale.US);
-    return IN_USE.contains(name)
-        ? name
-        : DateTimeText.offset(DateTimes.offsetAt(instant, zone)).replace(":", "");
-  }
+    int offset = DateTimes.offsetAt(instant, zone);
+if (zone instanceof ZoneOffset) { return DateTimeText.offset(offset); }
+String label = zone.getId().split("[+-]", -1)[0];
+if (label.equals(OTHER_LABEL)) { throw SqlException.unsupported("showing the label of this POSIX time zone"); }
+if (label.equals("UTC") || label.equals("GMT")) { return label; }
+String called = DateTimeText.offset(offset).replace(":", "");
+for (String entry : CALLED.getProperty(name(zone), "").split(" ", -1)) {
+ String[] parts = entry.split("[:@]", -1);
+ if (parts[0].equals(Integer.toString(offset)) && (parts.length < 3 || Long.parseLong(parts[2]) * DateTimes.SECOND <= instant)) {
+  called = parts[1];
+ }
+}
+return called; }
 
   /** What PostgreSQL calls the zone. */
   public static String name(ZoneId zone) {
@@ -140,6 +153,6 @@ public final class Zones {
 
   /** Only the JDK's own zones know which offsets are summer time. */
   public static boolean isSummerTime(Instant instant, ZoneId zone) {
-    return ZoneId.of(name(zone)).getRules().isDaylightSavings(instant);
+    return !zone.getRules().isFixedOffset() && ZoneId.of(name(zone)).getRules().isDaylightSavings(instant);
   }
 }

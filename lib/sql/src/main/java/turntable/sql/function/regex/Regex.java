@@ -34,14 +34,15 @@ public final class Regex {
   }
 
   private final Piece root;
-  private final int stateCount;
+  private final Node tree;
+private final int stateCount;
   private final int groupCount;
   private final boolean ignoreCase;
   private final boolean hasBackReferences;
 
   public Regex(String pattern, Options options) {
     RegexParser parser = new RegexParser(pattern, options);
-    Node tree = parser.parse();
+    tree = parser.parse();
     Automaton automaton = new Automaton();
     root = automaton.compile(tree);
     stateCount = automaton.stateCount();
@@ -77,11 +78,12 @@ public final class Regex {
   /** Finds matches in one text, and divides each among the groups. */
   private final class Search {
     private final String text;
-    private final Simulation simulation;
+    private final Environment environment;
+private final Simulation simulation;
     private final int[] bounds = new int[2 * (groupCount + 1)];
 
     Search(String text, Environment environment) {
-      this.text = text;
+      this.text = text; this.environment = environment;
       this.simulation = new Simulation(text, stateCount, environment);
     }
 
@@ -100,14 +102,28 @@ public final class Regex {
         if (hasBackReferences
             ? firstEnd(root, start, text.length(), end -> divideWhole(start, end)) >= 0
             : divideWhole(start, found[1])) {
-          return new Match(text, bounds.clone());
+          return hasBackReferences && start == text.length() && !reachesEnd(from) ? null : new Match(text, bounds.clone());
         }
         at = pastCharacter(start);
       }
       return null;
     }
 
-    private boolean divideWhole(int start, int end) {
+    /** After a false candidate PostgreSQL looks on from one past its end, unless that is the end of the text. So it can miss an empty match there. */
+private boolean reachesEnd(int from) {
+ Automaton automaton = new Automaton();
+ Piece candidates = automaton.compile(Relaxation.of(tree));
+ Simulation finder = new Simulation(text, automaton.stateCount(), environment);
+ int at = from;
+ do {
+  int end = finder.earliestEnd(candidates, at);
+  if (end < 0 || end == text.length()) { return end >= 0; }
+  at = pastCharacter(end);
+ } while (at < text.length());
+ return false;
+}
+
+private boolean divideWhole(int start, int end) {
       Arrays.fill(bounds, -1);
       return record(0, start, end) && divide(root, start, end);
     }

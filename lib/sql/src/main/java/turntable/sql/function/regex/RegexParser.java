@@ -286,7 +286,9 @@ final class RegexParser {
       at++;
     }
     require(at - start >= minDigits, "invalid escape \\ sequence");
-    return Integer.parseUnsignedInt(pattern, start, at, radix);
+    long value = Long.parseLong(pattern, start, at, radix);
+require(value < Integer.MAX_VALUE, "invalid escape \\ sequence");
+return (int) value;
   }
 
   private Node literal(int wanted) {

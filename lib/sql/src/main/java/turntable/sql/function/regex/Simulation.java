@@ -71,7 +71,14 @@ final class Simulation {
     return best[0] < 0 ? null : best;
   }
 
-  /** The lengths of the matches that start at {@code from} and end by {@code limit}. */
+  /** The least end of any match from a position on, or -1. */
+int earliestEnd(Piece piece, int from) {
+ int[] earliest = {-1};
+ run(piece, from, text.length(), text.length(), (_, end) -> { earliest[0] = end; return -1; });
+ return earliest[0];
+}
+
+/** The lengths of the matches that start at {@code from} and end by {@code limit}. */
   BitSet lengths(Piece piece, int from, int limit) {
     BitSet lengths = new BitSet();
     run(

@@ -1,0 +1,42 @@
+package turntable.proxy.system;
+
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Catalog;
+import turntable.catalog.api.ReadPoint;
+
+import turntable.net.Transport;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.type.Types;
+
+/** Estimates sizes in bytes from row counts and column types, since a proxy reads no files. */
+record Sizes(Directory directory, Catalog catalog) {
+  /** What PostgreSQL's planner assumes for a value of varying length. */
+  private static final int USUAL_WIDTH = 32;
+
+  @Nullable Long ofRelation(long oid, String fork) {
+    RelationInfo relation = directory.relation(oid);
+    if (relation == null) {
+      return null;
+    }
+    if (!Set.of("main", "fsm", "vm", "init").contains(fork)) {
+      throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "invalid fork name");
+    }
+    return relation.isStoredTable() && fork.equals("main")
+        ? sum(Transport.await(catalog.readPoint(new long[] {oid}, ClusterViews.deadline())))
+        : 0;
+  }
+
+  long ofDatabase() {
+    return sum(Transport.await(catalog.allTables(ClusterViews.deadline())));
+  }
+
+  private long sum(ReadPoint point) {
+    return point.tables().values().stream().mapToLong(head -> head.rows() * width(directory.relation(head.id()))).sum();
+  }
+
+  private static long width(@Nullable RelationInfo table) {
+    return table == null ? 0 : table.columns().stream().mapToLong(column -> Types.length(column.type())).map(length -> length > 0 ? length : USUAL_WIDTH).sum();
+  }
+}
