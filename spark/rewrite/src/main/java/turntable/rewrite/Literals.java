@@ -1,12 +1,12 @@
 package turntable.rewrite;
 
-import java.util.List;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
 import java.util.HexFormat;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.pack.FixedZone;
@@ -42,8 +42,13 @@ record Literals(Context context) {
       throw SqlException.unsupported("a constant of type record on engine B");
     }
     String text = Types.codec(type.unmodified()).toText(value, FixedZone.UTC);
-// The least interval's own text cannot be read, as its size overflows before the sign applies.
-return packed(type, string(type.kind() == TypeKind.INTERVAL ? text.replace("-2562047788:00:54.775808", Long.MIN_VALUE + " microseconds") : text));
+    // The least interval's own text cannot be read, as its size overflows before the sign applies.
+    return packed(
+        type,
+        string(
+            type.kind() == TypeKind.INTERVAL
+                ? text.replace("-2562047788:00:54.775808", Long.MIN_VALUE + " microseconds")
+                : text));
   }
 
   private @Nullable Sql simple(Object value, Simple type) {

@@ -8,6 +8,7 @@ import turntable.sql.plan.Plans;
 import turntable.sql.plan.Program;
 import turntable.sql.plan.Rewritten;
 import turntable.sql.type.SqlType;
+import turntable.sql.type.Zones;
 
 /** Turns a bound statement into engine B's dialect. */
 public final class Rewriter {
@@ -19,7 +20,7 @@ public final class Rewriter {
    * @throws SqlException 0A000, naming the blocker, if B has no exact form
    */
   public static Rewritten rewrite(BoundStatement statement, ZoneId sessionZone) {
-    Context context = new Context(statement.sources(), sessionZone.normalized());
+    Context context = new Context(statement.sources(), Zones.plain(sessionZone));
     List<List<SqlType>> outputs = new ArrayList<>();
     Program<String> program =
         statement

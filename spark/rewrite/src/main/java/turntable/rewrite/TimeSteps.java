@@ -273,7 +273,10 @@ record TimeSteps(ExprPrinter exprs) {
 
   private @Nullable Zone zoneNamed(Expr name) {
     try {
-      return name instanceof Expr.Constant(String text, _) && !Zones.isAbbreviation(Zones.parse(text)) ? zone(Zones.parse(text)) : null;
+      return name instanceof Expr.Constant(String text, _)
+              && !Zones.isAbbreviation(Zones.parse(text))
+          ? zone(Zones.parse(text))
+          : null;
     } catch (SqlException _) {
       // The pack reports the bad name if a row gets there.
       return null;

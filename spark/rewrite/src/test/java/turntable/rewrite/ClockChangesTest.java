@@ -10,6 +10,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import turntable.sql.type.Zones;
 
 /** The spelled-out conversions agree with engine A around every clock change in every zone. */
 class ClockChangesTest {
@@ -24,6 +25,7 @@ class ClockChangesTest {
   void everyZone() {
     Warehouse warehouse = new Warehouse("");
     ZoneId.getAvailableZoneIds().stream()
+        .filter(id -> !Zones.isAbbreviation(ZoneId.of(id)))
         .map(ZoneId::of)
         .collect(Collectors.toMap(ZoneId::getRules, zone -> zone, (first, _) -> first))
         .forEach((rules, zone) -> {

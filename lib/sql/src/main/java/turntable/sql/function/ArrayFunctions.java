@@ -69,9 +69,7 @@ final class ArrayFunctions {
     r.nullAware("array_fill(anyelement, int4[]; int4[]): anyarray", ArrayFunctions::fill);
     r.add("trim_array(anyarray, int4): anyarray", ArrayFunctions::trim);
     r.showing("array_to_string(anyarray, text; text): text", ArrayFunctions::join);
-    r.add(
-        "width_bucket(anycompatible, anycompatiblearray): int4",
-        ArrayFunctions::bucket);
+    r.add("width_bucket(anycompatible, anycompatiblearray): int4", ArrayFunctions::bucket);
     r.table("unnest(anyarray): anyelement", a -> SqlArrays.flatten(a.array(0)).iterator());
     registerBounds(r);
   }
@@ -211,41 +209,46 @@ final class ArrayFunctions {
   }
 
   /** The search is binary, which decides the answer for bounds that are out of order. */
-private static long bucket(Arguments a) {
- List<?> bounds = plainList(a, 1, "thresholds");
- int low = 0;
- int high = bounds.size();
- while (low < high) {
-  int middle = (low + high) >>> 1;
-  if (SqlArrays.compareElements(a.get(0), bounds.get(middle), a.codec(0)) < 0) { high = middle; } else { low = middle + 1; }
- }
- return low;
-}
-
-/** An argument that must have one dimension and no NULL. */
-private static List<?> plainList(Arguments a, int index, String what) {
- if (!a.isNull(index) && SqlArrays.dimensions(a.array(index)).size() > 1) {
-  throw new SqlException(SqlState.ARRAY_SUBSCRIPT_ERROR, what + " must be a one-dimensional array");
- }
- if (a.isNull(index) || a.array(index).stream().anyMatch(Objects::isNull)) {
-  throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, what + " must not be null");
- }
- return a.array(index);
-}
-
-private static Object fill(Arguments a) {
- List<?> lengths = plainList(a, 1, "dimensions");
- SqlArrays.checkDimensions(lengths.size());
- if (a.count() > 2) {
-  List<?> lowerBounds = plainList(a, 2, "lower bounds");
-  if (lowerBounds.size() != lengths.size()) {
-   throw new SqlException(SqlState.ARRAY_SUBSCRIPT_ERROR, "wrong number of array subscripts");
+  private static long bucket(Arguments a) {
+    List<?> bounds = plainList(a, 1, "thresholds");
+    int low = 0;
+    int high = bounds.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (SqlArrays.compareElements(a.get(0), bounds.get(middle), a.codec(0)) < 0) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low;
   }
-  if (!lowerBounds.stream().allMatch(Long.valueOf(1)::equals)) {
-   throw SqlException.unsupported("an array whose lower bound is not 1");
+
+  /** An argument that must have one dimension and no NULL. */
+  private static List<?> plainList(Arguments a, int index, String what) {
+    if (!a.isNull(index) && SqlArrays.dimensions(a.array(index)).size() > 1) {
+      throw new SqlException(
+          SqlState.ARRAY_SUBSCRIPT_ERROR, what + " must be a one-dimensional array");
+    }
+    if (a.isNull(index) || a.array(index).stream().anyMatch(Objects::isNull)) {
+      throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, what + " must not be null");
+    }
+    return a.array(index);
   }
- }
- Object filled = a.nullable(0);
+
+  private static Object fill(Arguments a) {
+    List<?> lengths = plainList(a, 1, "dimensions");
+    SqlArrays.checkDimensions(lengths.size());
+    if (a.count() > 2) {
+      List<?> lowerBounds = plainList(a, 2, "lower bounds");
+      if (lowerBounds.size() != lengths.size()) {
+        throw new SqlException(SqlState.ARRAY_SUBSCRIPT_ERROR, "wrong number of array subscripts");
+      }
+      if (!lowerBounds.stream().allMatch(Long.valueOf(1)::equals)) {
+        throw SqlException.unsupported("an array whose lower bound is not 1");
+      }
+    }
+    Object filled = a.nullable(0);
     long size = 1;
     for (Object dimension : lengths.reversed()) {
       long length = (Long) dimension;

@@ -3,7 +3,6 @@ package turntable.sql.function;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.parse.Keywords;
 import turntable.sql.type.SqlType;
@@ -25,13 +24,10 @@ final class CatalogFunctions {
           "pg_get_functiondef or pg_get_function_result or pg_get_function_arguments or pg_get_function_identity_arguments(oid): text",
           "shobj_description(oid, name): text");
 
-  
-
   private CatalogFunctions() {}
 
   static void register(Registry r) {
-    OF_ABSENT_OBJECTS
-        .forEach(signature -> r.add(signature, _ -> null));
+    OF_ABSENT_OBJECTS.forEach(signature -> r.add(signature, _ -> null));
     r.table("pg_partition_ancestors(regclass): regclass", _ -> Collections.emptyIterator());
     r.nullAware(
         "format_type(oid, int4): text",

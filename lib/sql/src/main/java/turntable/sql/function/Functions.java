@@ -303,9 +303,14 @@ public final class Functions {
     List<Signature> best =
         kind(name) == kind ? Overloads.choose(overloads.keySet(), arguments, operator) : List.of();
     if (best.isEmpty() && Library.lacksOverload(name, arguments)) {
- throw SqlException.unsupported(arguments.stream().map(CommonTypes::name).collect(Collectors.joining(", ", (operator ? "operator " : "function ") + name + "(", ")")));
-}
-boolean rivalled =
+      throw SqlException.unsupported(
+          arguments.stream()
+              .map(CommonTypes::name)
+              .collect(
+                  Collectors.joining(
+                      ", ", (operator ? "operator " : "function ") + name + "(", ")")));
+    }
+    boolean rivalled =
         RIVALLED.contains(name + "/" + arguments.size())
             && arguments.stream().allMatch(SqlType.UNKNOWN::equals);
     if (best.size() != 1 || rivalled) {

@@ -59,19 +59,33 @@ final class JsonBuilders {
                               .collect(Collectors.joining(", ", "{ ", " }")))));
     }
     r.showing("row_to_json(record; bool): json", JsonBuilders::composite);
-r.showing("array_to_json(anyarray; bool): json", JsonBuilders::composite);
-}
+    r.showing("array_to_json(anyarray; bool): json", JsonBuilders::composite);
+  }
 
-/** If asked, it starts a line for each outermost member. */
-private static @Nullable String composite(Arguments a) {
- return a.anyNull() ? null : members((List<?>) a.get(0), a.type(0).element(), a.count() > 1 && a.bool(1) ? ",\n " : ",", a.environment());
-}
+  /** If asked, it starts a line for each outermost member. */
+  private static @Nullable String composite(Arguments a) {
+    return a.anyNull()
+        ? null
+        : members(
+            (List<?>) a.get(0),
+            a.type(0).element(),
+            a.count() > 1 && a.bool(1) ? ",\n " : ",",
+            a.environment());
+  }
 
-private static String members(List<?> value, SqlType type, String separator, Environment environment) {
- return value instanceof RowValue row
-  ? IntStream.range(0, row.size()).mapToObj(i -> Json.quote(row.names().get(i)) + ":" + of(row.get(i), row.types().get(i).element(), environment)).collect(Collectors.joining(separator, "{", "}"))
-  : value.stream().map(element -> of(element, type, environment)).collect(Collectors.joining(separator, "[", "]"));
-}
+  private static String members(
+      List<?> value, SqlType type, String separator, Environment environment) {
+    return value instanceof RowValue row
+        ? IntStream.range(0, row.size())
+            .mapToObj(i ->
+                Json.quote(row.names().get(i))
+                    + ":"
+                    + of(row.get(i), row.types().get(i).element(), environment))
+            .collect(Collectors.joining(separator, "{", "}"))
+        : value.stream()
+            .map(element -> of(element, type, environment))
+            .collect(Collectors.joining(separator, "[", "]"));
+  }
 
   private static String aggregate(List<Arguments> rows) {
     StringBuilder out = new StringBuilder();
@@ -96,9 +110,11 @@ private static String members(List<?> value, SqlType type, String separator, Env
     List<?> first = SqlArrays.flatten(a.array(0));
     int pairs = a.count() > 1 ? first.size() : first.size() / 2;
     List<Integer> shape = SqlArrays.dimensions(a.array(0));
-boolean paired = a.count() > 1 ? shape.size() <= 1 && shape.equals(SqlArrays.dimensions(a.array(1)))
- : shape.size() <= 1 ? first.size() % 2 == 0 : shape.equals(List.of(pairs, 2));
-if (!paired) {
+    boolean paired =
+        a.count() > 1
+            ? shape.size() <= 1 && shape.equals(SqlArrays.dimensions(a.array(1)))
+            : shape.size() <= 1 ? first.size() % 2 == 0 : shape.equals(List.of(pairs, 2));
+    if (!paired) {
       throw new SqlException(SqlState.ARRAY_SUBSCRIPT_ERROR, "each key must have one value");
     }
     StringJoiner out = new StringJoiner(", ", "{", "}");

@@ -67,7 +67,11 @@ final class JsonFunctions {
             List.of("value"),
             List.of(),
             true,
-            a -> SqlArrays.map(items(suffix.isEmpty() ? outline(a) : json(a, 0)), item -> shown.apply((Json) item)).iterator()));
+            a ->
+                SqlArrays.map(
+                        items(suffix.isEmpty() ? outline(a) : json(a, 0)),
+                        item -> shown.apply((Json) item))
+                    .iterator()));
     r.put(
         type + "_each" + suffix + "(" + type + "): text",
         new Registry.Table(
@@ -95,13 +99,15 @@ final class JsonFunctions {
   }
 
   private static Json outline(Arguments a) {
-return Json.outline(a.text(0), a.type(0).kind());
-}
+    return Json.outline(a.text(0), a.type(0).kind());
+  }
 
-private static List<Json> items(Json json) {
-if (json instanceof Items array) { return array.items(); }
-throw Errors.invalid("cannot get the elements of a JSON " + json.typeName());
-}
+  private static List<Json> items(Json json) {
+    if (json instanceof Items array) {
+      return array.items();
+    }
+    throw Errors.invalid("cannot get the elements of a JSON " + json.typeName());
+  }
 
   private static List<Map.Entry<String, Json>> fields(Arguments a) {
     if (json(a, 0) instanceof Fields object) {

@@ -1,31 +1,32 @@
 package turntable.sql.function;
 
-import turntable.sql.type.SqlType;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
+import turntable.sql.type.SqlType;
 
 /** Gathers the families of functions. */
 final class Library {
   /** PostgreSQL's other overloads of names that exist here. */
-private static final List<String> MISSING = List.of(
- "~~ or !~~ or like_escape or btrim or ltrim or rtrim(bytea, bytea): bytea",
- "overlay(bytea, bytea, int4; int4): bytea",
- "length(bytea, name): int4",
- "@@(text, text): bool",
- "pg_terminate_backend(int4, int8): bool");
+  private static final List<String> MISSING =
+      List.of(
+          "~~ or !~~ or like_escape or btrim or ltrim or rtrim(bytea, bytea): bytea",
+          "overlay(bytea, bytea, int4; int4): bytea",
+          "length(bytea, name): int4",
+          "@@(text, text): bool",
+          "pg_terminate_backend(int4, int8): bool");
 
-private Library() {}
+  private Library() {}
 
-/** Whether only PostgreSQL has an overload for these arguments. */
-static boolean lacksOverload(String name, List<SqlType> arguments) {
- Registry missing = new Registry();
- MISSING.forEach(signature -> missing.add(signature, _ -> null));
- return !Overloads.choose(missing.named(name).keySet(), arguments, false).isEmpty();
-}
+  /** Whether only PostgreSQL has an overload for these arguments. */
+  static boolean lacksOverload(String name, List<SqlType> arguments) {
+    Registry missing = new Registry();
+    MISSING.forEach(signature -> missing.add(signature, _ -> null));
+    return !Overloads.choose(missing.named(name).keySet(), arguments, false).isEmpty();
+  }
 
   static Registry build() {
     Registry registry = new Registry();

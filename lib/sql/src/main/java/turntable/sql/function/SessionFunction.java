@@ -48,10 +48,14 @@ public enum SessionFunction {
   SCHEMA_PRIVILEGE(withRoles("has_schema_privilege", "text", "oid")),
   DATABASE_PRIVILEGE(withRoles("has_database_privilege", "text", "oid")),
   HAS_ROLE(withRoles("pg_has_role", "name", "oid")),
-  RELATION_SIZE("pg_relation_size(regclass; text): int8", "pg_table_size or pg_total_relation_size(regclass): int8"),
-INDEXES_SIZE("pg_indexes_size(regclass): int8"),
-DATABASE_SIZE("pg_database_size or pg_tablespace_size(name): int8", "pg_database_size or pg_tablespace_size(oid): int8"),
-SET_VALUE("setval(regclass, int8; bool): int8"),
+  RELATION_SIZE(
+      "pg_relation_size(regclass; text): int8",
+      "pg_table_size or pg_total_relation_size(regclass): int8"),
+  INDEXES_SIZE("pg_indexes_size(regclass): int8"),
+  DATABASE_SIZE(
+      "pg_database_size or pg_tablespace_size(name): int8",
+      "pg_database_size or pg_tablespace_size(oid): int8"),
+  SET_VALUE("setval(regclass, int8; bool): int8"),
   NEXT_VALUE("nextval(regclass): int8"),
   LAST_DRAWN("pg_sequence_last_value(regclass): int8"),
   SEQUENCE_POSITION("pg_sequence_position(regclass): int8"),

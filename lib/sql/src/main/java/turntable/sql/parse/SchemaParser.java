@@ -1,6 +1,5 @@
 package turntable.sql.parse;
 
-import turntable.sql.SqlState;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.Query;
@@ -60,11 +60,16 @@ final class SchemaParser {
       case INDEX -> index(in, unique);
       case SEQUENCE -> {
         boolean ifNotExists = ifNotExists(in);
+        QualifiedName name = in.qualifiedName();
+        SequenceOptions options = sequenceOptions(in);
+        if (options.name() != null) {
+          throw Tokens.syntaxError("invalid sequence option SEQUENCE NAME", in.position());
+        }
         yield new CreateSequence(
-            in.qualifiedName(),
+            name,
             temporary,
             ifNotExists,
-            sequenceOptions(in),
+            options,
             in.accept("owned", "by") ? owningColumn(in) : null);
       }
       case SCHEMA -> schema(in);
@@ -122,7 +127,8 @@ final class SchemaParser {
     return new CreateView(name, orReplace, temporary, columns, query);
   }
 
-  private static CreateIndex index(Tokens in, boolean unique) { in.accept("concurrently");
+  private static CreateIndex index(Tokens in, boolean unique) {
+    in.accept("concurrently");
     boolean ifNotExists = ifNotExists(in);
     String name = in.at("on") && !ifNotExists ? null : in.name();
     in.expect("on");
@@ -131,7 +137,10 @@ final class SchemaParser {
     List<Sourced<Expression>> keys = in.parenthesizedList(SchemaParser::indexKey);
     TableParser.indexOptions(in);
     return new CreateIndex(
-        name, table, unique, ifNotExists,
+        name,
+        table,
+        unique,
+        ifNotExists,
         method,
         keys,
         in.accept("where") ? in.sourced(ExpressionParser::expression) : null);
@@ -169,7 +178,7 @@ final class SchemaParser {
     TypeName type = null;
     Restart restart = null;
     Set<String> stated = new HashSet<>();
-Set<String> unlimited = new HashSet<>();
+    Set<String> unlimited = new HashSet<>();
     Map<String, Long> numbers = new HashMap<>();
     while (!in.atStatementEnd()
         && !in.at(")")
@@ -190,8 +199,10 @@ Set<String> unlimited = new HashSet<>();
               "maxvalue",
               "cache");
       String option = word.equals("no") ? in.peek().symbol() : word;
-if (!stated.add(option)) { throw Tokens.syntaxError("conflicting or redundant options", in.position()); }
-switch (word) {
+      if (!stated.add(option)) {
+        throw Tokens.syntaxError("conflicting or redundant options", in.position());
+      }
+      switch (word) {
         case "as" -> type = TypeParser.type(in);
         case "no" -> unlimited.add(in.expectAny("minvalue", "maxvalue", "cycle"));
         case "restart" ->
@@ -206,10 +217,15 @@ switch (word) {
         }
         default -> {
           in.acceptAny("with", "by");
-          numbers.put(word, in.signedInteger()); } } }
-if (numbers.getOrDefault("cache", 1L) < 1) {
- throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "CACHE (" + numbers.get("cache") + ") must be greater than zero");
-}
+          numbers.put(word, in.signedInteger());
+        }
+      }
+    }
+    if (numbers.getOrDefault("cache", 1L) < 1) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "CACHE (" + numbers.get("cache") + ") must be greater than zero");
+    }
     return new ChangeSequence(
         new SequenceOptions(
             name,
@@ -225,12 +241,13 @@ if (numbers.getOrDefault("cache", 1L) < 1) {
   static Drop drop(Tokens in) {
     ObjectKind kind = kind(in, "DROP");
     boolean concurrently = kind == ObjectKind.INDEX && in.accept("concurrently");
-boolean ifExists = ifExists(in);
-Drop drop = new Drop(kind, in.list(Tokens::qualifiedName), ifExists, cascade(in));
-if (concurrently && (drop.names().size() > 1 || drop.cascade())) {
- throw in.unsupported("DROP INDEX CONCURRENTLY with several indexes or CASCADE");
-}
-return drop; }
+    boolean ifExists = ifExists(in);
+    Drop drop = new Drop(kind, in.list(Tokens::qualifiedName), ifExists, cascade(in));
+    if (concurrently && (drop.names().size() > 1 || drop.cascade())) {
+      throw in.unsupported("DROP INDEX CONCURRENTLY with several indexes or CASCADE");
+    }
+    return drop;
+  }
 
   static Truncate truncate(Tokens in) {
     in.accept("table");

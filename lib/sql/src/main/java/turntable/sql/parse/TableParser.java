@@ -205,11 +205,15 @@ final class TableParser {
     in.expect("as");
 
     in.expect("identity");
-    return new IdentitySpec(
-        always,
+    int position = in.position();
+    SequenceOptions options =
         in.at("(")
             ? in.parenthesized(SchemaParser::sequenceOptions)
-            : new SequenceOptions(null, null, null, null, null, null));
+            : new SequenceOptions(null, null, null, null, null, null);
+    if (options.type() != null) {
+      throw Tokens.syntaxError("conflicting or redundant options", position);
+    }
+    return new IdentitySpec(always, options);
   }
 
   static boolean always(Tokens in) {

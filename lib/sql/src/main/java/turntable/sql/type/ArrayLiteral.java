@@ -38,9 +38,17 @@ final class ArrayLiteral {
     while (accept('[')) {
       int end = text.indexOf(']', at);
       String bound = end < 0 ? "" : text.substring(at, end);
-      if (bound.matches("-?[0-9]+:-?[0-9]+") && !bound.startsWith("1:")) { throw unusualLowerBound(); }
-if (!bound.matches("(1:)?-?[0-9]{1,9}")) { throw malformed(); }
+      if (bound.matches("-?[0-9]+:-?[0-9]+") && !bound.startsWith("1:")) {
+        throw unusualLowerBound();
+      }
+      if (!bound.matches("(1:)?-?[0-9]{1,9}")) {
+        throw malformed();
+      }
       lengths.add(Integer.parseInt(bound.substring(bound.indexOf(':') + 1)));
+      if (lengths.getLast() < 1) {
+        throw new SqlException(
+            SqlState.ARRAY_SUBSCRIPT_ERROR, "upper bound cannot be less than lower bound");
+      }
       at = end + 1;
     }
     if (!lengths.isEmpty() && !accept('=')) {
@@ -54,10 +62,11 @@ if (!bound.matches("(1:)?-?[0-9]{1,9}")) { throw malformed(); }
     if (!accept('{')) {
       throw malformed();
     }
-    if (depth == 1 && accept('}')) { return List.of();
+    if (depth == 1 && accept('}')) {
+      return List.of();
     }
     skipSpaces();
-boolean nested = text.startsWith("{", at);
+    boolean nested = text.startsWith("{", at);
     List<@Nullable Object> items = new ArrayList<>();
     do {
       items.add(nested ? list(depth + 1) : element());

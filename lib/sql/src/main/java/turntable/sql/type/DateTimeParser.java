@@ -5,7 +5,9 @@ import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
@@ -17,6 +19,15 @@ final class DateTimeParser {
   private static final int UNSET = Integer.MIN_VALUE;
   private static final int MAX_OFFSET_HOURS = 15;
 
+  /** The words that may each come once, and never before a date with separators. */
+  private enum Mark {
+    WEEKDAY,
+    MERIDIEM,
+    ERA,
+    SPECIAL
+  }
+
+  private final Set<Mark> marks = EnumSet.noneOf(Mark.class);
   private final String text;
   private final TypeKind kind;
   private final Environment environment;
@@ -28,7 +39,9 @@ final class DateTimeParser {
   private @Nullable Long special;
   private boolean dateAllowed;
   private boolean zoneNeedsDate;
-private boolean shortYear;
+  private boolean zoneIsWord;
+  private boolean julian;
+  private boolean shortYear;
   private boolean namedMonth;
   private boolean dayIsOfYear;
   private boolean beforeChrist;
@@ -55,6 +68,10 @@ private boolean shortYear;
   }
 
   private void read(Token token) {
+    require(
+        !previousWord.equals("t")
+            || (token.shape() != DateTimeTokens.Shape.WORD
+                && token.shape() != DateTimeTokens.Shape.SIGNED));
     switch (token.shape()) {
       case CLOCK -> clock(token.text());
       case SIGNED -> offset(token.text());
@@ -69,7 +86,8 @@ private boolean shortYear;
     if (dateAllowed && (month == UNSET || day == UNSET)) {
       date(field);
     } else if (!Texts.isDigit(field.charAt(0))) {
-      setZone(Zones.parse(field)); zoneNeedsDate = Zones.needsDate(field);
+      setZone(Zones.parse(field));
+      zoneNeedsDate = Zones.needsDate(field);
     } else {
       int sign = field.indexOf('-');
       require(sign > 0);
@@ -99,13 +117,17 @@ private boolean shortYear;
       start = Math.max(end, start + 1);
     }
     numbers.forEach(this::datePart);
-    require(hasDate() && time == UNSET);
+    require(hasDate() && time == UNSET && marks.isEmpty());
+    if (zoneIsWord) {
+      throw unsupported("a zone's name before the date");
+    }
   }
 
   private void number(String field) {
     int point = field.indexOf('.');
     if (previousWord.equals("j") || previousWord.equals("julian")) {
       setDate(integer(point < 0 ? field : field.substring(0, point)) - DateTimes.JULIAN_EPOCH);
+      julian = true;
       if (point >= 0) {
         setTime((long) (Double.parseDouble("0" + field.substring(point)) * DateTimes.DAY));
       }
@@ -129,6 +151,8 @@ private boolean shortYear;
         && (day != UNSET || (digits.length() > 2 && (month == UNSET || namedMonth)))) {
       year = value;
       shortYear = digits.length() <= 2;
+    } else if (digits.length() == 3 && namedMonth && year != UNSET) {
+      throw badFormat();
     } else if (digits.length() == 3 && month == UNSET && value >= 1 && value <= 366) {
       month = 1;
       day = value;
@@ -223,19 +247,28 @@ private boolean shortYear;
   private void word(String word) {
     switch (word) {
       case "t" -> require(kind == TypeKind.TIME || hasDate());
-      case "at", "on", "j", "julian", "ad" -> {}
-      case "bc" -> beforeChrist = true;
-      case "am", "pm" -> meridiem = word;
-      case "infinity" -> special = DateTimes.INFINITY;
-      case "-infinity" -> special = DateTimes.NEGATIVE_INFINITY;
-      case "epoch" -> special = 0L;
+      case "at", "on", "j", "julian" -> {}
+      case "dst", "y", "m", "d", "h", "mm", "s" -> throw unsupported("the word " + word);
+      case "ad", "bc" -> {
+        require(marks.add(Mark.ERA));
+        beforeChrist = julian ? beforeChrist : word.equals("bc");
+      }
+      case "am", "pm" -> {
+        require(marks.add(Mark.MERIDIEM));
+        meridiem = word;
+      }
+      case "infinity" -> setSpecial(DateTimes.INFINITY);
+      case "-infinity" -> setSpecial(DateTimes.NEGATIVE_INFINITY);
+      case "epoch" -> setSpecial(0);
       case "allballs" -> {
         setTime(0);
         setZone(ZoneOffset.UTC);
       }
-      case "today" -> setDate(DateTimes.date(now()));
-      case "tomorrow" -> setDate(DateTimes.date(now()) + 1);
-      case "yesterday" -> setDate(DateTimes.date(now()) - 1);
+      case "today", "tomorrow", "yesterday" -> {
+        require(kind != TypeKind.TIME);
+        setDate(
+            DateTimes.date(now()) + (word.equals("today") ? 0 : word.equals("tomorrow") ? 1 : -1));
+      }
       case "now" -> {
         setDate(DateTimes.date(now()));
         setTime(DateTimes.timeOfDay(now()));
@@ -248,10 +281,15 @@ private boolean shortYear;
 
   private void name(String word) {
     int named = CalendarNames.month(word);
+    if (named == 0 && !CalendarNames.isWeekday(word)) {
+      setZone(Zones.find(word));
+      zoneIsWord = true;
+      zoneNeedsDate = Zones.needsDate(word);
+      return;
+    }
+    require(kind != TypeKind.TIME);
     if (named == 0) {
-      if (!CalendarNames.isWeekday(word)) {
-        setZone(Zones.find(word)); zoneNeedsDate = Zones.needsDate(word);
-      }
+      require(marks.add(Mark.WEEKDAY));
       return;
     }
     if (month != UNSET) {
@@ -268,12 +306,17 @@ private boolean shortYear;
   }
 
   private long result() {
-    if (special != null && kind != TypeKind.TIME) {
+    require(!previousWord.equals("t"));
+    if (special != null) {
+      if (year != UNSET || month != UNSET || day != UNSET || time != UNSET) {
+        throw unsupported("a date or time beside infinity or epoch");
+      }
       return special;
     }
     long clock = timeOfDay();
     if (kind == TypeKind.TIME) {
-      require(time != UNSET && (hasDate() || !zoneNeedsDate)); if (hasDate()) {
+      require(time != UNSET && (hasDate() || !zoneNeedsDate));
+      if (hasDate()) {
         epochDay();
       }
       return clock;
@@ -283,7 +326,7 @@ private boolean shortYear;
       return DateTimes.checkDate(date);
     }
     DateTimes.refuseLastYears(date);
-long local = DateTimes.midnight(date) + clock;
+    long local = DateTimes.midnight(date) + clock;
     return kind == TypeKind.TIMESTAMP
         ? DateTimes.checkTimestamp(local)
         : DateTimes.toInstant(local, zone == null ? environment.timeZone() : zone);
@@ -327,6 +370,11 @@ long local = DateTimes.midnight(date) + clock;
     day = date.getDayOfMonth();
   }
 
+  private void setSpecial(long value) {
+    require(kind != TypeKind.TIME && marks.add(Mark.SPECIAL));
+    special = value;
+  }
+
   private void setTime(long micros) {
     require(time == UNSET);
     time = micros;
@@ -356,6 +404,10 @@ long local = DateTimes.midnight(date) + clock;
     if (!inRange) {
       throw overflow();
     }
+  }
+
+  private SqlException unsupported(String what) {
+    return SqlException.unsupported(what + ", in \"" + text + "\",");
   }
 
   private SqlException badFormat() {

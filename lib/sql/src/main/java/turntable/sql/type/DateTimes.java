@@ -29,9 +29,10 @@ public final class DateTimes {
   /** Counting from 1970, a long ends 30 years before PostgreSQL's last timestamp. */
   private static final long LAST_TIMESTAMP_DATE = LocalDate.of(294_246, 12, 31).toEpochDay();
 
-  private static final long LAST_POSTGRES_TIMESTAMP_DATE = LocalDate.of(294_276, 12, 31).toEpochDay();
+  private static final long LAST_POSTGRES_TIMESTAMP_DATE =
+      LocalDate.of(294_276, 12, 31).toEpochDay();
 
-private DateTimes() {}
+  private DateTimes() {}
 
   public static boolean isFinite(long value) {
     return value != INFINITY && value != NEGATIVE_INFINITY;
@@ -53,13 +54,13 @@ private DateTimes() {}
   }
 
   /** Refuses a timestamp that only PostgreSQL has room for. */
-static void refuseLastYears(long date) {
- if (date > LAST_TIMESTAMP_DATE && date <= LAST_POSTGRES_TIMESTAMP_DATE) {
-  throw SqlException.unsupported("a timestamp after the year 294246");
- }
-}
+  static void refuseLastYears(long date) {
+    if (date > LAST_TIMESTAMP_DATE && date <= LAST_POSTGRES_TIMESTAMP_DATE) {
+      throw SqlException.unsupported("a timestamp after the year 294246");
+    }
+  }
 
-public static long checkUnlessInfinite(long micros) {
+  public static long checkUnlessInfinite(long micros) {
     return isFinite(micros) ? checkTimestamp(micros) : micros;
   }
 
@@ -121,7 +122,9 @@ public static long checkUnlessInfinite(long micros) {
     ZoneOffset offset =
         change == null
             ? zone.getRules().getOffset(reading)
-            : change.isGap() && !Zones.isAbbreviation(zone) ? change.getOffsetBefore() : change.getOffsetAfter();
+            : change.isGap() && !Zones.isAbbreviation(zone)
+                ? change.getOffsetBefore()
+                : change.getOffsetAfter();
     return checkTimestamp(local - offset.getTotalSeconds() * SECOND);
   }
 

@@ -58,6 +58,7 @@ final class IntervalParser {
       String field = token.text();
       if (field.equals("ago")) {
         ago = true;
+        unit = null;
       } else if (token.shape() == Shape.WORD) {
         unit = TimeField.named(field);
         if (unit == null) {
@@ -73,7 +74,10 @@ final class IntervalParser {
         addYearsAndMonths(field);
         unit = TimeField.MONTH;
       } else {
-        add(field, requireNonNull(unit));
+        if (unit == null) {
+          throw badFormat();
+        }
+        add(field, unit);
         unit = unit == TimeField.HOUR ? TimeField.DAY : unit;
       }
     }
@@ -93,7 +97,8 @@ final class IntervalParser {
             Texts.isDigit(field.charAt(0)) ? field : field.substring(1),
             this::badFormat,
             this::overflow);
-    micros = Math.addExact(micros, field.startsWith("-") ? -length : length);
+    // As in PostgreSQL 15, this replaces what a fraction of a day after it has spilled.
+    micros = field.startsWith("-") ? -length : length;
     EnumSet.range(TimeField.MICROSECOND, TimeField.HOUR).forEach(this::claim);
   }
 
@@ -138,7 +143,9 @@ final class IntervalParser {
       }
     }
     if (end < body.length()) {
-if (text.matches("P[-0-9.eE:TYMWDHS]+")) { throw SqlException.unsupported("the ISO 8601 interval \"" + text + '"'); }
+      if (text.matches("P[-0-9.eE:TYMWDHS]+")) {
+        throw SqlException.unsupported("the ISO 8601 interval \"" + text + '"');
+      }
       throw badFormat();
     }
   }
@@ -151,10 +158,10 @@ if (text.matches("P[-0-9.eE:TYMWDHS]+")) { throw SqlException.unsupported("the I
     long whole = value.toBigInteger().longValueExact();
     double fraction = value.remainder(BigDecimal.ONE).doubleValue();
     claim(unit);
-if (unit == TimeField.SECOND && fraction != 0) {
- EnumSet.of(TimeField.MILLISECOND, TimeField.MICROSECOND).forEach(this::claim);
-}
-switch (unit) {
+    if (unit == TimeField.SECOND && fraction != 0) {
+      EnumSet.of(TimeField.MILLISECOND, TimeField.MICROSECOND).forEach(this::claim);
+    }
+    switch (unit) {
       case MICROSECOND -> addMicros(whole, fraction, 1);
       case MILLISECOND -> addMicros(whole, fraction, 1000);
       case SECOND -> addMicros(whole, fraction, DateTimes.SECOND);

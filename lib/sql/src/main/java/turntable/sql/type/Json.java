@@ -61,12 +61,16 @@ public sealed interface Json {
   }
 
   static Json parse(String text, TypeKind kind) {
-    return new JsonParser(text, kind == TypeKind.JSONB, true).document(); }
+    return new JsonParser(text, kind == TypeKind.JSONB, true).document();
+  }
 
-/** For callers that read no string's value. The type json keeps escapes that stand for no character. */
-static Json outline(String text, TypeKind kind) {
-  return new JsonParser(text, kind == TypeKind.JSONB, kind == TypeKind.JSONB).document();
-}
+  /**
+   * For callers that read no string's value. The type json keeps escapes that stand for no
+   * character.
+   */
+  static Json outline(String text, TypeKind kind) {
+    return new JsonParser(text, kind == TypeKind.JSONB, kind == TypeKind.JSONB).document();
+  }
 
   static Json string(String value) {
     return new Text(value, quote(value));

@@ -20,13 +20,14 @@ final class JsonParser {
 
   private final String text;
   private final boolean canonical;
-  
-/** Whether the escapes in strings must stand for characters that text can hold. */
-private final boolean decodes;
 
-private int at;
+  /** Whether the escapes in strings must stand for characters that text can hold. */
+  private final boolean decodes;
 
-JsonParser(String text, boolean canonical, boolean decodes) { this.decodes = decodes;
+  private int at;
+
+  JsonParser(String text, boolean canonical, boolean decodes) {
+    this.decodes = decodes;
     this.text = text;
     this.canonical = canonical;
   }

@@ -1,9 +1,9 @@
 package turntable.sql.type;
 
-import turntable.sql.SqlException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
+import turntable.sql.SqlException;
 
 /** The string types. A char(n) compares without its padding. */
 record TextCodec(SqlType type) implements TypeCodec {
@@ -33,14 +33,20 @@ record TextCodec(SqlType type) implements TypeCodec {
 
   @Override
   public Object fromText(String text, Environment environment) {
-    return type.kind() == TypeKind.CHAR ? oneByte(text) : Texts.fit(text, type, false); }
+    return type.kind() == TypeKind.CHAR ? oneByte(text) : Texts.fit(text, type, false);
+  }
 
-/** A "char" is the first byte, or the byte that a backslash and three octal digits give. */
-private static String oneByte(String text) {
- int code = text.matches("\\\\[0-7]{3}") ? Integer.parseInt(text, 1, 4, 8) & 0xff : text.isEmpty() ? 0 : text.charAt(0);
- if (code > Byte.MAX_VALUE) { throw SqlException.unsupported("a \"char\" outside ASCII"); }
- return code == 0 ? "" : Character.toString(code);
-}
+  /** A "char" is the first byte, or the byte that a backslash and three octal digits give. */
+  private static String oneByte(String text) {
+    int code =
+        text.matches("\\\\[0-7]{3}")
+            ? Integer.parseInt(text, 1, 4, 8) & 0xff
+            : text.isEmpty() ? 0 : text.charAt(0);
+    if (code > Byte.MAX_VALUE) {
+      throw SqlException.unsupported("a \"char\" outside ASCII");
+    }
+    return code == 0 ? "" : Character.toString(code);
+  }
 
   @Override
   public byte[] toBinary(Object value) {

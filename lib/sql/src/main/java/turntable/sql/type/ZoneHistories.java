@@ -48,9 +48,9 @@ public final class ZoneHistories extends ZoneRulesProvider {
               ZoneOffset.ofTotalSeconds(Integer.parseInt(parts[1]))));
     }
     if (history.getLast().equals("never")) {
- return ZoneRules.of(first, first, List.of(), changes, List.of());
-}
-ZoneRules merged = ZoneId.of(name).getRules();
+      return ZoneRules.of(first, first, List.of(), changes, List.of());
+    }
+    ZoneRules merged = ZoneId.of(name).getRules();
     merged.getTransitions().stream()
         .filter(change -> change.toEpochSecond() >= Long.parseLong(history.getLast()))
         .forEach(changes::add);

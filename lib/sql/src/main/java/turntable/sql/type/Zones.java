@@ -3,9 +3,6 @@ package turntable.sql.type;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.time.zone.ZoneOffsetTransition;
-import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
@@ -21,10 +18,13 @@ import turntable.sql.SqlState;
 public final class Zones {
   private static final String MOSCOW_TIME = ZoneHistories.PREFIX + "MSK";
 
-/** Of the JDK's three prefixes for a fixed offset, the one that stands for any label but UTC and GMT. */
-private static final String OTHER_LABEL = "UT";
+  /**
+   * Of the JDK's three prefixes for a fixed offset, the one that stands for any label but UTC and
+   * GMT.
+   */
+  private static final String OTHER_LABEL = "UT";
 
-/** Each name in lower case, with the id that has its whole history. */
+  /** Each name in lower case, with the id that has its whole history. */
   private static final Map<String, String> NAMES =
       ZoneId.getAvailableZoneIds().stream()
           .filter(id -> !id.startsWith("SystemV") && !id.equals(MOSCOW_TIME))
@@ -64,24 +64,43 @@ private static final String OTHER_LABEL = "UT";
     if (zone == null) {
       throw new SqlException(
           SqlState.INVALID_PARAMETER_VALUE,
-          "invalid value for parameter \"TimeZone\": \"" + text + "\""); }
-return zone instanceof ZoneOffset offset ? labelled(offset, name) : zone; }
+          "invalid value for parameter \"TimeZone\": \"" + text + "\"");
+    }
+    return zone instanceof ZoneOffset offset ? labelled(offset, name) : zone;
+  }
 
-/** A POSIX zone is called by its label. A bare offset is one whose label is that offset. */
-private static ZoneId labelled(ZoneOffset offset, String name) {
- if (name.startsWith("<" + DateTimeText.offset(offset.getTotalSeconds()) + ">")) { return offset; }
- return ZoneId.ofOffset(name.matches("(utc|gmt)[-+0-9].*") ? Texts.upper(name.substring(0, 3)) : OTHER_LABEL, offset);
-}
+  /** A POSIX zone is called by its label. A bare offset is UTC, or has that offset as its label. */
+  private static ZoneId labelled(ZoneOffset offset, String name) {
+    if (offset.getTotalSeconds() != 0
+        && name.startsWith("<" + DateTimeText.offset(offset.getTotalSeconds()) + ">")) {
+      return offset;
+    }
+    return ZoneId.ofOffset(
+        name.matches("(utc|gmt)[-+0-9].*") ? Texts.upper(name.substring(0, 3)) : OTHER_LABEL,
+        offset);
+  }
 
-/** Whether the zone is an abbreviation's meaning, under which a skipped clock reading takes the later offset. */
-public static boolean isAbbreviation(ZoneId zone) { return zone.getId().equals(MOSCOW_TIME); }
+  /**
+   * Whether the zone is an abbreviation's meaning, under which a skipped clock reading takes the
+   * later offset.
+   */
+  public static boolean isAbbreviation(ZoneId zone) {
+    return zone.getId().equals(MOSCOW_TIME);
+  }
 
-/** Whether the name gives no offset without a date. */
-static boolean needsDate(String lowerCase) {
- return abbreviation(lowerCase) == null && named(lowerCase) instanceof ZoneId zone && !zone.getRules().isFixedOffset();
-}
+  /** The zone, or the bare offset UTC if nothing tells them apart. */
+  public static ZoneId plain(ZoneId zone) {
+    return Set.of("UTC", "Etc/UTC").contains(zone.getId()) ? ZoneOffset.UTC : zone;
+  }
 
-static @Nullable ZoneId find(String lowerCase) {
+  /** Whether the name gives no offset without a date. */
+  static boolean needsDate(String lowerCase) {
+    return abbreviation(lowerCase) == null
+        && named(lowerCase) instanceof ZoneId zone
+        && !zone.getRules().isFixedOffset();
+  }
+
+  static @Nullable ZoneId find(String lowerCase) {
     ZoneId zone = abbreviation(lowerCase);
     return zone != null ? zone : named(lowerCase);
   }
@@ -91,7 +110,9 @@ static @Nullable ZoneId find(String lowerCase) {
     if (meaning == null) {
       return null;
     }
-    return meaning.contains("/") ? ZoneId.of(NAMES.getOrDefault(Texts.lower(meaning), meaning)) : fixed(Integer.parseInt(meaning));
+    return meaning.contains("/")
+        ? ZoneId.of(NAMES.getOrDefault(Texts.lower(meaning), meaning))
+        : fixed(Integer.parseInt(meaning));
   }
 
   private static @Nullable ZoneId named(String name) {
@@ -125,18 +146,26 @@ static @Nullable ZoneId find(String lowerCase) {
   /** What the zone is called at an instant, such as EDT or +04. */
   public static String abbreviationAt(long instant, ZoneId zone) {
     int offset = DateTimes.offsetAt(instant, zone);
-if (zone instanceof ZoneOffset) { return DateTimeText.offset(offset); }
-String label = zone.getId().split("[+-]", -1)[0];
-if (label.equals(OTHER_LABEL)) { throw SqlException.unsupported("showing the label of this POSIX time zone"); }
-if (label.equals("UTC") || label.equals("GMT")) { return label; }
-String called = DateTimeText.offset(offset).replace(":", "");
-for (String entry : CALLED.getProperty(name(zone), "").split(" ", -1)) {
- String[] parts = entry.split("[:@]", -1);
- if (parts[0].equals(Integer.toString(offset)) && (parts.length < 3 || Long.parseLong(parts[2]) * DateTimes.SECOND <= instant)) {
-  called = parts[1];
- }
-}
-return called; }
+    if (zone instanceof ZoneOffset) {
+      return offset == 0 ? "UTC" : DateTimeText.offset(offset);
+    }
+    String label = zone.getId().split("[+-]", -1)[0];
+    if (label.equals(OTHER_LABEL)) {
+      throw SqlException.unsupported("showing the label of this POSIX time zone");
+    }
+    if (label.equals("UTC") || label.equals("GMT")) {
+      return label;
+    }
+    String called = DateTimeText.offset(offset).replace(":", "");
+    for (String entry : CALLED.getProperty(name(zone), "").split(" ", -1)) {
+      String[] parts = entry.split("[:@]", -1);
+      if (parts[0].equals(Integer.toString(offset))
+          && (parts.length < 3 || Long.parseLong(parts[2]) * DateTimes.SECOND <= instant)) {
+        called = parts[1];
+      }
+    }
+    return called;
+  }
 
   /** What PostgreSQL calls the zone. */
   public static String name(ZoneId zone) {
@@ -153,6 +182,7 @@ return called; }
 
   /** Only the JDK's own zones know which offsets are summer time. */
   public static boolean isSummerTime(Instant instant, ZoneId zone) {
-    return !zone.getRules().isFixedOffset() && ZoneId.of(name(zone)).getRules().isDaylightSavings(instant);
+    return !zone.getRules().isFixedOffset()
+        && ZoneId.of(name(zone)).getRules().isDaylightSavings(instant);
   }
 }

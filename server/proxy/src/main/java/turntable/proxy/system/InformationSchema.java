@@ -67,7 +67,9 @@ final class InformationSchema {
     add.accept("columns", columns());
     add.accept(
         "sequences",
-        new Contents<>(PER_RELATION, seek -> relations(seek, "S").filter(r -> !isOfIdentity(r, seek.directory())))
+        new Contents<>(
+                PER_RELATION,
+                seek -> relations(seek, "S").filter(r -> !isOfIdentity(r, seek.directory())))
             .database("sequence_catalog")
             .named("sequence_schema", "sequence_name", r -> r)
             .with("data_type", r -> Types.displayName(RelationCatalogs.sequence(r).type()))
@@ -85,11 +87,15 @@ final class InformationSchema {
   }
 
   private static boolean isOfIdentity(RelationInfo sequence, Directory directory) {
- RelationInfo table = directory.relation(RelationCatalogs.sequence(sequence).ownerTableId());
- return table != null && ColumnInfo.of(table).filter(each -> each.column().isIdentity()).map(each -> each.sequence(directory)).anyMatch(own -> own != null && own.id() == sequence.id());
-}
+    RelationInfo table = directory.relation(RelationCatalogs.sequence(sequence).ownerTableId());
+    return table != null
+        && ColumnInfo.of(table)
+            .filter(each -> each.column().isIdentity())
+            .map(each -> each.sequence(directory))
+            .anyMatch(own -> own != null && own.id() == sequence.id());
+  }
 
-private static void registerConstraints(BiConsumer<String, Contents<?>> add) {
+  private static void registerConstraints(BiConsumer<String, Contents<?>> add) {
     add.accept(
         "table_constraints",
         ofTables(

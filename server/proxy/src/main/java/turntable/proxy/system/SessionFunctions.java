@@ -79,10 +79,11 @@ record SessionFunctions(Directory directory, Catalog catalog, long startTime)
       case SCHEMA_PRIVILEGE -> new PrivilegeInquiry(directory, a, 1).onSchema();
       case DATABASE_PRIVILEGE -> new PrivilegeInquiry(directory, a, 1).onDatabase();
       case HAS_ROLE -> new PrivilegeInquiry(directory, a, 1).onRole();
-      case RELATION_SIZE -> new Sizes(directory, catalog).ofRelation(a.int8(0), a.textOr(1, "main"));
-case INDEXES_SIZE -> directory.relation(a.int8(0)) == null ? null : Long.valueOf(0);
-case DATABASE_SIZE -> new Sizes(directory, catalog).ofDatabase();
-case SET_VALUE -> sequences(a).set(a.int8(0), a.int8(1), a.count() < 3 || a.bool(2));
+      case RELATION_SIZE ->
+          new Sizes(directory, catalog).ofRelation(a.int8(0), a.textOr(1, "main"));
+      case INDEXES_SIZE -> directory.relation(a.int8(0)) == null ? null : Long.valueOf(0);
+      case DATABASE_SIZE -> new Sizes(directory, catalog).ofDatabase();
+      case SET_VALUE -> sequences(a).set(a.int8(0), a.int8(1), a.count() < 3 || a.bool(2));
       case NEXT_VALUE -> sequences(a).next(a.int8(0));
       case LAST_DRAWN -> sequences(a).lastDrawn(a.int8(0));
       case SEQUENCE_POSITION -> sequences(a).position(a.int8(0));

@@ -4,7 +4,6 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.ReadPoint;
-
 import turntable.net.Transport;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -33,10 +32,17 @@ record Sizes(Directory directory, Catalog catalog) {
   }
 
   private long sum(ReadPoint point) {
-    return point.tables().values().stream().mapToLong(head -> head.rows() * width(directory.relation(head.id()))).sum();
+    return point.tables().values().stream()
+        .mapToLong(head -> head.rows() * width(directory.relation(head.id())))
+        .sum();
   }
 
   private static long width(@Nullable RelationInfo table) {
-    return table == null ? 0 : table.columns().stream().mapToLong(column -> Types.length(column.type())).map(length -> length > 0 ? length : USUAL_WIDTH).sum();
+    return table == null
+        ? 0
+        : table.columns().stream()
+            .mapToLong(column -> Types.length(column.type()))
+            .map(length -> length > 0 ? length : USUAL_WIDTH)
+            .sum();
   }
 }

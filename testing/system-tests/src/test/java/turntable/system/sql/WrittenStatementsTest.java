@@ -11,7 +11,11 @@ import turntable.system.Postgres;
 /** Each line of a case file must get PostgreSQL's answer on both engines. */
 class WrittenStatementsTest {
   @ParameterizedTest
-  @CsvSource({"edge-values.sql, statements.sql", "payments-schema.sql, payments.sql"})
+  @CsvSource({
+    "edge-values.sql, statements.sql",
+    "payments-schema.sql, payments.sql",
+    "payments-schema.sql, row-shapes.sql"
+  })
   void bothEnginesAnswerAsPostgresDoes(String fixture, String cases) throws Exception {
     try (Postgres postgres = new Postgres();
         ThreeWays ways = new ThreeWays(postgres, EmbeddedCluster.shared())) {

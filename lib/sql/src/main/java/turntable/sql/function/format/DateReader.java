@@ -298,13 +298,20 @@ public final class DateReader {
   }
 
   public long instant(ZoneId sessionZone) {
-    if (get(Part.ZONE_HOUR) < 0 || get(Part.ZONE_MINUTE) < 0 || get(Part.ZONE_HOUR) > 15 || get(Part.ZONE_MINUTE) > 59) {
+    if (get(Part.ZONE_HOUR) < 0
+        || get(Part.ZONE_MINUTE) < 0
+        || get(Part.ZONE_HOUR) > 15
+        || get(Part.ZONE_MINUTE) > 59) {
       throw new SqlException(
           SqlState.INVALID_TIME_ZONE_DISPLACEMENT_VALUE,
           "time zone displacement out of range: \"" + text + "\"");
     }
     ZoneId zone =
-        zoneSign == 0 && !parts.containsKey(Part.ZONE_MINUTE) ? sessionZone : Zones.fixed((zoneSign < 0 ? -1 : 1) * (get(Part.ZONE_HOUR) * 3600L + get(Part.ZONE_MINUTE) * 60L));
+        zoneSign == 0 && !parts.containsKey(Part.ZONE_MINUTE)
+            ? sessionZone
+            : Zones.fixed(
+                (zoneSign < 0 ? -1 : 1)
+                    * (get(Part.ZONE_HOUR) * 3600L + get(Part.ZONE_MINUTE) * 60L));
     return DateTimes.fit(
         DateTimes.toInstant(DateTimes.midnight(date()) + time(), zone),
         new SqlType(TypeKind.TIMESTAMPTZ, fractionDigits, false));

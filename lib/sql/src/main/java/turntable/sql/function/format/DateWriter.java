@@ -142,7 +142,12 @@ public record DateWriter(
     String sign = offset < 0 ? "-" : "+";
     String minutes = padded(Math.abs(offset) / 60 % 60, 2);
     return switch (item.keyword()) {
-      case "TZ" -> zone == null ? "" : name(item, Zones.abbreviationAt(instant, zone), 0);
+      case "TZ" ->
+          zone == null
+              ? ""
+              : item.text().equals("TZ")
+                  ? Zones.abbreviationAt(instant, zone)
+                  : name(item, Zones.abbreviationAt(instant, zone), 0);
       case "TZH" -> sign + padded(Math.abs(offset) / 3600, 2);
       case "TZM" -> minutes;
       default ->

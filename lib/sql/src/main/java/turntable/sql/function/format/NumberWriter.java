@@ -79,9 +79,9 @@ public final class NumberWriter {
         throw SqlException.unsupported("a Roman numeral for " + Numerics.toText(exact));
       }
       if (value instanceof Double) {
- fitDecimals(template, kind, Numerics.toText(exact).replace("-", "").length());
-}
-return new NumberWriter(template, Numerics.toText(exact), template.before + template.shift)
+        fitDecimals(template, kind, Numerics.toText(exact).replace("-", "").length());
+      }
+      return new NumberWriter(template, Numerics.toText(exact), template.before + template.shift)
           .write();
     }
     if (template.has("RN")) {
@@ -91,7 +91,8 @@ return new NumberWriter(template, Numerics.toText(exact), template.before + temp
     }
     BigDecimal shifted = number.movePointRight(template.shift);
     if (value instanceof Double) {
-      fitDecimals(template, kind, shifted.setScale(0, RoundingMode.HALF_EVEN).precision()); }
+      fitDecimals(template, kind, shifted.setScale(0, RoundingMode.HALF_EVEN).precision());
+    }
     BigDecimal rounded = shifted.setScale(template.after, mode);
     boolean negativeZero = value instanceof Double && rounded.signum() == 0 && number.signum() < 0;
     return new NumberWriter(
@@ -102,11 +103,12 @@ return new NumberWriter(template, Numerics.toText(exact), template.before + temp
   }
 
   /** A float shows no more digits than it is sure to hold. */
-private static void fitDecimals(NumberTemplate template, TypeKind kind, int wholeDigits) {
- template.after = Math.clamp((kind == TypeKind.FLOAT4 ? 6 : 15) - wholeDigits, 0, template.after);
-}
+  private static void fitDecimals(NumberTemplate template, TypeKind kind, int wholeDigits) {
+    template.after =
+        Math.clamp((kind == TypeKind.FLOAT4 ? 6 : 15) - wholeDigits, 0, template.after);
+  }
 
-private static String scientific(Object value, NumberTemplate template, RoundingMode mode) {
+  private static String scientific(Object value, NumberTemplate template, RoundingMode mode) {
     if (!(value instanceof BigDecimal number)) {
       return " " + "#".repeat(template.before) + "." + "#".repeat(template.after + 4);
     }

@@ -35,7 +35,7 @@ public final class Regex {
 
   private final Piece root;
   private final Node tree;
-private final int stateCount;
+  private final int stateCount;
   private final int groupCount;
   private final boolean ignoreCase;
   private final boolean hasBackReferences;
@@ -79,11 +79,12 @@ private final int stateCount;
   private final class Search {
     private final String text;
     private final Environment environment;
-private final Simulation simulation;
+    private final Simulation simulation;
     private final int[] bounds = new int[2 * (groupCount + 1)];
 
     Search(String text, Environment environment) {
-      this.text = text; this.environment = environment;
+      this.text = text;
+      this.environment = environment;
       this.simulation = new Simulation(text, stateCount, environment);
     }
 
@@ -102,28 +103,35 @@ private final Simulation simulation;
         if (hasBackReferences
             ? firstEnd(root, start, text.length(), end -> divideWhole(start, end)) >= 0
             : divideWhole(start, found[1])) {
-          return hasBackReferences && start == text.length() && !reachesEnd(from) ? null : new Match(text, bounds.clone());
+          return hasBackReferences && start == text.length() && !reachesEnd(from)
+              ? null
+              : new Match(text, bounds.clone());
         }
         at = pastCharacter(start);
       }
       return null;
     }
 
-    /** After a false candidate PostgreSQL looks on from one past its end, unless that is the end of the text. So it can miss an empty match there. */
-private boolean reachesEnd(int from) {
- Automaton automaton = new Automaton();
- Piece candidates = automaton.compile(Relaxation.of(tree));
- Simulation finder = new Simulation(text, automaton.stateCount(), environment);
- int at = from;
- do {
-  int end = finder.earliestEnd(candidates, at);
-  if (end < 0 || end == text.length()) { return end >= 0; }
-  at = pastCharacter(end);
- } while (at < text.length());
- return false;
-}
+    /**
+     * After a false candidate PostgreSQL looks on from one past its end, unless that is the end of
+     * the text. So it can miss an empty match there.
+     */
+    private boolean reachesEnd(int from) {
+      Automaton automaton = new Automaton();
+      Piece candidates = automaton.compile(Relaxation.of(tree));
+      Simulation finder = new Simulation(text, automaton.stateCount(), environment);
+      int at = from;
+      do {
+        int end = finder.earliestEnd(candidates, at);
+        if (end < 0 || end == text.length()) {
+          return end >= 0;
+        }
+        at = pastCharacter(end);
+      } while (at < text.length());
+      return false;
+    }
 
-private boolean divideWhole(int start, int end) {
+    private boolean divideWhole(int start, int end) {
       Arrays.fill(bounds, -1);
       return record(0, start, end) && divide(root, start, end);
     }

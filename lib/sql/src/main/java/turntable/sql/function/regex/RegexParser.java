@@ -287,8 +287,8 @@ final class RegexParser {
     }
     require(at - start >= minDigits, "invalid escape \\ sequence");
     long value = Long.parseLong(pattern, start, at, radix);
-require(value < Integer.MAX_VALUE, "invalid escape \\ sequence");
-return (int) value;
+    require(value < Integer.MAX_VALUE, "invalid escape \\ sequence");
+    return (int) value;
   }
 
   private Node literal(int wanted) {

@@ -6,7 +6,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** The pattern by which PostgreSQL looks for candidates: each back reference is a copy of its group, without constraints. */
+/**
+ * The pattern by which PostgreSQL looks for candidates: each back reference is a copy of its group,
+ * without constraints.
+ */
 final class Relaxation {
   private static final Node EMPTY = new Node.Sequence(List.of());
 
@@ -22,8 +25,10 @@ final class Relaxation {
     return switch (node) {
       case Node.OneOf _ -> node;
       case Node.Anchor _, Node.Look _ -> inCopy ? EMPTY : node;
-      case Node.Sequence(var parts) -> new Node.Sequence(parts.stream().map(part -> relax(part, inCopy)).toList());
-      case Node.Choice(var branches) -> new Node.Choice(branches.stream().map(branch -> relax(branch, inCopy)).toList());
+      case Node.Sequence(var parts) ->
+          new Node.Sequence(parts.stream().map(part -> relax(part, inCopy)).toList());
+      case Node.Choice(var branches) ->
+          new Node.Choice(branches.stream().map(branch -> relax(branch, inCopy)).toList());
       case Node.Repeat(var body, int min, int max, var stated) -> {
         Node round = relax(body, inCopy);
         yield max == 0 ? EMPTY : new Node.Repeat(round, min, max, stated);

@@ -72,13 +72,21 @@ final class Simulation {
   }
 
   /** The least end of any match from a position on, or -1. */
-int earliestEnd(Piece piece, int from) {
- int[] earliest = {-1};
- run(piece, from, text.length(), text.length(), (_, end) -> { earliest[0] = end; return -1; });
- return earliest[0];
-}
+  int earliestEnd(Piece piece, int from) {
+    int[] earliest = {-1};
+    run(
+        piece,
+        from,
+        text.length(),
+        text.length(),
+        (_, end) -> {
+          earliest[0] = end;
+          return -1;
+        });
+    return earliest[0];
+  }
 
-/** The lengths of the matches that start at {@code from} and end by {@code limit}. */
+  /** The lengths of the matches that start at {@code from} and end by {@code limit}. */
   BitSet lengths(Piece piece, int from, int limit) {
     BitSet lengths = new BitSet();
     run(
