@@ -18,7 +18,13 @@ public final class LocalSize {
   /** The rest is left for the page cache and for clients. */
   private static final double MEMORY_SHARE = 0.5;
 
+  /** Of the memory, the rest is for compiled code, stacks, the collectors and network buffers. */
+  private static final double HEAP_SHARE = 7.0 / 8;
+
   private static final int LEAST_MB = 256;
+
+  /** Room for a few thousand sessions beside the work that the node accounts for. */
+  private static final int LEAST_PROXY_MB = 384;
 
   @Option(names = "--proxies", description = "Proxies in a new cluster.")
   int proxies = 2;
@@ -42,12 +48,35 @@ public final class LocalSize {
       names = "--memory",
       paramLabel = "MB",
       description =
-          "Heap for all nodes of a new cluster together; 0 for half of this machine's memory.")
+          "Memory for all nodes of a new cluster together; 0 for half of this machine's.")
   long memoryMb;
 
   @Mixin private S3Options s3 = new S3Options();
 
-  private record Group(Role role, int count, int memoryWeight) {}
+  private record Group(Role role, int count, int memoryWeight) {
+    int leastMb() {
+      return role == Role.CATALOG
+          ? CatalogNode.LEAST_HEAP_MB
+          : role == Role.PROXY ? LEAST_PROXY_MB : LEAST_MB;
+    }
+
+    int heapMb(double mbPerWeight) {
+      return Math.max(leastMb(), (int) (mbPerWeight * memoryWeight));
+    }
+  }
+
+  /** What a group gets above its weight, to reach its least, is taken from the others. */
+  private static double mbPerWeight(List<Group> groups, double heapsMb) {
+    double even = heapsMb / groups.stream().mapToInt(each -> each.count * each.memoryWeight).sum();
+    for (Group group : groups) {
+      if (group.count > 0 && even * group.memoryWeight < group.leastMb()) {
+        List<Group> others = groups.stream().filter(other -> !other.equals(group)).toList();
+        double left = heapsMb - (double) group.count * group.leastMb();
+        return others.stream().allMatch(other -> other.count == 0) ? 0 : mbPerWeight(others, left);
+      }
+    }
+    return even;
+  }
 
   /** Null unless the options ask for S3. */
   public @Nullable Bucket bucket() {
@@ -84,8 +113,7 @@ public final class LocalSize {
             : (ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
                     >> 20)
                 * MEMORY_SHARE;
-    double mbPerWeight =
-        totalMb / groups.stream().mapToInt(group -> group.count() * group.memoryWeight()).sum();
+    double mbPerWeight = mbPerWeight(groups, totalMb * HEAP_SHARE);
     List<NodeDescription> nodes = new ArrayList<>();
     int next = port + 3;
     for (Group group : groups) {
@@ -102,9 +130,7 @@ public final class LocalSize {
                 null,
                 sqlPort,
                 null,
-                Math.max(
-                    group.role() == Role.CATALOG ? CatalogNode.LEAST_HEAP_MB : LEAST_MB,
-                    (int) (mbPerWeight * group.memoryWeight())),
+                group.heapMb(mbPerWeight),
                 null));
       }
     }
