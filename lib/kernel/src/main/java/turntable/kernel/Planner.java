@@ -14,12 +14,16 @@ import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.BatchStream;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.memory.Habit;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Source;
 import turntable.sql.type.Environment;
 
 /** Turns a typed plan into a query that can be run. */
 public final class Planner {
+  /** Rows may share one large value, and whoever encodes a batch makes a copy for each. */
+  private static final long MAX_BATCH_BYTES = 4 << 20;
+
   private Planner() {}
 
   /**
@@ -36,10 +40,12 @@ public final class Planner {
       throw tooDeep();
     }
     int slots = scope.slots();
+    Habit habit = new Habit();
     return (IntFunction<DataSource> data,
         List<@Nullable Object> parameters,
         Environment environment) ->
-        new Results(root, new Run(new Run.Inputs(data, parameters, environment, resources), slots));
+        new Results(
+            root, habit, new Run(new Run.Inputs(data, parameters, environment, resources), slots));
   }
 
   private static SqlException tooDeep() {
@@ -52,11 +58,13 @@ public final class Planner {
    */
   private static final class Results implements BatchStream {
     private final Operator root;
+    private final Habit habit;
     private final Run run;
     private @Nullable RowStream stream;
 
-    Results(Operator root, Run run) {
+    Results(Operator root, Habit habit, Run run) {
       this.root = root;
+      this.habit = habit;
       this.run = run;
     }
 
@@ -65,10 +73,14 @@ public final class Planner {
       Batch batch = null;
       try {
         if (stream == null) {
-          stream = root.open(run);
+          run.memory().start(habit);
+          stream = root.open(run).inPieces(MAX_BATCH_BYTES);
         }
         Rows rows = stream.next();
         batch = rows == null ? null : rows.toBatch();
+        if (batch == null && !run.memory().isHeavy()) {
+          habit.noteLight();
+        }
         return batch;
       } catch (StackOverflowError _) {
         throw tooDeep();

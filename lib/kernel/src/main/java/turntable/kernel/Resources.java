@@ -5,12 +5,13 @@ import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import turntable.kernel.runtime.MemoryPool;
+import turntable.sql.memory.MemoryAccount;
+import turntable.sql.memory.WorkMemory;
 
 /** The memory, scratch disk and spare threads that all the queries on one node share. */
 public final class Resources implements AutoCloseable {
-  /** An operator holds this much without asking, so short statements neither contend nor spill. */
-  private static final long UNCOUNTED_BYTES = 4 << 20;
+  /** With less, an operator would spill nearly every batch. */
+  private static final long LEAST_OPERATOR_BYTES = 1 << 20;
 
   /** More streams than threads even out streams of unequal cost. */
   private static final int STREAMS_PER_THREAD = 3;
@@ -20,10 +21,9 @@ public final class Resources implements AutoCloseable {
 
   private static final ScopedValue<Boolean> ALONE = ScopedValue.newInstance();
 
-  private final long memoryBytes;
   private final Path spillDirectory;
   private final int threads;
-  private final MemoryPool memory;
+  private final MemoryAccount memory;
   private final ThreadPoolExecutor helpers;
 
   /**
@@ -31,10 +31,13 @@ public final class Resources implements AutoCloseable {
    * @param threads how many threads may help large queries; with 0, each runs on its caller's
    *     thread alone
    */
-  @SuppressWarnings("ThreadPriorityCheck") // Only the latency of short statements depends on it.
   public Resources(long memoryBytes, Path spillDirectory, int threads) {
-    this.memoryBytes = memoryBytes;
-    this.memory = new MemoryPool(memoryBytes);
+    this(new MemoryAccount(memoryBytes), spillDirectory, threads);
+  }
+
+  @SuppressWarnings("ThreadPriorityCheck") // Only the latency of short statements depends on it.
+  private Resources(MemoryAccount memory, Path spillDirectory, int threads) {
+    this.memory = memory;
     this.spillDirectory = spillDirectory;
     this.threads = threads;
     // No queue: a query that finds no free helper does the work itself, and never waits for another
@@ -54,17 +57,15 @@ public final class Resources implements AutoCloseable {
             new ThreadPoolExecutor.DiscardPolicy());
   }
 
-  /** A quarter of the heap, and helpers for half of the cores. */
+  /** The node's memory account, and helpers for half of the cores. */
   public static Resources ofMachine(Path spillDirectory) {
-    Runtime runtime = Runtime.getRuntime();
     return new Resources(
-        runtime.maxMemory() / 4, spillDirectory, runtime.availableProcessors() / 2);
+        MemoryAccount.ofHeap(), spillDirectory, Runtime.getRuntime().availableProcessors() / 2);
   }
 
   /** No threads, so it needs no closing. It spills to the system's temporary directory. */
   public static Resources serial() {
-    return new Resources(
-        Runtime.getRuntime().maxMemory() / 4, Path.of(System.getProperty("java.io.tmpdir")), 0);
+    return new Resources(MemoryAccount.ofHeap(), Path.of(System.getProperty("java.io.tmpdir")), 0);
   }
 
   public Path spillDirectory() {
@@ -72,7 +73,7 @@ public final class Resources implements AutoCloseable {
   }
 
   public long memoryBytes() {
-    return memoryBytes;
+    return memory.largestCharge();
   }
 
   public int threads() {
@@ -88,26 +89,27 @@ public final class Resources implements AutoCloseable {
    * the query fails.
    */
   public long maxVectorBytes() {
-    return Math.max(MIN_VECTOR_BYTES, memoryBytes / 8);
+    return Math.max(MIN_VECTOR_BYTES, memory.capacity() / 16);
   }
 
-  public long uncountedBytes() {
-    return Math.min(UNCOUNTED_BYTES, memoryBytes / 16);
+  public long leastOperatorBytes() {
+    return Math.min(LEAST_OPERATOR_BYTES, memory.capacity() / 16);
   }
 
   /** The memory that running queries hold. */
   public long reservedBytes() {
-    return memory.reserved();
+    return memory.used();
   }
 
-  public MemoryPool memory() {
+  public MemoryAccount memory() {
     return memory;
   }
 
   /** Runs the work on a helper thread if one is free, and otherwise not at all. */
   public void offer(Runnable work) {
     if (!ALONE.isBound()) {
-      helpers.execute(work);
+      WorkMemory statement = WorkMemory.current();
+      helpers.execute(statement == null ? work : () -> statement.during(work));
     }
   }
 

@@ -47,7 +47,7 @@ public final class EngineNode implements AutoCloseable {
     }
 
     public static Settings defaults(Member self) {
-      return new Settings(self, Runtime.getRuntime().maxMemory() / 5);
+      return new Settings(self, Runtime.getRuntime().maxMemory() / 8);
     }
   }
 

@@ -36,12 +36,14 @@ final class Jobs {
       Request request, @Nullable LongConsumer timer, Function<Job, CompletableFuture<Reply>> work) {
     Job job = new Job(request);
     running.put(job.id(), job);
+    Function<Job, CompletableFuture<Reply>> counted =
+        _ -> job.memory().computing(() -> work.apply(job));
     if (!request.terms().traced()) {
-      return run(job, timer, work);
+      return run(job, timer, counted);
     }
     long start = System.nanoTime();
     request.terms().log("took " + request.summary() + " from " + request.caller());
-    return run(job, timer, work)
+    return run(job, timer, counted)
         .thenApply(reply -> {
           request.terms().log("request " + request.id() + ": " + reply.summary(), start);
           return reply;
@@ -70,6 +72,7 @@ final class Jobs {
                         }
                         if (!job.hasMoreRows()) {
                           running.remove(job.id());
+                          job.memory().finish();
                         }
                         answered.complete(job.withDraws(reply));
                       });

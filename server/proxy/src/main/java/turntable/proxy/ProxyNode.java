@@ -41,9 +41,9 @@ import turntable.proxy.spi.Procedure;
 import turntable.proxy.spi.SystemCatalog;
 import turntable.proxy.system.SystemViews;
 import turntable.proxy.wire.Listener;
-import turntable.proxy.wire.MemoryBudget;
 import turntable.sql.SqlException;
 import turntable.sql.bind.Binder;
+import turntable.sql.memory.MemoryAccount;
 import turntable.sql.parse.Parser;
 import turntable.sql.syntax.Statement.Plannable;
 
@@ -99,7 +99,7 @@ public final class ProxyNode implements AutoCloseable {
             new ResultCache(Runtime.getRuntime().maxMemory() / 16),
             system,
             Resources.serial(),
-            new MemoryBudget(Runtime.getRuntime().maxMemory() / 3),
+            MemoryAccount.ofHeap(),
             new Admission(Admission.Limits.DEFAULT),
             new Sessions(transport, catalog, settings),
             new Tally(),

@@ -1,6 +1,7 @@
 package turntable.kernel.aggregate;
 
 import org.jspecify.annotations.Nullable;
+import turntable.kernel.runtime.ValueMeter;
 import turntable.kernel.vector.Form;
 import turntable.kernel.vector.Vector;
 import turntable.kernel.vector.VectorBuilder;
@@ -64,8 +65,13 @@ final class Accumulators implements States {
   Vector take(int start, int end) {
     accumulators = States.sized(accumulators, end);
     VectorBuilder results = new VectorBuilder(function.result(), end - start);
+    ValueMeter meter = new ValueMeter(function);
     for (int group = start; group < end; group++) {
-      results.append(of(group).result(environment));
+      Object result = of(group).result(environment);
+      if (collects) {
+        long _ = meter.add(result);
+      }
+      results.append(result);
       accumulators[group] = null;
     }
     return results.build();

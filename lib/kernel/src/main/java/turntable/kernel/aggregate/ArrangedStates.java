@@ -20,6 +20,9 @@ import turntable.kernel.vector.Vector;
 final class ArrangedStates implements States {
   private static final String ONE_GROUP = "the values that an aggregate collects for one group";
 
+  /** A collected value is boxed, and sits in a list that grows by copying. */
+  private static final int BOXED_GROWTH = 2;
+
   private final States target;
   private final Aggregation call;
   private final Sorter sorter;
@@ -127,7 +130,7 @@ final class ArrangedStates implements States {
         pass(rows, groupCount);
         open = (int) ((Vector.Longs) rows.column(0)).values()[rows.size() - 1];
         openBytes = open == finished ? openBytes + Batches.bytes(rows.toBatch()) : 0;
-        memory.hold(openBytes, ONE_GROUP);
+        memory.hold(BOXED_GROWTH * openBytes, ONE_GROUP);
       }
       Vector results = accumulators.take(finished, open);
       finished = open;

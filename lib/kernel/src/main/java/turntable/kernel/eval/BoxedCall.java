@@ -10,6 +10,7 @@ import turntable.kernel.hash.KeyTable;
 import turntable.kernel.runtime.Reservation;
 import turntable.kernel.runtime.Rows;
 import turntable.kernel.runtime.Run;
+import turntable.kernel.runtime.ValueMeter;
 import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.Batches;
 import turntable.kernel.vector.Form;
@@ -139,7 +140,7 @@ final class BoxedCall implements Evaluator {
         SequenceBlock.serves(function)
             ? new SequenceBlock(run.environment(), size)
             : run.environment();
-    long bytes = 0;
+    ValueMeter meter = new ValueMeter(this);
     @Nullable Object[] values = new Object[vectors.length];
     for (int row = 0; row < size; row++) {
       if ((row + 1) % ROWS_BETWEEN_PAUSES == 0) {
@@ -152,9 +153,7 @@ final class BoxedCall implements Evaluator {
       }
       Object result = anyNull && function.strict() ? null : body.apply(values, environment);
       results.append(result);
-      if (form == Form.BOXED
-          && size > 1
-          && (bytes += Vectors.valueBytes(result)) > run.resources().maxVectorBytes()) {
+      if (form == Form.BOXED && meter.add(result) > run.resources().maxVectorBytes() && size > 1) {
         throw Reservation.exhausted("the results of " + function.name());
       }
     }

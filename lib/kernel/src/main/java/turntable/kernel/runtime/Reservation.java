@@ -2,11 +2,21 @@ package turntable.kernel.runtime;
 
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.memory.Charge;
+import turntable.sql.memory.WorkMemory;
 
-/** One operator's share of the node's query memory. Used by one thread at a time. */
+/** One operator's share of its statement's memory. Used by one thread at a time. */
 public final class Reservation implements Run.Held {
+  /** A session's limit leaves out this much of each operator. */
+  private static final long BEYOND_LIMIT_BYTES = 4 << 20;
+
+  /** An operator that has taken this many batches belongs to no short statement. */
+  private static final int LIGHT_BATCHES = 16;
+
   private final Run run;
   private long reserved;
+  private long allowed;
+  private int batches;
 
   public Reservation(Run run) {
     this.run = run;
@@ -14,16 +24,39 @@ public final class Reservation implements Run.Held {
 
   /** Asks to hold this much in all. On false the operator should spill. */
   public boolean tryHold(long bytes) {
-    return resize(bytes, false);
+    WorkMemory memory = run.memory();
+    if (++batches == LIGHT_BATCHES) {
+      memory.becomeHeavy();
+    }
+    if (bytes <= reserved) {
+      return true;
+    }
+    if (bytes <= run.resources().leastOperatorBytes()) {
+      memory.holdAnyway(bytes - reserved);
+      grow(bytes);
+      return true;
+    }
+    if (!isAllowed(bytes, false) || !memory.holdOrSpill(bytes - reserved)) {
+      return false;
+    }
+    grow(bytes);
+    return true;
   }
 
-  /** For state that cannot spill: holds this much in all, or fails the query. */
+  /** For state that cannot spill: holds this much in all, after a wait if need be, or throws. */
   public void hold(long bytes, String purpose) {
-    if (!resize(bytes, true)) {
-      throw run.allowance() == null
-          ? exhausted(purpose)
-          : exhausted(purpose).with('H', "This session is also limited by turntable.memory_limit.");
+    if (bytes <= reserved) {
+      return;
     }
+    if (!isAllowed(bytes, true)) {
+      throw exhausted(purpose).with('H', "This session is limited by turntable.memory_limit.");
+    }
+    try {
+      run.memory().hold(bytes - reserved);
+    } catch (SqlException e) {
+      throw e.state() == SqlState.OUT_OF_MEMORY ? exhausted(purpose) : e;
+    }
+    grow(bytes);
   }
 
   public static SqlException exhausted(String purpose) {
@@ -32,42 +65,44 @@ public final class Reservation implements Run.Held {
   }
 
   public void release() {
-    if (reserved > 0) {
+    if (isHeld()) {
       run.free(this);
     }
   }
 
   @Override
   public void free() {
-    run.resources().memory().release(reserved);
-    releaseAllowance(reserved);
-    reserved = 0;
-  }
-
-  private void releaseAllowance(long bytes) {
-    MemoryPool allowance = run.allowance();
+    run.memory().release(reserved);
+    Charge allowance = run.allowance();
     if (allowance != null) {
-      allowance.release(bytes);
+      allowance.remove(allowed);
     }
+    reserved = 0;
+    allowed = 0;
   }
 
-  private boolean resize(long bytes, boolean essential) {
-    long wanted = bytes - run.resources().uncountedBytes();
-    if (wanted <= reserved) {
-      return true;
-    }
-    MemoryPool allowance = run.allowance();
-    if (allowance != null && !allowance.reserve(wanted - reserved, essential)) {
-      return false;
-    }
-    if (!run.resources().memory().reserve(wanted - reserved, essential)) {
-      releaseAllowance(wanted - reserved);
-      return false;
-    }
-    if (reserved == 0) {
+  private boolean isHeld() {
+    return reserved > 0 || allowed > 0;
+  }
+
+  private void grow(long bytes) {
+    if (!isHeld()) {
       run.hold(this);
     }
-    reserved = wanted;
+    reserved = bytes;
+  }
+
+  private boolean isAllowed(long bytes, boolean essential) {
+    Charge allowance = run.allowance();
+    long more = bytes - BEYOND_LIMIT_BYTES - allowed;
+    if (allowance == null || more <= 0) {
+      return true;
+    }
+    if (!(essential ? allowance.tryAdd(more) : allowance.addOrSpill(more))) {
+      return false;
+    }
+    grow(reserved);
+    allowed += more;
     return true;
   }
 }

@@ -46,6 +46,28 @@ public interface RowStream {
     });
   }
 
+  /** Cuts batches that take more than about this much, down to single rows if need be. */
+  default RowStream inPieces(long maxBytes) {
+    return new RowStream() {
+      private RowStream pieces = EMPTY;
+
+      @Override
+      public @Nullable Rows next() {
+        Rows piece = pieces.next();
+        Rows rows = piece != null ? null : RowStream.this.next();
+        if (rows == null) {
+          return piece;
+        }
+        long count = rows.size() == 1 ? 1 : Math.ceilDiv(Batches.bytes(rows.toBatch()), maxBytes);
+        if (count <= 1) {
+          return rows;
+        }
+        pieces = of(rows, (int) Math.max(1, rows.size() / count));
+        return pieces.next();
+      }
+    };
+  }
+
   /** Runs an action once, when this stream ends. */
   default RowStream then(Runnable action) {
     return concat(
@@ -59,12 +81,16 @@ public interface RowStream {
 
   /** The rows, in batches of the usual size. */
   static RowStream of(Rows rows) {
+    return of(rows, Batches.ROWS);
+  }
+
+  private static RowStream of(Rows rows, int batchRows) {
     return new RowStream() {
       private int start;
 
       @Override
       public @Nullable Rows next() {
-        int count = Math.min(Batches.ROWS, rows.size() - start);
+        int count = Math.min(batchRows, rows.size() - start);
         start += count;
         return count == 0 ? null : rows.slice(start - count, count);
       }

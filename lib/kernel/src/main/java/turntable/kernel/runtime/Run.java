@@ -9,6 +9,9 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.DataSource;
 import turntable.kernel.Resources;
+import turntable.sql.memory.Charge;
+import turntable.sql.memory.MemoryAccount;
+import turntable.sql.memory.WorkMemory;
 import turntable.sql.type.Environment;
 
 /**
@@ -33,9 +36,13 @@ public final class Run implements AutoCloseable {
   private final Inputs inputs;
   private final @Nullable Run parent;
   private final int depth;
+  private final WorkMemory memory;
+
+  /** False if the memory is that of an enclosing run, or of a statement that may run more. */
+  private final boolean ownsMemory;
 
   /** Null unless the session limits a statement's memory. */
-  private final @Nullable MemoryPool allowance;
+  private final @Nullable Charge allowance;
 
   private final @Nullable Object[] bound;
   private final @Nullable Object[] slots;
@@ -50,15 +57,30 @@ public final class Run implements AutoCloseable {
     this.parent = parent;
     this.depth = parent == null ? 0 : parent.depth + 1;
     this.bound = bound;
+    MemoryAccount account = inputs.resources.memory();
+    WorkMemory given = parent != null ? parent.memory : WorkMemory.current();
+    if (given != null && given.drawsOn(account)) {
+      this.memory = given;
+      this.ownsMemory = false;
+    } else {
+      this.memory = new WorkMemory(account, inputs.environment::checkCancelled);
+      this.ownsMemory = true;
+    }
     this.allowance = parent != null ? parent.allowance : allowanceOf(inputs.environment);
     this.slots = new Object[slots];
   }
 
-  private static @Nullable MemoryPool allowanceOf(Environment environment) {
-    return environment.memoryLimit() == 0 ? null : new MemoryPool(environment.memoryLimit());
+  private static @Nullable Charge allowanceOf(Environment environment) {
+    return environment.memoryLimit() == 0
+        ? null
+        : new MemoryAccount(environment.memoryLimit()).open("this query");
   }
 
-  @Nullable MemoryPool allowance() {
+  public WorkMemory memory() {
+    return memory;
+  }
+
+  @Nullable Charge allowance() {
     return allowance;
   }
 
@@ -144,6 +166,9 @@ public final class Run implements AutoCloseable {
   public synchronized void close() {
     while (!held.isEmpty()) {
       held.removeLast().free();
+    }
+    if (ownsMemory) {
+      memory.finish();
     }
   }
 }

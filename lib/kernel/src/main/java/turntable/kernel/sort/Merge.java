@@ -10,7 +10,7 @@ import turntable.kernel.vector.RowOrder;
 /** Merges two sorted streams. Of equal rows, the first stream's come first. */
 final class Merge implements RowStream {
   /** Each stream that is being merged holds a batch in memory. */
-  static final int MAX_STREAMS = 256;
+  static final int MAX_STREAMS = 128;
 
   private final Ordering ordering;
   private final Cursor first;

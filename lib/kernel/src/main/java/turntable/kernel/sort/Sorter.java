@@ -11,6 +11,7 @@ import turntable.kernel.spill.SpillFile;
 import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.Batches;
 import turntable.kernel.vector.RowOrder;
+import turntable.sql.memory.WorkMemory;
 
 /**
  * Sorts the rows it is given. It keeps only as many as are wanted, and writes sorted runs to disk
@@ -113,13 +114,15 @@ public final class Sorter {
     SpillFile target = file == null ? new SpillFile(run) : file;
     file = target;
     long start = target.end();
-    RowStream.of(takeSorted()).forEach(rows -> target.write(rows.toBatch()));
+    target.writeAll(RowStream.of(takeSorted()));
     sortedRuns.add(target.stream(start, target.end()));
+    // Merging reads a batch of each run at once.
+    WorkMemory.expect(2L * sortedRuns.size() * target.largestBatch());
     if (sortedRuns.size() % Merge.MAX_STREAMS == 0) {
       List<RowStream> newest =
           sortedRuns.subList(sortedRuns.size() - Merge.MAX_STREAMS / 2, sortedRuns.size());
       long mergedStart = target.end();
-      Merge.of(newest, ordering).forEach(rows -> target.write(rows.toBatch()));
+      target.writeAll(Merge.of(newest, ordering));
       newest.clear();
       sortedRuns.add(target.stream(mergedStart, target.end()));
     }

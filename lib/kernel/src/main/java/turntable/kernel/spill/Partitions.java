@@ -42,7 +42,7 @@ public final class Partitions {
     }
     for (int i = 0; i < COUNT; i++) {
       if (!members[i].isEmpty()) {
-        file(i).write(rows.keep(members[i].elements(), members[i].size()).toBatch());
+        file(i).writeAll(RowStream.of(rows.keep(members[i].elements(), members[i].size())));
       }
     }
   }

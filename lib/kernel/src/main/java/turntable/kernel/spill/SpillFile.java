@@ -12,8 +12,10 @@ import turntable.kernel.runtime.RowStream;
 import turntable.kernel.runtime.Rows;
 import turntable.kernel.runtime.Run;
 import turntable.kernel.vector.Batch;
+import turntable.kernel.vector.Batches;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.memory.WorkMemory;
 
 /** Batches appended to a scratch file, and read back by position. */
 public final class SpillFile implements Run.Held {
@@ -22,12 +24,14 @@ public final class SpillFile implements Run.Held {
    */
   private static final long KEPT_FREE_BYTES = 4L << 30;
 
+  private static final long PIECE_BYTES = 256 << 10;
   private static final long BYTES_BETWEEN_CHECKS = 16 << 20;
 
   private final Run run;
   private final FileChannel channel;
   private long end;
   private long nextCheck;
+  private int largestBatch;
 
   /** A batch, and where the next one starts. */
   public record Read(Batch batch, long next) {}
@@ -52,13 +56,25 @@ public final class SpillFile implements Run.Held {
     return end;
   }
 
+  /** Writes the rows as batches that take little memory to read back. */
+  public void writeAll(RowStream rows) {
+    rows.inPieces(PIECE_BYTES).forEach(piece -> write(piece.toBatch()));
+  }
+
+  /** The most bytes that any batch took to write. */
+  public int largestBatch() {
+    return largestBatch;
+  }
+
   public void write(Batch batch) {
+    WorkMemory.expectValue(Batches.bytes(batch));
     try {
       if (end >= nextCheck) {
         requireFreeDisk();
         nextCheck = end + BYTES_BETWEEN_CHECKS;
       }
       byte[] bytes = BatchBytes.encode(batch);
+      largestBatch = Math.max(largestBatch, bytes.length);
       ByteBuffer frame =
           ByteBuffer.allocate(Integer.BYTES + bytes.length).putInt(bytes.length).put(bytes).flip();
       while (frame.hasRemaining()) {

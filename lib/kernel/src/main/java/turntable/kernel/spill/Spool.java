@@ -75,7 +75,7 @@ public final class Spool {
     if (overflow == null) {
       held.add(batch);
     } else {
-      overflow.write(batch);
+      overflow.writeAll(RowStream.of(Rows.of(batch)));
     }
   }
 

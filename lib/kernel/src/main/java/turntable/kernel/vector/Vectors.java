@@ -8,6 +8,7 @@ import turntable.sql.type.SqlType;
 /** Makes vectors from vectors and values. */
 public final class Vectors {
   private static final int REFERENCE_BYTES = 4;
+  private static final int NUMBER_BYTES = 20;
   private static final int OBJECT_BYTES = 40;
   private static final int SIZE_SAMPLES = 32;
 
@@ -238,8 +239,9 @@ public final class Vectors {
         for (int i = 0; i < list.size(); i += step) {
           sampled += valueBytes(list.get(i));
         }
-        yield OBJECT_BYTES + sampled * step;
+        yield OBJECT_BYTES + Math.max(sampled * step, (long) REFERENCE_BYTES * list.size());
       }
+      case Long _, Double _, Boolean _ -> NUMBER_BYTES;
       default -> OBJECT_BYTES;
     };
   }

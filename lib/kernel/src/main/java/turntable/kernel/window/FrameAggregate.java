@@ -5,7 +5,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import turntable.kernel.runtime.ValueMeter;
 import turntable.kernel.spill.Shelf;
+import turntable.kernel.vector.Batches;
 import turntable.kernel.vector.Form;
 import turntable.sql.function.AggregateFunction;
 import turntable.sql.function.AggregateFunction.Accumulator;
@@ -34,6 +36,8 @@ final class FrameAggregate {
   private Accumulator accumulator;
   private int start;
   private int end;
+  private ValueMeter meter = new ValueMeter(this);
+  private int results;
   private @Nullable Object result;
 
   FrameAggregate(
@@ -79,6 +83,10 @@ final class FrameAggregate {
     start = ranges[0];
     end = Math.max(start, ranges[1]);
     result = accumulator.result(environment);
+    if (results++ % Batches.ROWS == 0) {
+      meter = new ValueMeter(function);
+    }
+    long _ = meter.add(result);
     return result;
   }
 

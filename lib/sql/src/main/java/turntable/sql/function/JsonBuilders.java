@@ -92,6 +92,7 @@ final class JsonBuilders {
     for (Arguments row : rows) {
       out.append(out.isEmpty() ? "[" : row.nullable(0) instanceof List ? ", \n " : ", ")
           .append(of(row, 0));
+      Texts.checkLength(out.length());
     }
     return out.append(']').toString();
   }

@@ -195,6 +195,7 @@ final class RegexFunctions {
     for (Match match : matches(a, single(a, 2), 1).toList()) {
       if (match.start(0) < text.length() && match.end(0) > start) {
         parts.add(text.substring(start, match.start(0)));
+        SqlArrays.expectElements(parts.size());
         start = match.end(0);
       }
     }

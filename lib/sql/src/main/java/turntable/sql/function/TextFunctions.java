@@ -217,6 +217,7 @@ final class TextFunctions {
         end >= 0;
         end = text.indexOf(separator, start)) {
       parts.add(text.substring(start, end));
+      SqlArrays.expectElements(parts.size());
       start = end + separator.length();
     }
     parts.add(text.substring(start));
@@ -234,6 +235,9 @@ final class TextFunctions {
   private static @Nullable List<?> toArray(Arguments a) {
     if (a.isNull(0)) {
       return null;
+    }
+    if (a.isNull(1)) {
+      SqlArrays.expectElements(a.text(0).length());
     }
     List<String> parts =
         a.isNull(1) || a.text(0).isEmpty()

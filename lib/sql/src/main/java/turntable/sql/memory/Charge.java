@@ -4,6 +4,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import turntable.net.Deadline;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.memory.MemoryAccount.Patience;
 
 /**
  * What one piece of work holds of a {@link MemoryAccount}. A call that fails adds nothing. Safe for
@@ -33,6 +34,11 @@ public final class Charge implements AutoCloseable {
         : !account.hasWaiters() && take(bytes, account.spillLimit());
   }
 
+  /** For what will need more before it can be freed, and so must leave room for that. */
+  public boolean addIfHalfFree(long bytes) {
+    return take(bytes, account.spillLimit());
+  }
+
   /** For what must stay in memory. It never waits. */
   public boolean tryAdd(long bytes) {
     return take(bytes, isSmall(bytes) ? account.capacity() : account.largestCharge());
@@ -41,22 +47,60 @@ public final class Charge implements AutoCloseable {
   /** As {@link #tryAdd}, but throws 53200 if it could never fit, and 40001 if it might later. */
   public void add(long bytes) {
     if (!tryAdd(bytes)) {
-      throw failure(bytes);
+      requireThatItCouldFit(held.get() + bytes);
+      throw busy();
     }
   }
 
   /** As {@link #add(long)}, but waits its turn until the deadline or an interrupt. */
   public void add(long bytes, Deadline deadline) {
-    long before = held.get();
-    boolean newcomer = before <= SMALL_BYTES;
+    boolean newcomer = held.get() <= account.smallBytes();
     if ((isSmall(bytes) || !newcomer || !account.hasWaiters()) && tryAdd(bytes)) {
       return;
     }
-    if (before + bytes > account.largestCharge()
-        || !(newcomer
-            ? account.awaitFirst(bytes, deadline)
-            : account.awaitMore(before, bytes, deadline))) {
-      throw failure(bytes);
+    requireThatItCouldFit(held.get() + bytes);
+    Patience patience = new Patience(deadline, () -> {});
+    if (newcomer) {
+      settle(bytes, account.awaitFirst(bytes, account.largestCharge(), patience));
+    } else {
+      addMore(bytes, patience);
+    }
+  }
+
+  /** Counts memory that is in use already, even beyond the account's capacity. */
+  public void overdraw(long bytes) {
+    boolean _ = take(bytes, Long.MAX_VALUE);
+  }
+
+  /** Throws 53200 unless an idle node would have room for a charge of this size. */
+  public void requireThatItCouldFit(long bytes) {
+    if (bytes > account.largestCharge()) {
+      throw new SqlException(SqlState.OUT_OF_MEMORY, "out of memory")
+          .with(
+              'D',
+              "The node has no memory for %s: one piece of work may hold %d MB."
+                  .formatted(purpose, account.largestCharge() >> 20));
+    }
+  }
+
+  void addTurn(long bytes, boolean halted, Patience patience) {
+    long limit = account.turnLimit();
+    if (account.hasWaiters() || !take(bytes, limit)) {
+      settle(
+          bytes,
+          halted
+              ? account.awaitHalted(bytes, limit, patience)
+              : account.awaitFirst(bytes, limit, patience));
+    }
+  }
+
+  void addMore(long bytes, Patience patience) {
+    settle(bytes, account.awaitMore(held.get(), bytes, patience));
+  }
+
+  private void settle(long bytes, boolean taken) {
+    if (!taken) {
+      throw busy();
     }
     held.addAndGet(bytes);
   }
@@ -75,7 +119,7 @@ public final class Charge implements AutoCloseable {
   }
 
   private boolean isSmall(long more) {
-    return held.get() + more <= SMALL_BYTES;
+    return held.get() + more <= account.smallBytes();
   }
 
   private boolean take(long bytes, long limit) {
@@ -86,14 +130,8 @@ public final class Charge implements AutoCloseable {
     return taken;
   }
 
-  private SqlException failure(long more) {
-    if (held.get() + more > account.largestCharge()) {
-      return new SqlException(SqlState.OUT_OF_MEMORY, "out of memory")
-          .with(
-              'D',
-              "The node has no memory for %s: one piece of work may hold %d MB."
-                  .formatted(purpose, account.largestCharge() >> 20));
-    }
+  /** The refusal for work that would fit if others were not in its way. */
+  public SqlException busy() {
     return new SqlException(
             SqlState.SERIALIZATION_FAILURE, "other work holds the memory needed for " + purpose)
         .with('H', "Nothing was changed. Send it again.");

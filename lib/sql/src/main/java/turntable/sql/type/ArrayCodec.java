@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.memory.WorkMemory;
 
 /** Arrays of any type. */
 record ArrayCodec(SqlType type, TypeCodec element) implements TypeCodec {
@@ -47,6 +48,7 @@ record ArrayCodec(SqlType type, TypeCodec element) implements TypeCodec {
   @Override
   public String toText(Object value, Environment environment) {
     StringJoiner out = type.isVector() ? new StringJoiner(" ") : new StringJoiner(",", "{", "}");
+    long count = 0;
     for (Object item : (List<?>) value) {
       out.add(
           item == null
@@ -54,6 +56,8 @@ record ArrayCodec(SqlType type, TypeCodec element) implements TypeCodec {
               : SqlArrays.isSubArray(item)
                   ? toText(item, environment)
                   : quote(element.toText(item, environment)));
+      Texts.checkLength(out.length());
+      SqlArrays.expectElements(++count);
     }
     return out.toString();
   }
@@ -68,6 +72,9 @@ record ArrayCodec(SqlType type, TypeCodec element) implements TypeCodec {
 
   @Override
   public Object fromText(String text, Environment environment) {
+    if (text.length() > WorkMemory.LARGE_BYTES) {
+      SqlArrays.expectElements(text.chars().filter(c -> c == ',' || c == ' ').count());
+    }
     if (type.isVector()) {
       return SqlArrays.vector(
           Stream.of(text.split(" ", -1))

@@ -9,11 +9,17 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.memory.WorkMemory;
 
 /** Parses JSON strictly, either keeping its source or making it canonical. */
 final class JsonParser {
   /** Far above real documents, and safe for the stack. */
   private static final int MAX_DEPTH = 500;
+
+  /** A node of the tree with its key, and its part of the text that is made from the tree. */
+  private static final int NODE_BYTES = 160;
+
+  private static final int COPIES = 4;
 
   private static final Pattern LITERAL =
       Pattern.compile("true|false|null|-?(?:0|[1-9][0-9]*)(?:\\.[0-9]+)?(?:[eE][+-]?[0-9]+)?");
@@ -25,6 +31,10 @@ final class JsonParser {
   private final boolean decodes;
 
   private int at;
+  private long nodes;
+
+  /** The length of the numbers in their canonical form, where 1e9999 has all its digits. */
+  private long grown;
 
   JsonParser(String text, boolean canonical, boolean decodes) {
     this.decodes = decodes;
@@ -46,6 +56,7 @@ final class JsonParser {
     }
     skipSpaces();
     int start = at;
+    WorkMemory.expect(++nodes * NODE_BYTES + (text.length() + grown) * COPIES);
     if (accept('"')) {
       String value = string();
       return canonical ? Json.string(value) : new Json.Text(value, text.substring(start, at));
@@ -61,10 +72,12 @@ final class JsonParser {
     Matcher literal = LITERAL.matcher(text).region(at, text.length());
     require(literal.lookingAt());
     at = literal.end();
-    return new Json.Literal(
-        canonical && !Texts.isLetter(text.charAt(start))
-            ? Numerics.toText(Numerics.parse(literal.group()))
-            : literal.group());
+    if (!canonical || Texts.isLetter(text.charAt(start))) {
+      return new Json.Literal(literal.group());
+    }
+    String number = Numerics.toText(Numerics.parse(literal.group()));
+    grown += number.length();
+    return new Json.Literal(number);
   }
 
   private Map.Entry<String, Json> field(int depth) {

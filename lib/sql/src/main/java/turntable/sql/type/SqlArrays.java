@@ -10,10 +10,14 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.memory.WorkMemory;
 
 /** Array values. Further dimensions are nested lists, and only a catalog's vectors start at 0. */
 public final class SqlArrays {
   static final int MAX_DIMENSIONS = 6;
+
+  /** A short string, and its place in a list or two. */
+  private static final int ELEMENT_BYTES = 64;
 
   private static final class ZeroBased extends AbstractList<Long> {
     private final List<Long> elements;
@@ -42,6 +46,11 @@ public final class SqlArrays {
 
   public static int lowerBound(List<?> array) {
     return array instanceof ZeroBased ? 0 : 1;
+  }
+
+  /** Call it before making this many elements out of a text. It may wait for memory, or throw. */
+  public static void expectElements(long count) {
+    WorkMemory.expect(count * ELEMENT_BYTES);
   }
 
   /** Wraps elements, which may be NULL and which the caller no longer changes. */

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.memory.WorkMemory;
 
 /** Text under the C collation: ordered by code point, with letter case known only for ASCII. */
 public final class Texts {
@@ -110,10 +111,12 @@ public final class Texts {
     }
   }
 
+  /** Call it before making a value of this length. It may wait for memory. */
   public static int checkLength(long length) {
     if (length > MAX_LENGTH) {
       throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "requested length too large");
     }
+    WorkMemory.expectValue(length);
     return (int) length;
   }
 

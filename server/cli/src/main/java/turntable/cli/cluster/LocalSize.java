@@ -47,8 +47,7 @@ public final class LocalSize {
   @Option(
       names = "--memory",
       paramLabel = "MB",
-      description =
-          "Memory for all nodes of a new cluster together; 0 for half of this machine's.")
+      description = "Memory for all nodes of a new cluster together; 0 for half of this machine's.")
   long memoryMb;
 
   @Mixin private S3Options s3 = new S3Options();

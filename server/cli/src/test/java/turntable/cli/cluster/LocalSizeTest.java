@@ -12,7 +12,8 @@ class LocalSizeTest {
   void theHeapsLeaveAnEighthOfTheMemory(int memoryMb, int catalogs, int relays) {
     int engines = catalogs == 1 ? 1 : 2;
     LocalSize size = new LocalSize();
-    String options = "--memory=%d --catalogs=%d --relays=%d --engines-a=%d --engines-b=%d --blobs=%2$d";
+    String options =
+        "--memory=%d --catalogs=%d --relays=%d --engines-a=%d --engines-b=%d --blobs=%2$d";
     CommandLine.populateCommand(
         size, options.formatted(memoryMb, catalogs, relays, engines, engines).split(" "));
     assertThat(size.describe(7000).nodes().stream().mapToInt(NodeDescription::memoryMb).sum())

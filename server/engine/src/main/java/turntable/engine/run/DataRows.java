@@ -7,6 +7,8 @@ import turntable.engineapi.Reply;
 import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.BatchStream;
 import turntable.kernel.vector.Vector;
+import turntable.kernel.vector.Vectors;
+import turntable.sql.memory.WorkMemory;
 import turntable.sql.type.Environment;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeCodec;
@@ -81,6 +83,10 @@ public final class DataRows implements AutoCloseable {
     }
     Object value = vector.get(row);
     if (value != null) {
+      long size = Vectors.valueBytes(value);
+      if (size > WorkMemory.LARGE_BYTES && !(value instanceof List)) {
+        WorkMemory.expectValue(out.size() + size);
+      }
       out.add(
           binary[column]
               ? codecs[column].toBinary(value)

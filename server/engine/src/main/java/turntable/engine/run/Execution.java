@@ -21,6 +21,7 @@ import turntable.kernel.MemorySource;
 import turntable.kernel.vector.BatchStream;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.memory.WorkMemory;
 import turntable.sql.plan.Program;
 import turntable.sql.plan.Source;
 import turntable.sql.schema.Definition;
@@ -53,6 +54,7 @@ public final class Execution {
     this.call = call;
     this.statement = services.plans().get(call);
     this.slots = services.plans().slots(call);
+    WorkMemory.expectValue(call.parameters().length);
     this.parameters = Values.decode(call.parameters());
     this.sessionZone = call.zone().equals("Z") ? ZoneOffset.UTC : ZoneId.of(call.zone());
     this.views = new View[slots.size()];

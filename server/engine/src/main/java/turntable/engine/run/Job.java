@@ -17,6 +17,8 @@ import turntable.net.Address;
 import turntable.net.EagerThreads;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.memory.MemoryAccount;
+import turntable.sql.memory.WorkMemory;
 
 /** A request from its arrival until its last row has been fetched. */
 public final class Job {
@@ -50,6 +52,8 @@ public final class Job {
   private final long arrived = System.nanoTime();
   private final AtomicReference<Commit> commit = new AtomicReference<>(Commit.UNDECIDED);
   private final AtomicReference<@Nullable DataRows> rest = new AtomicReference<>();
+  private final WorkMemory memory = new WorkMemory(MemoryAccount.ofHeap(), this::throwIfCancelled);
+  private final boolean reads;
   private final AtomicLong worked = new AtomicLong();
 
   /**
@@ -68,6 +72,7 @@ public final class Job {
     this.owner = request.owner();
     this.caller = request.caller();
     this.terms = request.terms();
+    this.reads = request.work() instanceof Request.Read;
   }
 
   public long id() {
@@ -80,6 +85,10 @@ public final class Job {
 
   public Terms terms() {
     return terms;
+  }
+
+  public WorkMemory memory() {
+    return memory;
   }
 
   public Address caller() {
@@ -111,18 +120,25 @@ public final class Job {
     cancelled = true;
     DataRows unread = rest.getAndSet(null);
     if (unread != null) {
-      Thread.startVirtualThread(unread::close);
+      Thread.startVirtualThread(() -> {
+        unread.close();
+        memory.finish();
+      });
     }
   }
 
-  /** Virtual threads are not pre-empted, so this is also where long work gives way. */
-  public void checkCancelled() {
+  private void throwIfCancelled() {
     if (cancelled) {
       if (abandoned) {
         throw new AgainException(Reply.Why.UNAVAILABLE);
       }
       throw new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request");
     }
+  }
+
+  /** Virtual threads are not pre-empted, so this is also where long work gives way. */
+  public void checkCancelled() {
+    throwIfCancelled();
     long slice = System.nanoTime() - sliceStart;
     if (slice > TIME_SLICE_NANOS) {
       if (!idle && worked.addAndGet(slice) > LONG_WORK_NANOS) {
@@ -167,6 +183,9 @@ public final class Job {
   /** Marks the time that it spends waiting for a lock or sleeping. */
   public void setIdle(boolean idle) {
     this.idle = idle;
+    if (idle) {
+      memory.rest();
+    }
   }
 
   /** Takes the next chunk of {@code rows}, and keeps what is left for {@link #fetch}. */
@@ -175,6 +194,10 @@ public final class Job {
     try {
       Reply.Rows chunk = rows.next();
       if (chunk.more()) {
+        if (reads) {
+          memory.becomeHeavy();
+        }
+        memory.rest();
         rest.set(rows);
         kept = true;
         if (cancelled) {
@@ -194,7 +217,8 @@ public final class Job {
     if (rows == null) {
       throw AgainException.overtaken();
     }
-    return answer(rows);
+    // A write may have committed by now, so its rows must not be refused for want of memory.
+    return reads ? memory.computing(() -> answer(rows)) : answer(rows);
   }
 
   synchronized void noteDraw(long sequenceId, long value) {

@@ -15,10 +15,11 @@ import java.util.List;
 import java.util.NoSuchElementException;
 import org.jspecify.annotations.Nullable;
 import turntable.parquet.ParquetRows;
-import turntable.proxy.wire.MemoryBudget;
 import turntable.proxy.wire.Utf8;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.memory.Charge;
+import turntable.sql.memory.MemoryAccount;
 import turntable.sql.schema.Definition;
 import turntable.sql.type.Environment;
 import turntable.sql.type.TypeCodec;
@@ -38,12 +39,11 @@ public final class ParquetCopy implements Iterator<@Nullable Object[]>, AutoClos
   private final List<Definition.TableColumn> columns;
   private final boolean chosen;
   private final Environment environment;
-  private final MemoryBudget memory;
+  private final Charge memory;
   private @Nullable FileChannel file;
   private @Nullable ParquetRows rows;
   private @Nullable Object @Nullable [] row;
   private long rowsTaken;
-  private long reserved;
 
   /** With {@code chosen}, the statement lists its columns, and the file may have others too. */
   public ParquetCopy(
@@ -52,13 +52,13 @@ public final class ParquetCopy implements Iterator<@Nullable Object[]>, AutoClos
       List<Definition.TableColumn> columns,
       boolean chosen,
       Environment environment,
-      MemoryBudget memory) {
+      MemoryAccount memory) {
     this.client = client;
     this.table = table;
     this.columns = columns;
     this.chosen = chosen;
     this.environment = environment;
-    this.memory = memory;
+    this.memory = memory.open("this Parquet file's footer or pages");
   }
 
   @Override
@@ -129,11 +129,10 @@ public final class ParquetCopy implements Iterator<@Nullable Object[]>, AutoClos
     public void reserve(long bytes) {
       environment.checkCancelled();
       if (bytes > 0) {
-        memory.take(bytes, "this Parquet file's footer or pages");
+        memory.add(bytes);
       } else {
-        memory.giveBack(-bytes);
+        memory.remove(-bytes);
       }
-      reserved += bytes;
     }
 
     @Override
@@ -149,7 +148,7 @@ public final class ParquetCopy implements Iterator<@Nullable Object[]>, AutoClos
 
   @Override
   public void close() {
-    memory.giveBack(reserved);
+    memory.close();
     try {
       if (file != null) {
         file.close();

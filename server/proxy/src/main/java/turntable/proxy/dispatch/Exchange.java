@@ -229,6 +229,9 @@ final class Exchange {
       if (failure.reason() != RpcException.Reason.HANDLER_FAILED) {
         links.nodes().suspect(node);
       }
+      if (failure.reason() == RpcException.Reason.DISCONNECTED) {
+        budget.noteLost(node);
+      }
       throw failure;
     }
   }

@@ -32,6 +32,7 @@ final class Reading {
   private final List<Attempt> attempts = new ArrayList<>(2);
   private final @Nullable TableHead largest;
   private boolean resend;
+  private int firstChunkBytes;
 
   Reading asA(Request.Purpose other) {
     purpose = other;
@@ -80,7 +81,7 @@ final class Reading {
           result = awaitSlice(owner);
         }
       }
-      return result;
+      return ChargedResult.of(result, firstChunkBytes);
     } finally {
       attempts.forEach(attempt -> attempt.exchange().cancel());
       if (!(result instanceof StreamedResult)) {
@@ -101,6 +102,7 @@ final class Reading {
       // ones.
       if (attempts.size() == 1
           && !budget.deadline().passed()
+          && !budget.mayKillNodes()
           && attempts.getFirst().exchange().silentNanos() >= HEDGE_AFTER_NANOS) {
         links.nodes().noteLagging(attempts.getFirst().exchange().node());
         startAttempt(owner);
@@ -125,6 +127,7 @@ final class Reading {
       throw Exchange.errorOf(reply, invocation.cancellation());
     }
     scope.noteCached(statement, ended.shipment(), ended.exchange().node());
+    firstChunkBytes = rows.dataRows().length;
     return rows.more()
         ? new StreamedResult(
             ended.exchange(),

@@ -3,6 +3,8 @@ package turntable.proxy.dispatch;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Member;
 import turntable.net.Deadline;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -35,6 +37,8 @@ final class RetryBudget {
   private Deadline deadline;
   private int retries;
   private long lastWorkedNanos;
+  private @Nullable Member firstLost;
+  private boolean lostTwo;
 
   RetryBudget() {
     this(0);
@@ -97,8 +101,24 @@ final class RetryBudget {
     }
   }
 
+  /** For a node that vanished while it had the statement. */
+  void noteLost(Member node) {
+    if (firstLost == null) {
+      firstLost = node;
+    }
+    lostTwo |= !node.equals(firstLost);
+  }
+
+  /** A statement that two nodes have died under may be the cause, and must not reach a third. */
+  boolean mayKillNodes() {
+    return lostTwo;
+  }
+
   /** Waits before the next attempt, or refuses the statement. */
   void backOff(String trouble) {
+    if (lostTwo) {
+      throw refusal("two engine nodes failed while they ran the statement");
+    }
     if (!pause()) {
       throw refusal(trouble);
     }

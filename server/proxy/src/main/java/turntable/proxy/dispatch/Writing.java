@@ -18,6 +18,7 @@ import turntable.engineapi.StagedPart;
 import turntable.net.RpcException;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.memory.WorkMemory;
 import turntable.sql.schema.Relation;
 
 /** Gets one write run by its table's writer, following the table through flips and failures. */
@@ -211,10 +212,15 @@ final class Writing {
       return HeldResult.of(written.returned(), written.count(), engine);
     }
     List<Result.Chunk> chunks = new ArrayList<>();
+    long bytes = 0;
     try (Result rows =
         new StreamedResult(exchange, written.returned(), new Cancellation(), engine, () -> {})) {
       for (Result.Chunk chunk = rows.next(); chunk != null; chunk = rows.next()) {
         chunks.add(chunk);
+        bytes += chunk.dataRows().length;
+        if (!committed) {
+          WorkMemory.expect(bytes);
+        }
       }
     } catch (SqlException failure) {
       throw committed ? answerLost() : failure;

@@ -11,6 +11,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.proxy.dispatch.Result.Chunk;
 import turntable.proxy.wire.Replies.Field;
+import turntable.sql.memory.WorkMemory;
 import turntable.sql.type.Environment;
 import turntable.sql.type.TypeCodec;
 import turntable.sql.type.Types;
@@ -50,6 +51,9 @@ public final class RowFormat {
             fields.get(i).binary()
                 ? codecs.get(i).toBinary(value)
                 : codecs.get(i).toText(value, environment).getBytes(UTF_8);
+        if (bytes.length > WorkMemory.LARGE_BYTES) {
+          WorkMemory.expectValue((long) out.writerIndex() + bytes.length);
+        }
         out.writeInt(bytes.length).writeBytes(bytes);
       }
       out.setInt(lengthAt, out.writerIndex() - lengthAt);

@@ -11,6 +11,7 @@ import turntable.proxy.wire.ConnectionEnded;
 import turntable.proxy.wire.Message;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.memory.WorkMemory;
 
 /** Answers a client's messages in order, from its login to its goodbye. */
 final class Conversation {
@@ -18,6 +19,7 @@ final class Conversation {
   private final Connection connection;
   private final Statements statements;
   private final ExtendedQuery extended;
+  private final WorkMemory memory;
 
   /** After an error in the extended protocol, everything up to the next Sync is ignored. */
   private boolean skipping;
@@ -34,6 +36,7 @@ final class Conversation {
     this.session = session;
     this.connection = session.connection();
     this.statements = new Statements(session);
+    this.memory = new WorkMemory(session.services().memory(), session::checkCancelled);
     this.extended = new ExtendedQuery(session, statements);
   }
 
@@ -42,8 +45,9 @@ final class Conversation {
     session.replies().backendKey(session.processId(), session.secret());
     session.ready();
     try {
-      answerMessages();
+      memory.during(this::answerMessages);
     } finally {
+      memory.finish();
       leavePlace();
     }
   }
@@ -62,6 +66,7 @@ final class Conversation {
         if (ticket == null && (type == 'Q' || type == 'P' || type == 'B' || type == 'E')) {
           awaitPlace();
         }
+        awaitRoomForMessages();
         handle(message);
       } catch (RuntimeException | StackOverflowError | OutOfMemoryError failure) {
         connection.throwIfAborted();
@@ -105,6 +110,14 @@ final class Conversation {
     }
   }
 
+  private void awaitRoomForMessages() {
+    long bytes = connection.bytesToWorkOn();
+    if (bytes > 0) {
+      memory.startHeavy();
+      WorkMemory.expect(bytes);
+    }
+  }
+
   private void leavePlace() {
     if (ticket != null) {
       ticket.leave();
@@ -116,6 +129,9 @@ final class Conversation {
   private Message next() {
     if (finishedStatement) {
       connection.release();
+      memory.finish();
+    } else {
+      memory.rest();
     }
     boolean inBlock = session.transaction().inBlock();
     long millis = idle ? session.settings().values().idleMillis(inBlock) : 0;

@@ -4,8 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.proxy.dispatch.Result.Chunk;
-import turntable.proxy.wire.MemoryBudget;
 import turntable.sql.SqlException;
+import turntable.sql.memory.Charge;
+import turntable.sql.memory.MemoryAccount;
 
 /**
  * A position in an answer. One that scrolls or is held keeps its rows; any other only streams them.
@@ -15,12 +16,11 @@ final class Cursor {
   private static final int ROW_OVERHEAD_BYTES = 48;
 
   private final Answer answer;
-  private final MemoryBudget memory;
+  private final Charge memory;
   private final boolean held;
   private final boolean scrolls;
   private boolean keeps;
   private final List<Chunk> kept = new ArrayList<>();
-  private long keptBytes;
 
   /**
    * The row last returned, counted from one; 0 is before the first, and one past the last is after
@@ -30,8 +30,8 @@ final class Cursor {
 
   private boolean afterLast;
 
-  Cursor(Answer answer, boolean scroll, boolean held, MemoryBudget memory) {
-    this.memory = memory;
+  Cursor(Answer answer, boolean scroll, boolean held, MemoryAccount memory) {
+    this.memory = memory.open("the rows of this cursor");
     this.answer = answer;
     this.held = held;
     this.scrolls = scroll || held;
@@ -95,8 +95,7 @@ final class Cursor {
   void close() {
     answer.close();
     kept.clear();
-    memory.giveBack(keptBytes);
-    keptBytes = 0;
+    memory.close();
   }
 
   private boolean keepNext() {
@@ -104,9 +103,7 @@ final class Cursor {
     if (row == null) {
       return false;
     }
-    long bytes = (long) row.dataRows().length + ROW_OVERHEAD_BYTES;
-    memory.take(bytes, "the rows of this cursor");
-    keptBytes += bytes;
+    memory.add((long) row.dataRows().length + ROW_OVERHEAD_BYTES);
     return kept.add(row);
   }
 }

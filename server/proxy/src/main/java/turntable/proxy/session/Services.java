@@ -15,7 +15,7 @@ import turntable.proxy.plan.PlanCache;
 import turntable.proxy.plan.ResultCache;
 import turntable.proxy.spi.Procedure;
 import turntable.proxy.spi.SystemCatalog;
-import turntable.proxy.wire.MemoryBudget;
+import turntable.sql.memory.MemoryAccount;
 
 /** What all the sessions of one proxy share. */
 public record Services(
@@ -28,7 +28,7 @@ public record Services(
     ResultCache results,
     SystemCatalog system,
     Resources kernel,
-    MemoryBudget memory,
+    MemoryAccount memory,
     Admission admission,
     Sessions sessions,
     Tally tally,

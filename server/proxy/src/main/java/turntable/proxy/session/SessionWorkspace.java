@@ -21,6 +21,7 @@ import turntable.proxy.session.Planned.Recipe;
 import turntable.proxy.spi.SessionInfo;
 import turntable.sql.SqlException;
 import turntable.sql.bind.Binder;
+import turntable.sql.memory.WorkMemory;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.schema.Relation;
 import turntable.sql.syntax.Query;
@@ -190,12 +191,10 @@ final class SessionWorkspace implements Workspace {
     List<@Nullable Object[]> rows = new ArrayList<>();
     try (Answer answer = queries.run(read, new Call(parameters, List.of(true), false))) {
       RowFormat format = new RowFormat(requireNonNull(answer.fields()), environment());
+      long bytes = 0;
       for (Chunk chunk = answer.rows().next(); chunk != null; chunk = answer.rows().next()) {
-        session
-            .connection()
-            .reserve(
-                (long) DECODED_GROWTH * chunk.dataRows().length,
-                "the rows of a query that reads a system view");
+        bytes += (long) DECODED_GROWTH * chunk.dataRows().length;
+        WorkMemory.expect(bytes);
         rows.addAll(format.decode(chunk));
       }
     }

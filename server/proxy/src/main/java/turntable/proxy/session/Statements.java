@@ -7,6 +7,7 @@ import turntable.proxy.plan.PlanCache;
 import turntable.proxy.wire.Replies.Field;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.memory.WorkMemory;
 import turntable.sql.parse.Parser;
 import turntable.sql.syntax.AccessChange;
 import turntable.sql.syntax.SchemaChange;
@@ -154,9 +155,7 @@ final class Statements {
     if (!PlanCache.admits(text)) {
       long tokens =
           text.chars().filter(c -> c <= Byte.MAX_VALUE && !Character.isLetterOrDigit(c)).count();
-      session
-          .connection()
-          .reserve(tokens * BYTES_PER_TOKEN, "a statement of " + text.length() + " characters");
+      WorkMemory.expect(session.connection().bytesToWorkOn() + tokens * BYTES_PER_TOKEN);
     }
     return Parser.parse(text, session.services().settings().database());
   }

@@ -8,7 +8,9 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.net.Deadline;
 import turntable.net.EagerThreads;
 import turntable.sql.SqlException;
+import turntable.sql.memory.MemoryAccount;
 
 /** One client's socket, as the thread that serves it sees it. That thread's calls block. */
 public final class Connection {
@@ -37,7 +40,7 @@ public final class Connection {
   private static final int SHORT_MESSAGE_BYTES = 1 << 13;
 
   private final Channel channel;
-  private final MemoryBudget budget;
+  private final MemoryAccount account;
   private final @Nullable Encryption tls;
 
   private final Queue<Message> inbox = new ConcurrentLinkedQueue<>();
@@ -51,8 +54,8 @@ public final class Connection {
 
   private long taken;
 
-  /** What the message last taken holds of the budget. */
-  private long reserved;
+  /** The large messages that have been taken, and not yet released. */
+  private final List<Message> inHand = new ArrayList<>(0);
 
   /** Written by the network thread alone. */
   private volatile long received;
@@ -66,8 +69,11 @@ public final class Connection {
   private volatile @Nullable ConnectionEnded end;
 
   Connection(
-      Channel channel, @Nullable Encryption tls, MemoryBudget budget, Consumer<Connection> serve) {
-    this.budget = budget;
+      Channel channel,
+      @Nullable Encryption tls,
+      MemoryAccount account,
+      Consumer<Connection> serve) {
+    this.account = account;
     this.channel = channel;
     this.tls = tls;
     this.server = EagerThreads.unstarted("session", () -> serve.accept(this));
@@ -136,23 +142,28 @@ public final class Connection {
     if (cost(next) > SHORT_MESSAGE_BYTES) {
       EagerThreads.giveWay();
     }
-    reserved += next.reserved();
+    if (next.isCharged()) {
+      inHand.add(next);
+    }
     if (queuedBytes.addAndGet(-cost(next)) < MAX_QUEUED_BYTES / 2 && paused) {
       channel.eventLoop().execute(this::throttle);
     }
     return next;
   }
 
-  /** Takes more of the budget for the message in hand. */
-  public void reserve(long bytes, String purpose) {
-    budget.take(bytes, purpose);
-    reserved += bytes;
+  /** What working on the large messages in hand may take, beyond the messages themselves. */
+  public long bytesToWorkOn() {
+    long bytes = 0;
+    for (Message message : inHand) {
+      bytes += (Framer.COPIES - 1L) * message.length();
+    }
+    return bytes;
   }
 
   /** Says that the messages taken so far have been dealt with. */
   public void release() {
-    budget.giveBack(reserved);
-    reserved = 0;
+    inHand.forEach(Message::release);
+    inHand.clear();
   }
 
   /** From any thread: drops what is queued and makes the serving thread's next wait fail. */
@@ -174,7 +185,7 @@ public final class Connection {
     }
     release();
     finish(new ConnectionEnded(null));
-    channel.eventLoop().execute(() -> inbox.forEach(unread -> budget.giveBack(unread.reserved())));
+    channel.eventLoop().execute(() -> inbox.forEach(Message::release));
     var _ = channel.writeAndFlush(replies.drain()).addListener(ChannelFutureListener.CLOSE);
     if (!channel.isWritable()) {
       var _ = channel.close();
@@ -226,7 +237,7 @@ public final class Connection {
   }
 
   private final class Receiver extends ChannelInboundHandlerAdapter {
-    private final Framer framer = new Framer(budget);
+    private final Framer framer = new Framer(account);
     private final Set<Integer> negotiated = new HashSet<>();
     private long count;
     private boolean started;

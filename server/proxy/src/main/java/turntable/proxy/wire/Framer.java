@@ -4,6 +4,8 @@ import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.memory.Charge;
+import turntable.sql.memory.MemoryAccount;
 
 /**
  * Cuts a client's bytes into messages. One that is too large is refused from its length, and its
@@ -16,13 +18,13 @@ final class Framer {
   /** PostgreSQL's limit on what a stranger may send. */
   private static final int MAX_UNAUTHENTICATED_BYTES = 10_000;
 
-  /** Smaller messages are not worth counting against the budget. */
+  /** Smaller messages are not worth counting against the account. */
   private static final int MAX_FREE_BYTES = 1 << 18;
 
-  /** How many copies of a message may exist while it is worked on. */
-  private static final int COPIES = 6;
+  /** How many copies of a message may exist while it is worked on, itself included. */
+  static final int COPIES = 6;
 
-  private final MemoryBudget budget;
+  private final MemoryAccount account;
   private boolean typed;
   private int headerBytes;
   private char type = Message.STARTUP;
@@ -31,8 +33,8 @@ final class Framer {
   private int skipping;
   private @Nullable Message partial;
 
-  Framer(MemoryBudget budget) {
-    this.budget = budget;
+  Framer(MemoryAccount account) {
+    this.account = account;
   }
 
   /** From now on each message starts with a type byte. */
@@ -70,23 +72,27 @@ final class Framer {
 
   void close() {
     if (partial != null) {
-      budget.giveBack(partial.reserved());
+      partial.release();
     }
     partial = null;
   }
 
-  private long reserve() {
+  /** Its copies are charged later, by a thread that can wait for room. */
+  private @Nullable Charge reserve() {
     if (length > MAX_MESSAGE_BYTES) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a message can have at most " + (MAX_MESSAGE_BYTES >> 20) + " MB");
     }
     if (length <= MAX_FREE_BYTES) {
-      return 0;
+      return null;
     }
-    long bytes = (long) length * COPIES;
-    budget.take(bytes, "a message of " + length + " bytes");
-    return bytes;
+    Charge charge = account.open("a message of " + length + " bytes");
+    charge.requireThatItCouldFit((long) length * COPIES);
+    if (!charge.addIfHalfFree(length)) {
+      throw charge.busy();
+    }
+    return charge;
   }
 
   private boolean readHeader(ByteBuf in) {

@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import turntable.net.EventLoops;
+import turntable.sql.memory.MemoryAccount;
 
 /** Accepts clients, and gives each a virtual thread. */
 public final class Listener implements AutoCloseable {
@@ -30,7 +31,7 @@ public final class Listener implements AutoCloseable {
   public Listener(
       EventLoopGroup loops,
       @Nullable SslContext certificate,
-      MemoryBudget budget,
+      MemoryAccount budget,
       Consumer<Connection> serve) {
     ports = new DefaultChannelGroup(loops.next());
     clients = new DefaultChannelGroup(loops.next());

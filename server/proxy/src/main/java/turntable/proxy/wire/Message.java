@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.memory.Charge;
 
 /** One message from a client, read field by field. A malformed one throws PROTOCOL_VIOLATION. */
 public final class Message {
@@ -12,17 +13,14 @@ public final class Message {
 
   private final char type;
   private final ByteBuffer body;
-  private final long reserved;
+  private final @Nullable Charge charge;
   private final @Nullable SqlException refusal;
 
-  /**
-   * A message whose body is still to be filled, and which holds {@code reserved} bytes of the
-   * budget.
-   */
-  Message(char type, long reserved, int length) {
+  /** A message whose body is still to be filled, with its charge if it is large. */
+  Message(char type, @Nullable Charge charge, int length) {
     this.type = type;
     this.body = ByteBuffer.allocate(length);
-    this.reserved = reserved;
+    this.charge = charge;
     this.refusal = null;
   }
 
@@ -30,12 +28,18 @@ public final class Message {
   Message(char type, SqlException refusal) {
     this.type = type;
     this.body = ByteBuffer.allocate(0);
-    this.reserved = 0;
+    this.charge = null;
     this.refusal = refusal;
   }
 
-  long reserved() {
-    return reserved;
+  boolean isCharged() {
+    return charge != null;
+  }
+
+  void release() {
+    if (charge != null) {
+      charge.close();
+    }
   }
 
   int length() {

@@ -8,11 +8,12 @@ import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import turntable.sql.memory.MemoryAccount;
 
 final class FramerTest {
   private static final int MEGABYTE = 1 << 20;
 
-  private final MemoryBudget budget = new MemoryBudget(10 * MEGABYTE);
+  private final MemoryAccount budget = new MemoryAccount(8 * MEGABYTE);
 
   @Test
   void messagesMayBeCutAnywhere() {
@@ -30,11 +31,13 @@ final class FramerTest {
 
   @Test
   void aMessageThatTheBudgetCannotHoldIsSkippedUntilRoomIsGivenBack() {
+    budget.open("other work").add(5 * MEGABYTE / 2);
     Framer stalled = framer();
     assertThat(stalled.next(message(MEGABYTE).readSlice(100), true)).isNull();
     Framer framer = framer();
     ByteBuf bytes = Unpooled.wrappedBuffer(message(MEGABYTE), message(MEGABYTE));
-    assertThatThrownBy(framer.next(bytes, true)::body).hasMessageContaining("no memory");
+    assertThatThrownBy(framer.next(bytes, true)::body)
+        .hasMessageContaining("other work holds the memory");
     stalled.close();
     assertThat(framer.next(bytes, true).body()).hasSize(MEGABYTE);
     assertThat(bytes.isReadable()).isFalse();

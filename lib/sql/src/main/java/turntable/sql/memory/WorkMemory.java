@@ -1,0 +1,256 @@
+package turntable.sql.memory;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import turntable.net.Deadline;
+import turntable.sql.memory.MemoryAccount.Patience;
+
+/**
+ * The memory of one statement on one node: its operators' state and its large values. A light
+ * statement never touches the account. One that outgrows that, or reads many rows, is heavy: it
+ * waits for a turn, which comes with enough memory for most. Safe for several threads.
+ */
+public final class WorkMemory {
+  /** Smaller values are not worth counting. */
+  public static final int LARGE_BYTES = 64 << 10;
+
+  private static final ScopedValue<WorkMemory> CURRENT = ScopedValue.newInstance();
+  private static final String PURPOSE = "this statement";
+  private static final long TURN_BYTES = 8 << 20;
+
+  /** The batches in flight, as a part of a turn. An open cursor keeps this much. */
+  private static final int TURNS_PER_WORKING_SET = 16;
+
+  /** With the wait at the proxy, this stays within a statement's ten seconds. */
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(6);
+
+  /** A value is also encoded, into a buffer that doubles, and that is copied to be sent. */
+  private static final int COPIES_OF_A_VALUE = 5;
+
+  private final MemoryAccount account;
+  private final Charge charge;
+  private final Runnable checkCancelled;
+
+  // Guarded by this.
+  private long state;
+  private long values;
+  private long scratch;
+  private @Nullable Map<Maker, Long> valuesByMaker;
+  private @Nullable Habit habit;
+  private boolean hadTurn;
+  private boolean resting;
+  private volatile boolean heavy;
+
+  /** One expression on one helper thread, or on the statement's own. It has one batch at a time. */
+  private record Maker(Object expression, @Nullable Thread helper) {
+    @Override
+    @SuppressWarnings("ReferenceEquality") // Equal expressions each have their own values.
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Maker that && expression == that.expression && helper == that.helper;
+    }
+
+    @Override
+    public int hashCode() {
+      return System.identityHashCode(expression);
+    }
+  }
+
+  /** {@code checkCancelled} is called during a wait, and throws to end it. */
+  public WorkMemory(MemoryAccount account, Runnable checkCancelled) {
+    this.account = account;
+    this.charge = account.open(PURPOSE);
+    this.checkCancelled = checkCancelled;
+  }
+
+  /** The memory of the statement that this thread works for. */
+  public static @Nullable WorkMemory current() {
+    return CURRENT.isBound() ? CURRENT.get() : null;
+  }
+
+  public boolean drawsOn(MemoryAccount other) {
+    return account.equals(other);
+  }
+
+  /** Makes this the current one, for the work. */
+  public <T> T computing(Supplier<T> work) {
+    return ScopedValue.where(CURRENT, this).call(work::get);
+  }
+
+  public void during(Runnable work) {
+    ScopedValue.where(CURRENT, this).run(work);
+  }
+
+  /** Call it before making a text or binary value of this length. It may wait, or throw. */
+  public static void expectValue(long length) {
+    expect(length * COPIES_OF_A_VALUE);
+  }
+
+  /**
+   * Call it before one step takes this much for a while. The statement holds the most that any step
+   * has asked for, until it ends.
+   */
+  public static void expect(long bytes) {
+    if (bytes < LARGE_BYTES) {
+      return;
+    }
+    WorkMemory memory = current();
+    if (memory != null) {
+      memory.raiseScratch(bytes);
+    } else {
+      MemoryAccount.ofHeap().open(PURPOSE).requireThatItCouldFit(bytes);
+    }
+  }
+
+  /** Says how much the values of an expression's present batch take. */
+  public static void madeValues(Object expression, long bytes) {
+    WorkMemory memory = current();
+    Thread thread = Thread.currentThread();
+    if (memory != null) {
+      memory.raiseValues(new Maker(expression, thread.isVirtual() ? null : thread), bytes);
+    }
+  }
+
+  /** Before a query starts. If it is usually heavy it waits now, while it holds nothing. */
+  public synchronized void start(Habit ofQuery) {
+    habit = ofQuery;
+    if (ofQuery.isHeavy()) {
+      takeTurn(false);
+    }
+  }
+
+  /** Before work that is known to be heavy, and holds nothing yet. */
+  public synchronized void startHeavy() {
+    takeTurn(false);
+  }
+
+  /** For work that has turned out to be long. */
+  public void becomeHeavy() {
+    if (!heavy) {
+      synchronized (this) {
+        if (habit != null && !heavy) {
+          habit.noteHeavy();
+        }
+        heavy = true;
+        takeTurn(true);
+      }
+    }
+  }
+
+  public boolean isHeavy() {
+    return heavy;
+  }
+
+  /** Adds to the operators' state. On false, the operator should spill. */
+  public synchronized boolean holdOrSpill(long bytes) {
+    long missing = missingFor(bytes);
+    boolean held = missing <= 0 || charge.addOrSpill(missing);
+    state += held ? bytes : 0;
+    return held;
+  }
+
+  /** Adds state without which an operator could not even spill. It is counted, but not refused. */
+  public synchronized void holdAnyway(long bytes) {
+    long missing = missingFor(bytes);
+    if (missing > 0) {
+      charge.overdraw(missing);
+    }
+    state += bytes;
+  }
+
+  /** Adds state that cannot spill. It may wait, or throw. */
+  public synchronized void hold(long bytes) {
+    require(bytes);
+    state += bytes;
+  }
+
+  public synchronized void release(long bytes) {
+    state -= bytes;
+    trim();
+  }
+
+  /** Gives back what is not in use, for as long as the statement waits for a client or a lock. */
+  public synchronized void rest() {
+    resting = true;
+    trim();
+  }
+
+  /** The statement has ended. The state of a cursor that it left open stays counted. */
+  public synchronized void finish() {
+    values = 0;
+    scratch = 0;
+    valuesByMaker = null;
+    habit = null;
+    hadTurn = false;
+    heavy = false;
+    rest();
+  }
+
+  private synchronized void raiseScratch(long bytes) {
+    if (bytes > scratch) {
+      require(bytes - scratch);
+      scratch = bytes;
+    }
+  }
+
+  private synchronized void raiseValues(Maker maker, long bytes) {
+    if (valuesByMaker == null) {
+      valuesByMaker = new HashMap<>();
+    }
+    long more = bytes - valuesByMaker.getOrDefault(maker, 0L);
+    if (more > 0) {
+      require(more);
+      values += more;
+      valuesByMaker.put(maker, bytes);
+    }
+  }
+
+  private void require(long more) {
+    charge.requireThatItCouldFit(inUse() + more);
+    long missing = missingFor(more);
+    if (missing > 0 && !charge.tryAdd(missing)) {
+      rest();
+      charge.addMore(missingFor(more), patience());
+    }
+  }
+
+  /**
+   * What the charge lacks for this much more, once the statement has had any turn that it needs.
+   */
+  private long missingFor(long more) {
+    if (inUse() + more <= account.smallBytes()) {
+      return 0;
+    }
+    becomeHeavy();
+    return inUse() + more - charge.bytes();
+  }
+
+  private long inUse() {
+    return state + values + scratch + (hadTurn ? turnBytes() / TURNS_PER_WORKING_SET : 0);
+  }
+
+  private void takeTurn(boolean halted) {
+    if (!hadTurn) {
+      charge.addTurn(turnBytes(), halted, patience());
+      hadTurn = true;
+      resting = false;
+    }
+  }
+
+  private void trim() {
+    long spare = charge.bytes() - Math.max(inUse(), resting ? 0 : turnBytes());
+    if (spare > 0) {
+      charge.remove(spare);
+    }
+  }
+
+  private long turnBytes() {
+    return Math.min(TURN_BYTES, account.capacity() / 16);
+  }
+
+  private Patience patience() {
+    return new Patience(Deadline.after(LONGEST_WAIT), checkCancelled);
+  }
+}
