@@ -1,5 +1,6 @@
 package turntable.sql.plan;
 
+import java.util.Optional;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -53,8 +54,30 @@ public final class Folding {
 
   /** The query without what its constants make needless. */
   public static Plan prune(Plan query) {
-    Folding folding = new Folding(null, Folding::prune);
-    return Plans.mapExpressions(Plans.mapChildren(query, Folding::prune), folding::apply);
+    return ConstantColumns.fold(query);
+  }
+
+  /** A parameter, or the value of an expression of constants that does not fail. */
+  Optional<Expr> constant(Expr expr, SqlType type) {
+    if (expr instanceof Expr.Parameter) {
+      return Optional.of(expr);
+    }
+    if (!isMadeOfConstants(expr)) {
+      return Optional.empty();
+    }
+    Folded folded = fold(expr);
+    return folded.known() == Knowledge.VALUE && !folded.raises()
+        ? Optional.of(new Expr.Constant(folded.value(), type))
+        : Optional.empty();
+  }
+
+  private static boolean isMadeOfConstants(Expr expr) {
+    return !Exprs.any(
+        expr,
+        node ->
+            node instanceof Expr.Reference
+                || node instanceof Expr.Parameter
+                || Exprs.subquery(node) != null);
   }
 
   Expr apply(Expr expr) {
