@@ -2,6 +2,7 @@ package turntable.spark;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Arrays;
 import java.math.BigDecimal;
 import java.util.HexFormat;
 import java.util.List;
@@ -31,6 +32,9 @@ final class Packer {
   /** The kinds of jsonb value, in their order. */
   static final List<String> JSON_KINDS =
       List.of("null", "string", "number", "boolean", "array", "object");
+
+  /** The longest name of a field. */
+  static final int NAME_BYTES = 63;
 
   private static final HexFormat HEX = HexFormat.of();
 
@@ -85,7 +89,7 @@ final class Packer {
           typed(row.get(i), row.types().get(i));
         }
         out.append(END);
-        row.names().forEach(this::text);
+        row.names().forEach(this::name);
       }
       default -> {
         out.append(value instanceof Long ? 'i' : value instanceof String ? 't' : 'b');
@@ -161,6 +165,13 @@ final class Packer {
 
   private void text(String value) {
     bytes(value.getBytes(UTF_8));
+  }
+
+  /** Records compare by their fields alone, so every name looks the same to the collation. */
+  private void name(String name) {
+    for (byte part : Arrays.copyOf(name.getBytes(UTF_8), NAME_BYTES)) {
+      detail(part, Byte.SIZE);
+    }
   }
 
   private void bytes(byte[] value) {

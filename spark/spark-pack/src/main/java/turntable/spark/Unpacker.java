@@ -94,7 +94,7 @@ final class Unpacker {
       types.add(TypeLabel.parse(until(Packer.END)));
       values.add(nullable(types.getLast()));
     }
-    return new RowValue(types.stream().map(_ -> text()).toList(), types, values.toArray());
+    return new RowValue(types.stream().map(_ -> name()).toList(), types, values.toArray());
   }
 
   private Object numeric() {
@@ -135,6 +135,14 @@ final class Unpacker {
 
   private String text() {
     return new String(bytes(), UTF_8);
+  }
+
+  private String name() {
+    byte[] name = new byte[Packer.NAME_BYTES];
+    for (int i = 0; i < name.length; i++) {
+      name[i] = (byte) detail(Byte.SIZE);
+    }
+    return new String(name, UTF_8).replace("\0", "");
   }
 
   private byte[] bytes() {

@@ -1,7 +1,10 @@
 package turntable.spark;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import turntable.sql.SqlState;
+import turntable.sql.SqlException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,6 +50,9 @@ import turntable.sql.plan.Rewritten;
 
 /** Real Spark, given the rewritten text and the pack, answers as the stand-in and engine A do. */
 class RealSparkTest {
+  /** With {@code -Devery=N}, only every Nth written or generated case runs. */
+  private static final int EVERY = Integer.getInteger("every", 1);
+
   private static SparkEngine spark;
 
   @BeforeAll
@@ -67,17 +73,18 @@ class RealSparkTest {
         cases == null
             ? Warehouse.standard()
             : new Warehouse(Files.readString(Path.of(System.getProperty("fixture"))));
-    return (cases == null ? Case.written("cases.sql") : Files.readAllLines(Path.of(cases)))
-        .stream()
-            .map(sql ->
-                DynamicTest.dynamicTest(sql, () -> check(warehouse, sql, Case.ZONES.get(1))));
+    List<String> lines =
+        cases == null ? Case.written("cases.sql") : Files.readAllLines(Path.of(cases));
+    return IntStream.iterate(0, i -> i < lines.size(), i -> i + EVERY)
+        .mapToObj(lines::get)
+        .map(sql -> DynamicTest.dynamicTest(sql, () -> check(warehouse, sql, Case.ZONES.get(1))));
   }
 
   @TestFactory
   Stream<DynamicTest> generatedQueries() {
     Warehouse warehouse = Warehouse.standard();
     RandomQueries queries = new RandomQueries(Long.getLong("seed", 1));
-    return IntStream.range(0, Integer.getInteger("queries", 200))
+    return IntStream.range(0, Integer.getInteger("queries", 200) / EVERY)
         .mapToObj(i -> {
           String sql = queries.next();
           return DynamicTest.dynamicTest(
@@ -109,6 +116,41 @@ class RealSparkTest {
             List.of());
     assertThat(warehouse.run(plan, table, List.of(), Warehouse.CLOCK))
         .containsExactlyElementsOf(onSpark(warehouse, table, rewritten, 0, List.of()));
+  }
+
+  /** Engine A answers each of these, so a failure of Spark's must send the statement there. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT CASE WHEN id <> 3 THEN (SELECT max(1 / p.qty) FROM payments p WHERE p.id = m.id) END FROM merchants m",
+        "SELECT sum((SELECT max(1 / p.qty) FROM payments p WHERE p.id = m.id)) FILTER (WHERE id <> 3) FROM merchants m",
+        "SELECT coalesce(id, (SELECT qty FROM payments)) FROM merchants",
+        "SELECT concat('x', 1)::int FROM merchants WHERE id < 0",
+        "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) SELECT i FROM n WHERE i % 2 = 0 LIMIT 2"
+      })
+  void whatOnlySparkComputesMakesABlocker(String sql) {
+    Warehouse warehouse = Warehouse.standard();
+    Case test = new Case(warehouse, sql, Case.ZONES.getFirst());
+    assertThat(test.onA()).noneMatch(line -> line.startsWith("error"));
+    assertThatExceptionOfType(SqlException.class)
+        .isThrownBy(
+            () -> onSpark(warehouse, test.statement(), test.rewritten(), 0, test.parameters()))
+        .extracting(SqlException::state)
+        .isEqualTo(SqlState.BEYOND_ENGINE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT CASE WHEN id = 3 THEN (SELECT max(1 / p.qty) FROM payments p WHERE p.id = m.id) END FROM merchants m",
+        "SELECT CASE WHEN id = 3 THEN name::int ELSE coalesce(id, (SELECT qty FROM payments)) END FROM merchants",
+        "SELECT a = b, a < b, to_json(a), count(*) OVER (PARTITION BY a) FROM (SELECT id AS \"é\" FROM limits) a, (SELECT id AS other FROM limits) b",
+        "SELECT count(DISTINCT r) FROM (SELECT a AS r FROM (SELECT id AS x FROM limits) a UNION ALL SELECT b FROM (SELECT id AS y FROM limits) b) s",
+        "SELECT m.id, l.id FROM merchants m FULL JOIN limits l ON l.id = m.id + 1 AND EXISTS (SELECT FROM payments p WHERE p.id = l.id AND p.captured)",
+        "SELECT m.id, l.id FROM merchants m FULL JOIN limits l ON l.id = m.id + 1 AND EXISTS (SELECT FROM payments p WHERE p.id = l.id AND p.merchant_id = m.id)"
+      })
+  void errorsAndRecordsAreThoseOfEngineA(String sql) {
+    check(Warehouse.standard(), sql, Case.ZONES.getFirst());
   }
 
   /** A key that is given for one side of a join is sought on the other side too. */
@@ -150,7 +192,7 @@ class RealSparkTest {
   @Test
   void recursionsSideBySide() throws Exception {
     List<Callable<Object>> checks = new ArrayList<>();
-    for (int rounds = 1; rounds <= 3; rounds++) {
+    for (int rounds = 1; rounds <= Math.ceilDiv(3, EVERY); rounds++) {
       for (String step : List.of("r.j + 1", "r.j + 1 / (1 - r.j)")) {
         String sql =
             "WITH RECURSIVE r(i, j) AS (SELECT id, 0 FROM merchants UNION SELECT m.id, %s FROM r JOIN merchants m ON m.parent_id = r.i OR m.id = r.i WHERE r.j < %d) SELECT * FROM r ORDER BY 1, 2"

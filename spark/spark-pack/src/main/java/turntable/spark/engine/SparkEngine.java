@@ -1,5 +1,9 @@
 package turntable.spark.engine;
 
+import turntable.sql.plan.Program;
+import java.util.stream.IntStream;
+import turntable.engine.standin.StandInB;
+import turntable.dialectb.DialectB;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Iterator;
@@ -45,13 +49,15 @@ public final class SparkEngine implements QueryEngine {
     Source source = new Source(Source.Role.TABLE, List.of("n"), List.of(SqlType.INT8), List.of());
     DataSource row =
         MemorySource.ofRows(source.types(), Collections.singletonList(new Object[] {1L}));
-    PlannedQuery query =
-        new SparkQuery(
-            driver,
-            WARM_UP,
+    Rewritten warmUp =
+        new Rewritten(
+            new Program.Read<>(WARM_UP),
             List.of(source),
             List.of(),
-            List.of(SqlType.INT8, SqlType.INT8, SqlType.NUMERIC));
+            List.of(List.of(SqlType.INT8, SqlType.INT8, SqlType.NUMERIC)),
+            List.of());
+    PlannedQuery query =
+        compile(PlanHash.of(warmUp), new StatementText.Spark(warmUp)).program().queries().getFirst();
     try (BatchStream rows = query.open(_ -> row, List.of(), new SparkPack.Clock(0, 0))) {
       Batches.drain(rows);
     }
@@ -62,21 +68,29 @@ public final class SparkEngine implements QueryEngine {
     if (!(text instanceof StatementText.Spark(Rewritten statement))) {
       throw new IllegalStateException("Spark was sent another dialect");
     }
-    Iterator<List<SqlType>> outputs = statement.outputs().iterator();
+    StandInB standIn = new StandInB(driver.resources());
+    Iterator<Integer> places = IntStream.range(0, statement.outputs().size()).iterator();
     return new Compiled(
         statement
             .program()
-            .map(sql ->
-                new SparkQuery(
-                    driver, sql, statement.sources(), statement.parameters(), outputs.next())),
+            .map(sql -> {
+              int place = places.next();
+              return new SparkQuery(
+                  driver,
+                  sql,
+                  statement.sources(),
+                  statement.parameters(),
+                  statement.outputs().get(place),
+                  new ErrorCheck(() -> standIn.compile(hash, text).program().queries().get(place)));
+            }),
         statement.sources());
   }
 
-  /** Spark's own code, this adapter with the pack, and the code behind the pack's functions. */
+  /** Spark's own code, this adapter with the pack, and the code behind the pack's functions and the check of errors. */
   @Override
   public long version() {
     return Builds.of(
-        SparkSession.class, LogicalPlan.class, SparkEngine.class, Planner.class, Plan.class);
+        SparkSession.class, LogicalPlan.class, SparkEngine.class, DialectB.class, Planner.class, Plan.class);
   }
 
   @Override

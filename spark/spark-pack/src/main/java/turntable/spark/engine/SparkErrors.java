@@ -55,7 +55,7 @@ final class SparkErrors {
     return new SqlException(SqlState.BEYOND_ENGINE, "Spark cannot run this: " + summary(innermost));
   }
 
-  private static boolean isDataError(String code) {
+  static boolean isDataError(String code) {
     return code.startsWith("21") || code.startsWith("22");
   }
 

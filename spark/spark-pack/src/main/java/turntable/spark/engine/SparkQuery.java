@@ -1,5 +1,8 @@
 package turntable.spark.engine;
 
+import turntable.sql.SqlException;
+import org.apache.spark.sql.catalyst.trees.TreePattern;
+import org.apache.spark.sql.catalyst.plans.logical.GlobalLimit;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -51,14 +54,18 @@ final class SparkQuery implements PlannedQuery {
   private final List<SqlType> types;
   private final LogicalPlan parsed;
   private final Set<Integer> slotsRead = new TreeSet<>();
+  private final ErrorCheck errors;
   private boolean joins;
+  private boolean mayStopEarly;
 
   SparkQuery(
       Driver driver,
       String text,
       List<Source> sources,
       List<SqlType> parameterTypes,
-      List<SqlType> types) {
+      List<SqlType> types,
+      ErrorCheck errors) {
+    this.errors = errors;
     this.driver = driver;
     this.sources = sources;
     this.parameterTypes = parameterTypes;
@@ -69,7 +76,8 @@ final class SparkQuery implements PlannedQuery {
               try {
                 LogicalPlan plan = session.sessionState().sqlParser().parsePlan(text);
                 survey(plan);
-                return CTESubstitution.apply(plan);
+                LogicalPlan whole = CTESubstitution.apply(plan);
+                return mayStopEarly ? whole.transformUpWithSubqueries(new BoundedRecursion()) : whole;
               } catch (org.apache.spark.sql.catalyst.parser.ParseException e) {
                 throw SparkErrors.translate(e);
               }
@@ -79,6 +87,8 @@ final class SparkQuery implements PlannedQuery {
 
   private void survey(TreeNode<?> node) {
     joins |= node instanceof Join || node instanceof LateralJoin;
+    // A LIMIT that Spark lacks is a condition on row numbers.
+    mayStopEarly |= node instanceof GlobalLimit || (node instanceof LogicalPlan plan && (plan.containsPattern(TreePattern.EXISTS_SUBQUERY()) || plan.containsPattern(TreePattern.WINDOW_EXPRESSION())));
     if (node instanceof UnresolvedRelation relation) {
       SlotCatalog.slotNamed(relation.tableName()).ifPresent(slotsRead::add);
     }
@@ -106,13 +116,22 @@ final class SparkQuery implements PlannedQuery {
     SparkRun run = new SparkRun(sources, types, environment, driver.resources());
     try {
       slotsRead.forEach(slot -> run.fill(slot, slots.apply(slot)));
+      compute(run, parameters, environment);
+      return run.answer();
+    } catch (RuntimeException | Error failure) {
+      run.close();
+      throw failure;
+    }
+  }
+
+  private void compute(SparkRun run, List<@Nullable Object> parameters, Environment environment) {
+    try {
       driver.call(
           session ->
               run.asCurrent(() ->
                   SQLExecution.withSQLConfPropagated(
                       session, () -> execute(session, run, parameters))),
           environment::checkCancelled);
-      return run.answer();
     } catch (RuntimeException | Error failure) {
       RuntimeException own = run.abandon();
       if (!driver.context().isStopped()) {
@@ -120,6 +139,9 @@ final class SparkQuery implements PlannedQuery {
       }
       if (own != null) {
         throw own;
+      }
+      if (failure instanceof SqlException error && SparkErrors.isDataError(error.state().code())) {
+        throw errors.verdict(error, run::rowsIn, parameters, environment, run.drawn());
       }
       throw failure;
     }

@@ -51,6 +51,7 @@ final class SparkRun {
   private final List<SqlType> types;
   private final Environment environment;
   private final Map<Integer, DataSource> slots = new HashMap<>();
+  private final Map<SequenceRef, SequenceRef.Drawn> drawn = new ConcurrentHashMap<>();
   private final List<SlotScan> scans = new CopyOnWriteArrayList<>();
   private final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
 
@@ -203,8 +204,18 @@ final class SparkRun {
     RuntimeException first = failure.get();
     abandoned.complete(null);
     UNDER_WAY.remove(id);
-    scratch.close();
     return first;
+  }
+
+  /** Frees what a run that gave no answer holds. */
+  synchronized void close() {
+    UNDER_WAY.remove(id);
+    scratch.close();
+  }
+
+  /** By sequence, the first steps that this run took. */
+  Map<SequenceRef, SequenceRef.Drawn> drawn() {
+    return drawn;
   }
 
   SparkPack.Surroundings forTasks() {
@@ -230,7 +241,10 @@ final class SparkRun {
     @Override
     public SequenceRef.Drawn takeFromSequence(SequenceRef sequence, int count) {
       SparkRun run = withId(runId);
-      return run.outsideSpark(() -> run.environment.takeFromSequence(sequence, count));
+      SequenceRef.Drawn steps =
+          run.outsideSpark(() -> run.environment.takeFromSequence(sequence, count));
+      run.drawn.putIfAbsent(sequence, steps);
+      return steps;
     }
   }
 }
