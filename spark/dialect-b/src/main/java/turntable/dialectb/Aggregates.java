@@ -1,5 +1,7 @@
 package turntable.dialectb;
 
+import turntable.sql.SqlState;
+import turntable.sql.SqlException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
@@ -190,6 +192,13 @@ final class Aggregates {
 
     @Override
     public @Nullable Object result(Environment environment) {
+      if (total instanceof BigDecimal sum
+          && type instanceof Decimal decimal
+          && sum.signum() != 0
+          && sum.precision() - sum.scale() > decimal.wholeDigits()) {
+        // PostgreSQL's sum has no such bound.
+        throw new SqlException(SqlState.BEYOND_ENGINE, "engine B cannot hold so large a sum");
+      }
       return total == null ? null : Conversions.fit(total, type);
     }
   }

@@ -1,5 +1,6 @@
 package turntable.rewrite;
 
+import turntable.sql.SqlException;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +21,14 @@ public final class Rewriter {
    * @throws SqlException 0A000, naming the blocker, if B has no exact form
    */
   public static Rewritten rewrite(BoundStatement statement, ZoneId sessionZone) {
+    try {
+      return print(statement, sessionZone);
+    } catch (StackOverflowError _) {
+      throw SqlException.unsupported("so deep a statement on engine B");
+    }
+  }
+
+  private static Rewritten print(BoundStatement statement, ZoneId sessionZone) {
     Context context = new Context(statement.sources(), Zones.plain(sessionZone));
     List<List<SqlType>> outputs = new ArrayList<>();
     Program<String> program =

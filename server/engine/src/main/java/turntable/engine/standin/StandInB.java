@@ -1,5 +1,15 @@
 package turntable.engine.standin;
 
+import turntable.sql.type.SqlType;
+import turntable.sql.type.Environment;
+import turntable.sql.SqlState;
+import turntable.sql.SqlException;
+import turntable.kernel.vector.BatchStream;
+import turntable.kernel.DataSource;
+import turntable.engine.run.PlannedQuery;
+import org.jspecify.annotations.Nullable;
+import java.util.function.IntFunction;
+import java.util.List;
 import turntable.dialectb.DialectB;
 import turntable.engine.run.Compiled;
 import turntable.engine.run.QueryEngine;
@@ -18,7 +28,40 @@ public record StandInB(Resources resources) implements QueryEngine {
     if (!(text instanceof StatementText.Spark(Rewritten spark))) {
       throw new IllegalStateException("engine B was sent another dialect");
     }
-    return KernelQuery.compile(DialectB.compile(spark), spark.sources(), resources);
+    try {
+      Compiled compiled = KernelQuery.compile(DialectB.compile(spark), spark.sources(), resources);
+      return new Compiled(compiled.program().map(WithinStack::new), compiled.sources());
+    } catch (StackOverflowError _) {
+      throw tooDeep();
+    }
+  }
+
+  /** B's text is deeper than the client's, so engine A may still be able to run the statement. */
+  private static SqlException tooDeep() {
+    return new SqlException(SqlState.BEYOND_ENGINE, "the statement is too deep for engine B");
+  }
+
+  /** A query is planned when it is opened, before it reads a row. */
+  private record WithinStack(PlannedQuery query) implements PlannedQuery {
+    @Override
+    public List<SqlType> types() {
+      return query.types();
+    }
+
+    @Override
+    public boolean joins() {
+      return query.joins();
+    }
+
+    @Override
+    public BatchStream open(
+        IntFunction<DataSource> slots, List<@Nullable Object> parameters, Environment environment) {
+      try {
+        return query.open(slots, parameters, environment);
+      } catch (SqlException e) {
+        throw e.state() == SqlState.STATEMENT_TOO_COMPLEX ? tooDeep() : e;
+      }
+    }
   }
 
   @Override
