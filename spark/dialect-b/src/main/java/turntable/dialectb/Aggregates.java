@@ -1,13 +1,13 @@
 package turntable.dialectb;
 
-import turntable.sql.SqlState;
-import turntable.sql.SqlException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 import turntable.sql.function.AggregateFunction;
 import turntable.sql.function.AggregateFunction.Accumulator;
 import turntable.sql.function.AggregateFunction.Intrinsic;

@@ -17,6 +17,7 @@ import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
 import turntable.sql.plan.Source;
+import turntable.sql.type.SqlType;
 
 /** What the printers of one statement share. */
 final class Context {
@@ -29,6 +30,9 @@ final class Context {
   private final Map<Integer, Shared> shared = new HashMap<>();
   private final Set<Integer> columnsInUse = new HashSet<>();
   private int aliases;
+
+  /** Counts up from the least int, clear of a plan's own ids and of the printers' small ones. */
+  private int addedColumn = Integer.MIN_VALUE;
 
   /** What a FROM clause says to read a common table expression. */
   record Shared(String relation, List<SparkType> types) {}
@@ -74,6 +78,12 @@ final class Context {
 
   boolean isInUse(Column column) {
     return columnsInUse.contains(column.id());
+  }
+
+  Column newColumn(SqlType type) {
+    Column column = new Column(addedColumn++, "value", type);
+    columnsInUse.add(column.id());
+    return column;
   }
 
   ZoneId zone() {

@@ -1,9 +1,9 @@
 package turntable.rewrite;
 
-import turntable.sql.SqlException;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import turntable.sql.SqlException;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Plans;
 import turntable.sql.plan.Program;

@@ -83,10 +83,9 @@ record RowLimits(PlanPrinter plans) {
               count
                   + " > 0 AND "
                   + numbered.columns().getOrDefault(RANK, number).text()
-                  + " - "
-                  + offset
                   + " <= "
-                  + count),
+                  + count
+                  + (limit.offset() == null ? "" : " + " + offset)),
           false);
     }
     return numbered.orderBy(List.of(new Select.Key(number, ""))).keep(limit.output());

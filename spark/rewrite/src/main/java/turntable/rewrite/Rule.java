@@ -61,7 +61,7 @@ public enum Rule {
       "Spark's IN over a subquery gives false where PostgreSQL's gives NULL. Its NOT IN forgets NULLs within a join's condition. So outside WHERE, a second subquery looks for them.",
       "SELECT merchant_id IN (SELECT parent_id FROM merchants) FROM payments"),
   SUBQUERY_IN_JOIN(
-      "Spark takes no correlated subquery in the ON of an outer join, and no outer column on its nullable side, so the condition moves into a LATERAL subquery. A full join then adds the right rows that found no match.",
+      "Spark takes no correlated subquery in the ON of an outer join, and no outer column on its nullable side, so the condition moves into a LATERAL subquery. In a full join, a subquery that reads one side becomes a column of that side. Otherwise the right rows that found no match are added.",
       "SELECT m.id, p.id FROM merchants m LEFT JOIN payments p ON p.merchant_id = m.id AND p.qty > (SELECT min(l.mid) FROM limits l WHERE l.id = m.id)"),
   FAR_REFERENCE(
       "A subquery in Spark sees only the query just around it, so a column from further out is handed down a level at a time.",

@@ -118,7 +118,7 @@ class RulesTest {
             These rules turn a PostgreSQL statement into the Spark SQL that [engine B](engine-b.md) runs. `EXPLAIN` names the ones
             that a statement used. The examples are for a session in `America/New_York`.
 
-            This page is made from `Rule.java`, by `./mvnw -pl rewrite -am test -Dtest=RulesTest -Dupdate`.
+            This page is made from `Rule.java`, by `./mvnw -pl :rewrite -am test -Dtest=RulesTest -Dupdate`.
             """);
     for (Rule rule : Rule.values()) {
       page.append(

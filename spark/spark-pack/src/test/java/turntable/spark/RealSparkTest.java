@@ -3,8 +3,6 @@ package turntable.spark;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
-import turntable.sql.SqlState;
-import turntable.sql.SqlException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,6 +39,8 @@ import turntable.rewrite.Case;
 import turntable.rewrite.RandomQueries;
 import turntable.rewrite.Warehouse;
 import turntable.spark.engine.SparkEngine;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Plan;

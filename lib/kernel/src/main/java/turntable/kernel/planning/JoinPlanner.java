@@ -52,8 +52,7 @@ final class JoinPlanner {
             above,
             term -> mode != JoinMode.FULL && Terms.readsOnly(term, keptColumns, paddedColumns));
     List<Expr> paddedTerms =
-        Terms.take(
-            on, term -> mode != JoinMode.FULL && Terms.readsOnly(term, paddedColumns, keptColumns));
+        Terms.take(on, term -> mode != JoinMode.FULL && Terms.isFixed(term, keptColumns));
     BitSet needed = Terms.with(demand.columns(), above);
     BitSet read = Terms.with(needed, on);
     Planned left =

@@ -231,9 +231,11 @@ public final class NodePlanner {
   private Operator planRecursive(Plan.Recursive recursive) {
     Planned seed = exactly(recursive.seed());
     Scope round = scope.nest(List.of());
+    // Engine B reads the last round of a UNION from a function, and must come to the same plan.
+    double roundRows = recursive.all() ? seed.traits().rows() : GENERATED_ROWS;
     round.share(
         recursive.id(),
-        new Scope.Shared(round.depth(), Recursion.lastRound(round.depth()), seed.traits().rows()));
+        new Scope.Shared(round.depth(), Recursion.lastRound(round.depth()), roundRows));
     Operator step = in(round).exactly(recursive.step()).operator();
     return new Recursion(
         seed.operator(),

@@ -23,8 +23,11 @@ import turntable.sql.plan.SortKey;
  * outer join's NULLs.
  */
 final class Normalizer {
-  /** Bounds how much a value may grow by being copied to each use. */
-  private static final int MAX_COPIED_NODES = 32;
+  /**
+   * Bounds how much a value may grow by being copied to each use. The engines count a value's nodes
+   * differently, so it lies far above the size of those that people write.
+   */
+  private static final int MAX_COPIED_NODES = 256;
 
   /** How often each column is read by the expressions that are yet to be rewritten. */
   private final Int2IntOpenHashMap uses = new Int2IntOpenHashMap();
@@ -168,20 +171,28 @@ final class Normalizer {
 
   private Plan join(Plan.Join join) {
     Plan.JoinKind kind = join.kind();
-    Plan left =
-        kind == Plan.JoinKind.RIGHT || kind == Plan.JoinKind.FULL
-            ? padded(join.left())
-            : normalize(join.left());
-    Plan right =
-        kind == Plan.JoinKind.LEFT || kind == Plan.JoinKind.FULL
-            ? padded(join.right())
-            : normalize(join.right());
+    boolean padsLeft = kind == Plan.JoinKind.RIGHT || kind == Plan.JoinKind.FULL;
+    boolean padsRight = kind == Plan.JoinKind.LEFT || kind == Plan.JoinKind.FULL;
+    Plan left;
+    Plan right;
+    Expr condition;
+    if (padsLeft != padsRight && Terms.hasSubquery(join.condition())) {
+      // Engine B's text has this condition inside the padded side, where it sees the side's values.
+      left = normalize(join.left());
+      right = normalize(join.right());
+      condition = rewrite(join.condition());
+      left = padsLeft ? withValues(left, join.left()) : left;
+      right = padsRight ? withValues(right, join.right()) : right;
+    } else {
+      left = padsLeft ? padded(join.left(), join) : normalize(join.left());
+      right = padsRight ? padded(join.right(), join) : normalize(join.right());
+      condition = rewrite(join.condition());
+    }
     // A select list's set-returning functions run afresh for each row, in the rows' order.
     boolean lateral =
         join.lateral() && (Terms.reads(right, Terms.ids(left.output())) || callsFunction(right));
     Plan.Join plain =
-        PlainForms.withoutLateral(
-            new Plan.Join(kind, left, right, rewrite(join.condition()), lateral));
+        PlainForms.withoutLateral(new Plan.Join(kind, left, right, condition, lateral));
     // Above the join its subqueries can become joins themselves. Engine B's text has them there
     // too.
     return kind == Plan.JoinKind.INNER && Terms.hasSubquery(plain.condition())
@@ -191,9 +202,22 @@ final class Normalizer {
         : plain;
   }
 
+  private Plan padded(Plan side, Plan.Join join) {
+    if (!(side instanceof Plan.Project project
+        && PlainForms.servesCondition(project, join, uses))) {
+      return withValues(normalize(side), side);
+    }
+    Plan body = withValues(normalize(project.input()), project.input());
+    for (Assignment assignment : project.assignments()) {
+      if (!Terms.passesOn(assignment)) {
+        dissolved.put(assignment.column().id(), rewrite(assignment.value()));
+      }
+    }
+    return body;
+  }
+
   /** A side that an outer join may replace by NULLs has to compute its own values. */
-  private Plan padded(Plan side) {
-    Plan body = normalize(side);
+  private Plan withValues(Plan body, Plan side) {
     BitSet own = Terms.ids(body.output());
     List<Assignment> computed = new ArrayList<>();
     for (Column column : side.output()) {

@@ -64,7 +64,8 @@ final class ConstantColumns {
       }
       default -> {
         forget(node);
-        return new Pruned(node, !(node instanceof Plan.SameColumns || node instanceof Plan.Aggregate));
+        return new Pruned(
+            node, !(node instanceof Plan.SameColumns || node instanceof Plan.Aggregate));
       }
     }
   }

@@ -1,25 +1,25 @@
 package turntable.engine.standin;
 
-import turntable.sql.type.SqlType;
-import turntable.sql.type.Environment;
-import turntable.sql.SqlState;
-import turntable.sql.SqlException;
-import turntable.kernel.vector.BatchStream;
-import turntable.kernel.DataSource;
-import turntable.engine.run.PlannedQuery;
-import org.jspecify.annotations.Nullable;
-import java.util.function.IntFunction;
 import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 import turntable.dialectb.DialectB;
 import turntable.engine.run.Compiled;
+import turntable.engine.run.PlannedQuery;
 import turntable.engine.run.QueryEngine;
 import turntable.engineapi.PlanHash;
 import turntable.engineapi.StatementText;
 import turntable.engineapi.witness.Builds;
+import turntable.kernel.DataSource;
 import turntable.kernel.Planner;
 import turntable.kernel.Resources;
+import turntable.kernel.vector.BatchStream;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Rewritten;
+import turntable.sql.type.Environment;
+import turntable.sql.type.SqlType;
 
 /** Engine B without Spark: Spark's dialect, run by the kernel. */
 public record StandInB(Resources resources) implements QueryEngine {

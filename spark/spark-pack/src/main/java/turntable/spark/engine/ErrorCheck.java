@@ -1,6 +1,5 @@
 package turntable.spark.engine;
 
-import turntable.sql.type.SequenceRef;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +13,7 @@ import turntable.kernel.vector.Batches;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.type.Environment;
+import turntable.sql.type.SequenceRef;
 
 /**
  * Spark computes values that PostgreSQL never would, such as a subquery for the rows that a CASE
@@ -43,7 +43,8 @@ record ErrorCheck(Supplier<PlannedQuery> standIn) {
   }
 
   /** A second run does not sleep, or advance a sequence, for the same statement again. */
-  private record Again(Environment base, Map<SequenceRef, SequenceRef.Drawn> drawn) implements Environment.Forwarding {
+  private record Again(Environment base, Map<SequenceRef, SequenceRef.Drawn> drawn)
+      implements Environment.Forwarding {
     @Override
     public void sleep(Duration duration) {}
 

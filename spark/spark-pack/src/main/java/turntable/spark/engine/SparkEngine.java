@@ -1,18 +1,17 @@
 package turntable.spark.engine;
 
-import turntable.sql.plan.Program;
-import java.util.stream.IntStream;
-import turntable.engine.standin.StandInB;
-import turntable.dialectb.DialectB;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.classic.SparkSession;
+import turntable.dialectb.DialectB;
 import turntable.engine.run.Compiled;
 import turntable.engine.run.PlannedQuery;
 import turntable.engine.run.QueryEngine;
+import turntable.engine.standin.StandInB;
 import turntable.engineapi.PlanHash;
 import turntable.engineapi.StatementText;
 import turntable.engineapi.witness.Builds;
@@ -23,6 +22,7 @@ import turntable.kernel.vector.BatchStream;
 import turntable.kernel.vector.Batches;
 import turntable.spark.SparkPack;
 import turntable.sql.plan.Plan;
+import turntable.sql.plan.Program;
 import turntable.sql.plan.Rewritten;
 import turntable.sql.plan.Source;
 import turntable.sql.type.SqlType;
@@ -57,7 +57,10 @@ public final class SparkEngine implements QueryEngine {
             List.of(List.of(SqlType.INT8, SqlType.INT8, SqlType.NUMERIC)),
             List.of());
     PlannedQuery query =
-        compile(PlanHash.of(warmUp), new StatementText.Spark(warmUp)).program().queries().getFirst();
+        compile(PlanHash.of(warmUp), new StatementText.Spark(warmUp))
+            .program()
+            .queries()
+            .getFirst();
     try (BatchStream rows = query.open(_ -> row, List.of(), new SparkPack.Clock(0, 0))) {
       Batches.drain(rows);
     }
@@ -86,11 +89,19 @@ public final class SparkEngine implements QueryEngine {
         statement.sources());
   }
 
-  /** Spark's own code, this adapter with the pack, and the code behind the pack's functions and the check of errors. */
+  /**
+   * Spark's own code, this adapter with the pack, and the code behind the pack's functions and the
+   * check of errors.
+   */
   @Override
   public long version() {
     return Builds.of(
-        SparkSession.class, LogicalPlan.class, SparkEngine.class, DialectB.class, Planner.class, Plan.class);
+        SparkSession.class,
+        LogicalPlan.class,
+        SparkEngine.class,
+        DialectB.class,
+        Planner.class,
+        Plan.class);
   }
 
   @Override

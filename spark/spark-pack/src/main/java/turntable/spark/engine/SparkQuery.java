@@ -1,8 +1,5 @@
 package turntable.spark.engine;
 
-import turntable.sql.SqlException;
-import org.apache.spark.sql.catalyst.trees.TreePattern;
-import org.apache.spark.sql.catalyst.plans.logical.GlobalLimit;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,10 +16,12 @@ import org.apache.spark.sql.catalyst.analysis.NameParameterizedQuery;
 import org.apache.spark.sql.catalyst.analysis.UnresolvedRelation;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.Literal;
+import org.apache.spark.sql.catalyst.plans.logical.GlobalLimit;
 import org.apache.spark.sql.catalyst.plans.logical.Join;
 import org.apache.spark.sql.catalyst.plans.logical.LateralJoin;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.trees.TreeNode;
+import org.apache.spark.sql.catalyst.trees.TreePattern;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.execution.CommandExecutionMode;
 import org.apache.spark.sql.execution.SQLExecution;
@@ -38,6 +37,7 @@ import turntable.kernel.DataSource;
 import turntable.kernel.vector.BatchStream;
 import turntable.kernel.vector.Batches;
 import turntable.spark.SparkValues;
+import turntable.sql.SqlException;
 import turntable.sql.pack.SparkType;
 import turntable.sql.plan.Source;
 import turntable.sql.type.Environment;
@@ -77,7 +77,9 @@ final class SparkQuery implements PlannedQuery {
                 LogicalPlan plan = session.sessionState().sqlParser().parsePlan(text);
                 survey(plan);
                 LogicalPlan whole = CTESubstitution.apply(plan);
-                return mayStopEarly ? whole.transformUpWithSubqueries(new BoundedRecursion()) : whole;
+                return mayStopEarly
+                    ? whole.transformUpWithSubqueries(new BoundedRecursion())
+                    : whole;
               } catch (org.apache.spark.sql.catalyst.parser.ParseException e) {
                 throw SparkErrors.translate(e);
               }
@@ -88,7 +90,11 @@ final class SparkQuery implements PlannedQuery {
   private void survey(TreeNode<?> node) {
     joins |= node instanceof Join || node instanceof LateralJoin;
     // A LIMIT that Spark lacks is a condition on row numbers.
-    mayStopEarly |= node instanceof GlobalLimit || (node instanceof LogicalPlan plan && (plan.containsPattern(TreePattern.EXISTS_SUBQUERY()) || plan.containsPattern(TreePattern.WINDOW_EXPRESSION())));
+    mayStopEarly |=
+        node instanceof GlobalLimit
+            || (node instanceof LogicalPlan plan
+                && (plan.containsPattern(TreePattern.EXISTS_SUBQUERY())
+                    || plan.containsPattern(TreePattern.WINDOW_EXPRESSION())));
     if (node instanceof UnresolvedRelation relation) {
       SlotCatalog.slotNamed(relation.tableName()).ifPresent(slotsRead::add);
     }

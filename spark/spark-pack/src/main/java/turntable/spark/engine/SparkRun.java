@@ -1,7 +1,5 @@
 package turntable.spark.engine;
 
-import turntable.sql.type.SequenceRef;
-
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -31,6 +29,7 @@ import turntable.kernel.vector.Batches;
 import turntable.spark.SparkPack;
 import turntable.sql.plan.Source;
 import turntable.sql.type.Environment;
+import turntable.sql.type.SequenceRef;
 import turntable.sql.type.SqlType;
 
 /**

@@ -205,3 +205,46 @@ SELECT id FROM (SELECT a.id, (SELECT min(x.k) FROM t x WHERE x.id = a.id) AS k F
 SELECT a.id, b.id FROM u a LEFT JOIN t b ON EXISTS (SELECT 1 FROM t x WHERE x.k = b.h / a.h AND b.id IS NOT DISTINCT FROM a.g)
 SELECT a.id, b.* FROM t a LEFT JOIN LATERAL (SELECT s.* FROM (SELECT y.id, a.k FROM u y) s WHERE s.id = a.h) b ON true
 SELECT a.id, (SELECT count(b.k) FROM u x LEFT JOIN (SELECT y.id, a.k FROM t y) b ON b.id = x.id) FROM t a
+
+-- A constant column of a plain subquery decides a CASE or COALESCE, or fails, as a literal does.
+SELECT CASE WHEN a.h = 1 THEN a.id ELSE 1 / 0 END FROM (SELECT id, 1::smallint AS h FROM t) a
+SELECT coalesce(a.c, 1 / 0), (SELECT coalesce(a.c, x.id, 1 / 0) FROM u x WHERE x.id = a.id) FROM (SELECT id, d + 1 AS c FROM (SELECT id, 2 AS d FROM t) y) a JOIN u b USING (id)
+SELECT a.id / (v.c - 1), 1 / (v.c - 1) FROM t a, (VALUES (1)) v(c) GROUP BY 1, 2 LIMIT 0
+SELECT sum(1 / a.c) FROM (SELECT id, 0 AS c FROM t) a WHERE a.id < 0
+SELECT 1 / a.c FROM (SELECT id, 0 AS c FROM t LIMIT 5) a WHERE a.id < 0
+SELECT 1 / a.c FROM (SELECT DISTINCT id, 0 AS c FROM t) a WHERE a.id < 0
+SELECT 1 / a.c FROM (SELECT id, 0 AS c, random() FROM t) a WHERE a.id < 0
+SELECT coalesce(b.c, 1 / 0) FROM t a LEFT JOIN (SELECT id, 1 AS c FROM u) b USING (id)
+SELECT a.id, coalesce(b.c, 7), b.c IS NULL FROM t a LEFT JOIN (SELECT id, 1 AS c FROM u) b ON a.id = b.id AND (b.c = 1 OR 1 / 0 = 1)
+SELECT coalesce(a.c, 7), coalesce(b.c, 7) FROM (SELECT id, 1 AS c FROM t) a FULL JOIN (SELECT id, 2 AS c FROM u) b USING (id)
+SELECT coalesce(c, 7), count(*) FROM (SELECT 1 AS c FROM t) a GROUP BY ROLLUP (c)
+SELECT coalesce(c, 7) FROM (SELECT 1 AS c UNION ALL SELECT NULL) a
+WITH RECURSIVE r(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM r WHERE i < 3) SELECT i + 1 FROM r
+
+-- A full join tests the rest of its condition only where the keys match.
+SELECT a.id, b.id FROM (SELECT * FROM t WHERE k = 1) a FULL JOIN u b ON a.k = b.k AND (1 / b.k, b.s) IN (SELECT x.k, x.s FROM t x)
+SELECT a.id, b.id FROM u a FULL JOIN (SELECT * FROM t WHERE k = 1) b ON a.k = b.k AND EXISTS (SELECT FROM t x WHERE x.id = 1 / a.k) AND (SELECT x.id FROM t x WHERE x.k = b.k) > 0
+SELECT a.id, b.id FROM (SELECT * FROM t WHERE k = 1) a FULL JOIN u b ON a.k = b.k AND 1 / b.k = 1 AND EXISTS (SELECT FROM t x WHERE x.id = a.id AND x.h = b.h)
+SELECT a.id, b.id FROM u a FULL JOIN (SELECT * FROM t WHERE k = 1) b ON a.k = b.k AND 1 / a.k = 1 AND EXISTS (SELECT FROM t x WHERE x.id = b.id AND x.h = a.h)
+SELECT a.id, b.id, a.ts::text::numeric FROM t a FULL JOIN (SELECT y.id, 3 % y.k AS k, y.v FROM t y) b ON a.k = b.k AND EXISTS (SELECT FROM t x WHERE x.k = 3 AND x.v = b.v)
+SELECT a.id, b.id FROM u a FULL JOIN (SELECT y.id, y.k, y.g / y.k = 1 AS b FROM t y) b ON a.k = b.k + 100 AND 3 = (SELECT max(x.k) FROM u x WHERE b.b) WHERE b.b IS NULL
+
+-- So does a left join, though B's text has its condition inside the right side.
+SELECT a.id, b.id FROM t a LEFT JOIN (SELECT * FROM t y WHERE y.f::int = 3 AND 'a'::text = '') b ON a.k = b.k AND a.b AND EXISTS (SELECT FROM t x WHERE x.d = b.d AND x.b)
+
+-- A large value that may fail is computed where it is used, as a small one is.
+SELECT a.c + a.c FROM (SELECT id, 1 / k + id + id + id + id + id + id + id + id + id + id + id + id + id + id + id + id + id + id AS c FROM t) a JOIN u b ON a.id = b.id + 1
+
+-- A count that is not a constant stops the rows as a constant does.
+SELECT 1 / (3 - i) FROM generate_series(1, 5) i LIMIT (SELECT 2)
+SELECT 1 / (3 - id) FROM t ORDER BY id LIMIT (SELECT 2)
+SELECT 1 / (3 - id) FROM t ORDER BY id LIMIT (SELECT 1) OFFSET 1
+SELECT 1 / (3 - id) FROM t ORDER BY id FETCH FIRST 1 ROW WITH TIES
+SELECT (SELECT 1 / (5 - x.id) FROM t x WHERE x.id >= a.id ORDER BY x.id LIMIT 1 OFFSET 1) FROM t a WHERE a.id < 3
+SELECT (SELECT 1 / (5 - x.id) FROM t x WHERE x.id > 1 LIMIT a.id) FROM t a WHERE a.id = 1
+WITH RECURSIVE r(i) AS (SELECT 1 UNION ALL SELECT i + 1 + 0 / (500000 - i) FROM r) SELECT i FROM r LIMIT (SELECT 3)
+WITH RECURSIVE r(i) AS (SELECT 1 UNION SELECT i + 1 + 0 / (5000 - i) FROM r) SELECT i FROM r LIMIT 3
+SELECT i FROM generate_series(1, 5) i WHERE 1 / (4 - i) >= 0 LIMIT (SELECT 1) OFFSET (SELECT 1)
+SELECT id FROM t WHERE 1 / (5 - id) >= 0 ORDER BY id OFFSET 1 FETCH FIRST 1 ROW WITH TIES
+SELECT id, k FROM (SELECT id, k, rank() OVER (ORDER BY k) AS r, row_number() OVER (ORDER BY k) AS n FROM u) a WHERE r <= 3 ORDER BY id
+SELECT count(*) FROM (SELECT rank() OVER () AS r FROM u) a WHERE r <= 3
