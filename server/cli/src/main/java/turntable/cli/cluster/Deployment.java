@@ -1,5 +1,6 @@
 package turntable.cli.cluster;
 
+import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import turntable.catalog.api.Member;
+import turntable.proxy.ProxySettings;
 
 /**
  * Turns one description into a directory for each machine. Run again, it keeps the secrets and the
@@ -16,6 +18,12 @@ import turntable.catalog.api.Member;
  */
 public record Deployment(ClusterDescription cluster, ClusterDirectory out) {
   private static final String AUTHORITY_KEY = "ca.key";
+
+  /** More than a proxy takes, so that it is the proxy that refuses, and lets administrators in. */
+  private static final int CONNECTIONS_PER_PROXY = ProxySettings.DEFAULT_MAX_CONNECTIONS + 1_000;
+
+  /** Each takes two files, and Linux allows a process about a million. */
+  private static final int MAX_BALANCED_CONNECTIONS = 500_000;
 
   /** Returns the machines' names. */
   public Set<String> write() throws IOException, GeneralSecurityException {
@@ -90,12 +98,14 @@ public record Deployment(ClusterDescription cluster, ClusterDirectory out) {
     Description=Turntable %1$s
     Wants=network-online.target
     After=network-online.target
+    StartLimitIntervalSec=0
 
     [Service]
     User=turntable
     ExecStart=/opt/turntable/turntable node run %1$s --dir /var/lib/turntable
     SuccessExitStatus=143
     Restart=on-failure
+    RestartSec=1
     LimitNOFILE=262144
     NoNewPrivileges=true
 
@@ -110,9 +120,14 @@ public record Deployment(ClusterDescription cluster, ClusterDirectory out) {
    * clients to swamp the next.
    */
   private String haproxy() {
+    List<NodeDescription> proxies = cluster.withRole(Member.Role.PROXY);
     return """
     global
-      maxconn 9500
+      maxconn %d
+      no strict-limits
+
+    resolvers dns
+      parse-resolv-conf
 
     listen turntable
       mode tcp
@@ -122,17 +137,32 @@ public record Deployment(ClusterDescription cluster, ClusterDirectory out) {
       timeout client 7d
       timeout server 7d
       timeout check 500ms
+      option tcpka
+      clitcpka-idle 30s
+      clitcpka-intvl 10s
+      clitcpka-cnt 3
       retries 3
       option redispatch 1
       option httpchk GET /accepting
       http-check disable-on-404
-      default-server check inter 500ms fastinter 200ms fall 3 rise 2 slowstart 20s on-marked-down shutdown-sessions
+      default-server check inter 500ms fastinter 200ms fall 3 rise 2 slowstart 20s on-marked-down shutdown-sessions init-addr libc,none
     """
-            .formatted(cluster.endpointPort())
-        + cluster.withRole(Member.Role.PROXY).stream()
-            .map(proxy ->
-                "  server %s %s:%d port %d\n"
-                    .formatted(proxy.name(), proxy.machine(), proxy.sqlPort(), proxy.httpPort()))
-            .collect(Collectors.joining());
+            .formatted(
+                Math.min(proxies.size() * CONNECTIONS_PER_PROXY, MAX_BALANCED_CONNECTIONS),
+                cluster.endpointPort())
+        + proxies.stream().map(Deployment::servers).collect(Collectors.joining());
+  }
+
+  /**
+   * HAProxy follows a name only in DNS, and gives up a server whose name is not there. So a name
+   * gets one server with its address at start-up, which may come from the hosts file, and one that
+   * follows DNS.
+   */
+  private static String servers(NodeDescription proxy) {
+    String where = "%s:%d port %d".formatted(proxy.machine(), proxy.sqlPort(), proxy.httpPort());
+    String fixed = "  server " + proxy.name() + " " + where + "\n";
+    return NetUtil.createByteArrayFromIpAddressString(proxy.machine()) != null
+        ? fixed
+        : fixed + "  server " + proxy.name() + ".dns " + where + " resolvers dns init-addr none\n";
   }
 }

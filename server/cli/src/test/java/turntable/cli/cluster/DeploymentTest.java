@@ -80,6 +80,21 @@ class DeploymentTest {
   }
 
   @Test
+  void noDefaultTurnsASmallFaultIntoAnOutage() throws Exception {
+    Path machines = deploy(DESCRIPTION, "ours");
+    assertThat(machines.resolveSibling("haproxy.cfg"))
+        .content()
+        .contains(
+            "maxconn 21000",
+            "option tcpka",
+            "init-addr libc,none",
+            "server proxy-1.dns two.example:6432 port 9100 resolvers dns");
+    assertThat(machines.resolve("two.example/turntable-proxy-1.service"))
+        .content()
+        .contains("StartLimitIntervalSec=0", "RestartSec=1");
+  }
+
+  @Test
   void aWrongSettingIsRefusedByName() {
     assertThatThrownBy(() ->
             deploy(DESCRIPTION.replace("\"console_port\"", "\"colour\": 1, \"console_port\""), "a"))
