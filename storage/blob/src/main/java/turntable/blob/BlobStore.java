@@ -1,11 +1,20 @@
 package turntable.blob;
 
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Where table files live. Calls block, retry within a deadline, and then throw BlobException. */
 public interface BlobStore extends AutoCloseable {
   /** Returns once the object is durable. A name is never used for two contents. */
   void put(String name, byte[] contents);
+
+  /**
+   * Draws names until one can be stored without waiting for a node that is down or slow. If none is
+   * found it gives one anyway. A name's text is its {@code toString}.
+   */
+  default <N> N chooseName(Supplier<N> names) {
+    return names.get();
+  }
 
   /** Several ranges of one object, end to end, for the price of one request. */
   byte[] get(String name, int[] offsets, int[] lengths);

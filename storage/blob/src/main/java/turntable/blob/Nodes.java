@@ -69,6 +69,10 @@ final class Nodes {
     return up.isEmpty() || up.containsKey(node);
   }
 
+  boolean isSound(String node) {
+    return isAlive(node) && !catalog.fleet().limping().contains(node);
+  }
+
   /** Those that the catalog holds to be alive, or all of them if that leaves too few. */
   List<String> preferAlive(List<String> names, int needed) {
     List<String> up = names.stream().filter(this::isAlive).toList();
@@ -81,7 +85,7 @@ final class Nodes {
 
   boolean isSuspect(String node) {
     Deadline until = suspects.get(node);
-    return (until != null && !until.passed()) || !isAlive(node);
+    return (until != null && !until.passed()) || !isSound(node);
   }
 
   @SuppressWarnings("ReferenceEquality") // A fleet is replaced whole.

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -50,6 +51,10 @@ record Placement(long version, List<Node> nodes, List<Group> groups) {
 
     Group atRest() {
       return new Group(members, null, null);
+    }
+
+    boolean canStoreOn(Predicate<String> usable) {
+      return members.stream().filter(usable).count() >= acknowledgements();
     }
 
     int acknowledgements() {

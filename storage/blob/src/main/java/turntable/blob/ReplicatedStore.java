@@ -20,6 +20,8 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +58,9 @@ public final class ReplicatedStore implements BlobStore {
 
   private static final int LEAST_LISTED = 100;
 
+  /** Enough to miss the one usable group about once in a billion times. */
+  private static final long DRAWS_PER_GROUP = 20;
+
   /** Leaves time to check the map, after waiting for a frozen node. */
   private static final Duration LISTING_WAIT = PATIENCE.dividedBy(2);
 
@@ -86,6 +91,29 @@ public final class ReplicatedStore implements BlobStore {
                 new BlobProtocol.Put(map.version(), name, contents, checksum),
                 deadline,
                 first));
+  }
+
+  @Override
+  public <N> N chooseName(Supplier<N> names) {
+    N name = names.get();
+    Placement known = placement;
+    Placement map = known != null ? known : refresh(Deadline.after(LAST_CHANCE));
+    if (map == null) {
+      return name;
+    }
+    for (Predicate<String> usable : List.<Predicate<String>>of(nodes::isSound, nodes::isAlive)) {
+      if (map.groupFor(name.toString()).canStoreOn(usable)) {
+        return name;
+      }
+      if (map.groups().stream().anyMatch(group -> group.canStoreOn(usable))) {
+        return Stream.generate(names)
+            .limit(DRAWS_PER_GROUP * map.groups().size())
+            .filter(other -> map.groupFor(other.toString()).canStoreOn(usable))
+            .findFirst()
+            .orElse(name);
+      }
+    }
+    return name;
   }
 
   private Attempt<Stored> tryPut(

@@ -95,6 +95,20 @@ class ReplicatedStoreTest {
   }
 
   @Test
+  void chosenNamesCanBeStoredWhileTwoNodesInDifferentZonesAreUp() {
+    try (BlobCluster cluster = new BlobCluster(root, 9)) {
+      List.of("b0", "b1", "b2", "b3", "b5", "b6", "b7").forEach(cluster::stop);
+      for (int i = 0; i < 20; i++) {
+        String name =
+            cluster.store.chooseName(() -> "tables/" + Long.toHexString(random.nextLong()));
+        cluster.store.put(name, new byte[] {1});
+      }
+      assertThat(cluster.files("b4")).hasSize(20);
+      assertThat(cluster.files("b8")).hasSize(20);
+    }
+  }
+
+  @Test
   void groupsSpanZones() {
     try (BlobCluster cluster = new BlobCluster(root, 6)) {
       Placement map = cluster.placement();

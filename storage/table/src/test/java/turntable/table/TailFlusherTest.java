@@ -72,6 +72,36 @@ class TailFlusherTest {
   }
 
   @Test
+  void flushesWhileTheTablesOlderFilesAreOutOfReach() {
+    MemoryStore unreadable =
+        new MemoryStore() {
+          @Override
+          public void put(String name, byte[] contents) {
+            fixture.blobs.put(name, contents);
+          }
+
+          @Override
+          public byte[] get(String name, int[] offsets, int[] lengths) {
+            return getWhole(name);
+          }
+
+          @Override
+          public byte[] getWhole(String name) {
+            throw new BlobException(
+                BlobException.Reason.UNAVAILABLE, "too few blob nodes answered");
+          }
+        };
+    for (int key = 1; key <= 3; key++) {
+      insert(key, 200);
+      try (TailFlusher flusher = new TailFlusher(fixture.catalog, unreadable, 100)) {
+        assertThat(flusher.flushLargest()).isEqualTo(1);
+      }
+    }
+    assertThat(fixture.catalog.totals().tailBytes()).isZero();
+    assertThat(Fixture.scan(fixture.latest(fixture.node()), 1)).hasSize(3);
+  }
+
+  @Test
   void aQuietTableGivesBackWhatItTruncated() {
     fixture.commit(
         node,

@@ -14,6 +14,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Catalog;
@@ -41,7 +42,7 @@ public final class Monitor implements AutoCloseable {
    * For a load balancer. To HAProxy, 404 means to send no more clients but leave those that are
    * here.
    */
-  private volatile int accepting = HttpURLConnection.HTTP_UNAVAILABLE;
+  private volatile IntSupplier accepting = () -> HttpURLConnection.HTTP_UNAVAILABLE;
 
   public void listen(String host, int port) throws IOException {
     HttpServer made;
@@ -71,7 +72,11 @@ public final class Monitor implements AutoCloseable {
 
   public void serving(Catalog catalog, Member self) {
     add(page -> Metrics.ofFleet(page, catalog.fleet()));
-    accepting = HttpURLConnection.HTTP_OK;
+    accepting =
+        () ->
+            catalog.fleet().limps(self)
+                ? HttpURLConnection.HTTP_NOT_FOUND
+                : HttpURLConnection.HTTP_OK;
     trouble =
         () -> {
           try {
@@ -86,7 +91,7 @@ public final class Monitor implements AutoCloseable {
   }
 
   public void stopping() {
-    accepting = HttpURLConnection.HTTP_NOT_FOUND;
+    accepting = () -> HttpURLConnection.HTTP_NOT_FOUND;
     trouble = () -> Optional.of("stopping");
   }
 
@@ -96,7 +101,7 @@ public final class Monitor implements AutoCloseable {
         Optional<String> found = trouble.get();
         send(exchange, found.isEmpty() ? 200 : 503, found.orElse("ok") + "\n");
       }
-      case "GET /accepting" -> exchange.sendResponseHeaders(accepting, -1);
+      case "GET /accepting" -> exchange.sendResponseHeaders(accepting.getAsInt(), -1);
       case "GET /metrics" -> {
         Exposition page = new Exposition();
         page.value("healthy", "1 if /health says ok.", trouble.get().isEmpty() ? 1 : 0);

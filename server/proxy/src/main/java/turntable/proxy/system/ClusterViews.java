@@ -72,7 +72,8 @@ record ClusterViews(Catalog catalog, Dispatcher dispatcher) {
             .with("host", member -> member.address().host())
             .with("port", member -> member.address().port())
             .with("zone", Member::zone)
-            .with("incarnation", Member::incarnation));
+            .with("incarnation", Member::incarnation)
+            .with("limping", member -> catalog.fleet().limps(member)));
   }
 
   /** Of PostgreSQL's statistics, only the estimate of rows exists here. */

@@ -4,9 +4,28 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import turntable.net.Address;
 
-/** The nodes that the catalog leader holds to be alive. It guides progress only. */
-public record Fleet(long version, List<Member> members) {
+/**
+ * The nodes that the catalog leader holds to be alive. It guides progress only.
+ *
+ * @param limping the names of those that are far slower than their peers, and get work only when no
+ *     other can
+ */
+public record Fleet(long version, List<Member> members, List<String> limping) {
+  public Fleet(long version, List<Member> members) {
+    this(version, members, List.of());
+  }
+
+  public boolean limps(Member member) {
+    return !limping.isEmpty() && limping.contains(member.name());
+  }
+
+  public boolean limpsAt(Address address) {
+    return !limping.isEmpty()
+        && members.stream().anyMatch(member -> member.address().equals(address) && limps(member));
+  }
+
   public List<Member> withRole(Member.Role role) {
     return members.stream().filter(member -> member.role() == role).toList();
   }
@@ -21,6 +40,14 @@ public record Fleet(long version, List<Member> members) {
 
   /** The writer that the table would have if only the usable nodes were alive. */
   public @Nullable Member writer(Engine engine, long tableId, Predicate<Member> usable) {
+    Member sound =
+        limping.isEmpty()
+            ? null
+            : best(engine, tableId, member -> !limps(member) && usable.test(member));
+    return sound != null ? sound : best(engine, tableId, usable);
+  }
+
+  private @Nullable Member best(Engine engine, long tableId, Predicate<Member> usable) {
     Member.Role role = engine == Engine.A ? Member.Role.ENGINE_A : Member.Role.ENGINE_B;
     Member best = null;
     long bestScore = Long.MIN_VALUE;

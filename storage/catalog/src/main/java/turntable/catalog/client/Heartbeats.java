@@ -1,5 +1,7 @@
 package turntable.catalog.client;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +33,7 @@ public final class Heartbeats {
   private record Joined(Member self, LongSupplier oldestOpenPosition) {}
 
   private final LeaderLink link;
+  private final Pulse pulse;
   private volatile @Nullable Joined joined;
   private volatile Fleet fleet = new Fleet(0, List.of());
   private volatile boolean relaying;
@@ -43,6 +46,7 @@ public final class Heartbeats {
 
   public Heartbeats(LeaderLink link) {
     this.link = link;
+    pulse = new Pulse(link.transport(), link.scheduler());
     inTouchUntil = link.scheduler().after(Duration.ZERO);
   }
 
@@ -99,28 +103,38 @@ public final class Heartbeats {
     Joined node = joined;
     Fleet known = fleet;
     LeaderLink.View view = link.view();
+    if (node != null) {
+      pulse.sending(node.self().address(), requireNonNullElse(view.relay(), view.leader()));
+    }
     Request heartbeat =
         new Request.Heartbeat(
             node == null
                 ? null
-                : new Request.Beat(node.self(), node.oldestOpenPosition().getAsLong()),
+                : new Request.Beat(
+                    node.self(),
+                    node.oldestOpenPosition().getAsLong(),
+                    pulse.travel(),
+                    pulse.stalls()),
             takeCarried(),
             known.version(),
-            view.relay() != null || termOf(known.version()) == view.term()
-                ? List.of()
-                : known.members());
+            view.relay() != null || termOf(known.version()) == view.term() ? null : known);
     var _ =
         link.attempt(view, heartbeat, link.scheduler().after(MAX_WAIT))
             .thenAccept(reply -> {
+              if (node != null) {
+                pulse.ended();
+              }
               if (reply instanceof Reply.Alive alive) {
                 FleetUpdate update = alive.update();
                 fleet = update == null ? known : update.appliedTo(known);
                 periodMillis = alive.nextHeartbeatMillis();
                 inTouchUntil = link.scheduler().after(IN_TOUCH);
-                link.scheduler()
-                    .schedule(
-                        this::beat,
-                        relaying ? RELAY_PERIOD : Duration.ofMillis(alive.nextHeartbeatMillis()));
+                link.fleetIs(fleet);
+                Duration pause =
+                    relaying ? RELAY_PERIOD : Duration.ofMillis(alive.nextHeartbeatMillis());
+                pulse.nextIn(pause);
+                link.scheduler().schedule(this::beat, pause);
+
               } else {
                 link.afterPause(this::beat);
               }

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import turntable.catalog.api.Fleet;
 import turntable.catalog.host.Scheduler;
 import turntable.catalog.protocol.Protocol;
 import turntable.catalog.protocol.Reply;
@@ -251,6 +252,10 @@ public final class LeaderLink {
       LOG.info("reaching the catalog {}", relay == null ? "directly" : "through " + relay);
     }
     abandonAttempts();
+  }
+
+  void fleetIs(Fleet fleet) {
+    relays.fleetIs(fleet);
   }
 
   synchronized void membersAre(List<Address> members) {

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Fleet;
 import turntable.catalog.host.Scheduler;
 import turntable.catalog.protocol.Protocol;
 import turntable.net.Address;
@@ -12,8 +13,9 @@ import turntable.net.Transport;
 
 /**
  * Decides which relay a node's requests go through, if any. Its home is the first of its relays, or
- * the direct way if it has none. When the way in use is blocked it takes the first other relay or
- * member that reaches the leader, and it goes home as soon as it can. Only progress depends on it.
+ * the direct way if it has none. When the way in use is blocked, or its relay limps, it takes the
+ * first other relay or member that reaches the leader, and it goes home as soon as it can. Only
+ * progress depends on it.
  */
 final class RelayChoice {
   /** A relay's nodes all ask at once when the leader fails, so each must ask seldom. */
@@ -50,6 +52,7 @@ final class RelayChoice {
   private final Runnable onChange;
   private volatile @Nullable Address chosen;
   private volatile Deadline relaysSilentAt;
+  private volatile Fleet fleet = new Fleet(0, List.of());
   // Only the client's thread uses the rest.
   private Deadline nextHomeCheck;
   private Deadline membersSparedUntil;
@@ -80,6 +83,9 @@ final class RelayChoice {
     Address relay = chosen;
     if (troubled && relay != null) {
       ask(relay);
+    }
+    if (relay != null && fleet.limpsAt(relay)) {
+      (home == null ? direct.members() : relays).forEach(this::ask);
     }
     if (troubled && isBlocked()) {
       relays.forEach(this::ask);
@@ -144,11 +150,21 @@ final class RelayChoice {
           relaysSilentAt = scheduler.after(Probes.PATIENCE);
           if (Boolean.TRUE.equals(reaches)) {
             probes.heard(relay);
-            if (relay.equals(home) || isBlocked()) {
+            if (isBlocked() || isBetter(relay)) {
               choose(relay);
             }
           }
         });
+  }
+
+  private boolean isBetter(Address relay) {
+    Address present = chosen;
+    return !fleet.limpsAt(relay)
+        && (relay.equals(home) || (present != null && fleet.limpsAt(present)));
+  }
+
+  void fleetIs(Fleet newest) {
+    fleet = newest;
   }
 
   private void choose(@Nullable Address relay) {

@@ -12,10 +12,12 @@ import turntable.catalog.api.Member;
  * What turns the fleet that a node knows into a newer one. If {@code complete}, {@code joined} is
  * all of it.
  */
-public record FleetUpdate(long version, boolean complete, List<Member> joined, List<String> left) {
+public record FleetUpdate(
+    long version, boolean complete, List<Member> joined, List<String> left, List<String> limping) {
   static FleetUpdate between(@Nullable Fleet known, Fleet current) {
     if (known == null) {
-      return new FleetUpdate(current.version(), true, current.members(), List.of());
+      return new FleetUpdate(
+          current.version(), true, current.members(), List.of(), current.limping());
     }
     Map<String, Member> gone = new TreeMap<>();
     known.members().forEach(member -> gone.put(member.name(), member));
@@ -25,7 +27,8 @@ public record FleetUpdate(long version, boolean complete, List<Member> joined, L
         joined.add(member);
       }
     }
-    return new FleetUpdate(current.version(), false, joined, List.copyOf(gone.keySet()));
+    return new FleetUpdate(
+        current.version(), false, joined, List.copyOf(gone.keySet()), current.limping());
   }
 
   public Fleet appliedTo(Fleet known) {
@@ -35,6 +38,6 @@ public record FleetUpdate(long version, boolean complete, List<Member> joined, L
     }
     left.forEach(members::remove);
     joined.forEach(member -> members.put(member.name(), member));
-    return new Fleet(version, List.copyOf(members.values()));
+    return new Fleet(version, List.copyOf(members.values()), limping);
   }
 }

@@ -3,6 +3,7 @@ package turntable.catalog.protocol;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
+import turntable.catalog.api.Fleet;
 import turntable.catalog.api.Member;
 import turntable.catalog.state.Command;
 import turntable.net.Address;
@@ -46,14 +47,16 @@ public sealed interface Request {
    */
   record Submit(int term, Commands commands) implements Request {}
 
-  /** A sign of life from one node. */
-  record Beat(Member member, long oldestOpenPosition) {}
+  /**
+   * A sign of life from one node, with how long its last ones travelled and how late they began.
+   */
+  record Beat(Member member, long oldestOpenPosition, Lag travel, Lag stalls) {}
 
   /**
    * {@code carried} comes from the nodes behind a relay. {@code known} is the sender's fleet, which
    * it includes until this leader has answered.
    */
-  record Heartbeat(@Nullable Beat own, List<Beat> carried, long fleetVersion, List<Member> known)
+  record Heartbeat(@Nullable Beat own, List<Beat> carried, long fleetVersion, @Nullable Fleet known)
       implements Request {}
 
   record Describe() implements Request {}

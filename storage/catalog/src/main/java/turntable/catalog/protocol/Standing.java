@@ -10,6 +10,7 @@ import turntable.net.Address;
  * @param whole false if its disk is known to have lost data
  * @param lastTerm with {@code lastIndex}, the end of its log a moment ago
  * @param syncNanos how long the quickest of its last few syncs took
+ * @param majorityLag of the round trips by which it would reach a majority
  */
 public record Standing(
     Address address,
@@ -21,6 +22,7 @@ public record Standing(
     int lastTerm,
     long lastIndex,
     long syncNanos,
+    Lag majorityLag,
     List<Address> members) {
   public enum Trust {
     /** Restarted, and perhaps with less than it promised. It neither votes nor counts. */

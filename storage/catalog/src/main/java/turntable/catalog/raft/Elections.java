@@ -78,6 +78,7 @@ final class Elections {
 
     } else if (state.leader() != null && !node.isLeaderHeartbeatTimeoutElapsed()) {
       failures = 0;
+      nextAttemptTick = ticks + 1 + turn(self, others);
     } else if (state.role() == RaftRole.CANDIDATE && candidateTerm != state.term()) {
       candidateTerm = state.term();
       int wait = CANDIDATE_TICKS << Math.min(failures++, MAX_DOUBLINGS);
@@ -105,6 +106,17 @@ final class Elections {
     nextAttemptTick = ticks + TickClock.SILENCE_TICKS;
   }
 
+  /** Followers miss the same heartbeat. If they all stood at once, they would split the vote. */
+  private static long turn(Standing self, List<Standing> others) {
+    int place = self.members().indexOf(self.address());
+    return others.stream()
+        .filter(other ->
+            other.trust() == Trust.TRUSTED
+                && !other.address().equals(self.leader())
+                && self.members().indexOf(other.address()) < place)
+        .count();
+  }
+
   private void stand(Standing self, List<Standing> others) {
     // A refused pre-vote does not pass on its higher term, so the newest log could otherwise be
     // passed over for ever.
@@ -112,7 +124,7 @@ final class Elections {
     if (term > state.term() || state.leader() != null || state.role() == RaftRole.CANDIDATE) {
       node.toFollower(term);
     }
-    nextAttemptTick = ticks + random.nextInt(1, 3);
+    nextAttemptTick = ticks + Math.max(1, self.members().size() - 1) + random.nextInt(2);
     if (self.members().equals(List.of(self.address())) && suspicion.trusted()) {
       node.toSingletonLeader();
     } else if (suspicion.trusted() && state.isVotingMember(state.localEndpoint())) {

@@ -1,6 +1,7 @@
 package turntable.catalog.raft;
 
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.protocol.Lag;
 import turntable.catalog.protocol.Protocol;
 import turntable.catalog.protocol.Standing;
 import turntable.net.Address;
@@ -26,6 +28,7 @@ final class Peers {
   private final RaftThread thread;
   private final Consumer<Address> gone;
   private final Map<Address, Standing> standings = new HashMap<>();
+  private final Map<Address, Lag.Meter> lags = new HashMap<>();
   private final Set<Address> asked = new HashSet<>();
 
   /** {@code gone} hears of each member at whose address nothing listens. */
@@ -44,14 +47,33 @@ final class Peers {
     return members.stream().map(standings::get).filter(Objects::nonNull).toList();
   }
 
+  Lag lagOf(Address member) {
+    Lag.Meter meter = lags.get(member);
+    return meter == null ? Lag.NONE : meter.read();
+  }
+
+  /** The lag of the slowest among the {@code needed} quickest of these members that answer. */
+  Lag lagOfQuickest(List<Address> members, int needed) {
+    return members.stream()
+        .filter(standings::containsKey)
+        .map(this::lagOf)
+        .sorted(Comparator.comparingInt(Lag::usualMillis))
+        .limit(needed)
+        .reduce(Lag.NONE, (_, slower) -> slower);
+  }
+
   void ask(List<Address> members) {
     for (Address member : members) {
       if (asked.add(member)) {
+        Lag.Meter lag = lags.computeIfAbsent(member, _ -> new Lag.Meter());
+        long sentAt = thread.scheduler().nanoTime();
         var _ =
             transport
                 .call(member, Protocol.STANDING, Method.NOTHING, thread.scheduler().after(MAX_WAIT))
-                .whenComplete(
-                    (standing, failure) -> thread.post(() -> heard(member, standing, failure)));
+                .whenComplete((standing, failure) -> {
+                  lag.add(thread.scheduler().nanoTime() - sentAt);
+                  thread.post(() -> heard(member, standing, failure));
+                });
       }
     }
   }

@@ -10,7 +10,6 @@ import io.microraft.model.log.BaseLogEntry;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.report.RaftTerm;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalInt;
@@ -21,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import turntable.catalog.host.Disk;
+import turntable.catalog.protocol.Lag;
 import turntable.catalog.protocol.Protocol;
 import turntable.catalog.protocol.Reply;
 import turntable.catalog.protocol.Standing;
@@ -65,6 +65,8 @@ public final class Replica {
   private boolean syncPosted;
   private int announcedTerm;
   private volatile Identity identity;
+  private volatile Lag majorityLag = Lag.NONE;
+  private volatile boolean limping;
   private volatile BaseLogEntry logEnd;
   private volatile Group group = new Group(this, List.of());
 
@@ -215,9 +217,13 @@ public final class Replica {
     logEnd = state.log().lastLogOrSnapshotEntry();
     List<Address> others = members().stream().filter(member -> !member.equals(self)).toList();
     List<Standing> answering = peers.of(others);
-    if (resignation.isDue(standing(), answering)) {
-      resign(others);
+    majorityLag = peers.lagOfQuickest(others, Protocol.majorityOf(members().size()) - 1);
+    if (majorityLag.worstMillis() >= Lag.NOTICEABLE_MILLIS) {
+      peers.ask(List.of(self));
     }
+    resignation
+        .due(standing(), answering, peers.lagOf(self), limping)
+        .ifPresent(why -> resign(others, why));
     if (replication != null && replication.isCurrent() && !replication.tick()) {
       LOG.warn("{} stops leading, since it does not hear from a majority", self);
       node.toFollower(state.term());
@@ -232,11 +238,9 @@ public final class Replica {
   }
 
   /** An ordinary election follows, so nothing here bears on safety. */
-  private void resign(List<Address> others) {
-    LOG.warn(
-        "{} takes {} ms to sync its disk, and makes way for a quicker leader",
-        self,
-        Duration.ofNanos(store.syncNanos()).toMillis());
+  private void resign(List<Address> others, String why) {
+    LOG.warn("{} {}, and makes way for a quicker leader", self, why);
+
     elections.standAside();
     others.forEach(other -> send(other, state.term(), new Message.Resigned()));
   }
@@ -284,6 +288,15 @@ public final class Replica {
 
   void closeFiles() throws IOException {
     store.close();
+  }
+
+  public Address address() {
+    return self;
+  }
+
+  /** Says whether this member stalls far more than other nodes do. */
+  public void setLimping(boolean limps) {
+    limping = limps;
   }
 
   public boolean isStopped() {
@@ -337,6 +350,7 @@ public final class Replica {
         end.getTerm(),
         end.getIndex(),
         store.syncNanos(),
+        majorityLag,
         members());
   }
 

@@ -2,14 +2,16 @@ package turntable.catalog.raft;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
 import turntable.catalog.host.Scheduler;
+import turntable.catalog.protocol.Lag;
 import turntable.catalog.protocol.Protocol;
 import turntable.catalog.protocol.Standing;
 import turntable.net.Deadline;
 
 /**
- * Decides when a leader should make way because its disk is much slower than the others'. It syncs
- * on its only thread, so every commit waits for that disk.
+ * Decides when a leader should make way, because it is much slower than a majority of the others.
  */
 final class Resignation {
   /** Below this a commit is quick enough, whatever the others' disks could do. */
@@ -33,23 +35,43 @@ final class Resignation {
     restUntil = scheduler.after(Duration.ZERO);
   }
 
-  /** To be asked at each tick. {@code others} holds the other members that answer. */
-  boolean isDue(Standing self, List<Standing> others) {
-    if (!self.leads()
-        || self.syncNanos() < SLOW_SYNC_NANOS
-        || others.stream()
-                .filter(other ->
-                    other.trust() == Standing.Trust.TRUSTED
-                        && other.syncNanos() * SLOWER_BY < self.syncNanos())
-                .count()
-            < Protocol.majorityOf(self.members().size())) {
+  /**
+   * To be asked at each tick. Gives the reason, if it is time.
+   *
+   * @param others the other members that answer
+   * @param queueing of this member's calls to itself; a leader that is only busy stays, as the next
+   *     would be no less so
+   */
+  Optional<String> due(Standing self, List<Standing> others, Lag queueing, boolean stalls) {
+    Optional<String> reason =
+        self.leads() ? reason(self, others, queueing, stalls) : Optional.empty();
+    if (reason.isEmpty()) {
       due = scheduler.after(SLOW_FOR);
-      return false;
+    } else if (scheduler.passed(due) && scheduler.passed(restUntil)) {
+      restUntil = scheduler.after(REST);
+      return reason;
     }
-    if (!scheduler.passed(due) || !scheduler.passed(restUntil)) {
-      return false;
+    return Optional.empty();
+  }
+
+  private static Optional<String> reason(
+      Standing self, List<Standing> others, Lag queueing, boolean stalls) {
+    Predicate<Predicate<Standing>> ofAMajority =
+        quick ->
+            others.stream()
+                    .filter(other -> other.trust() == Standing.Trust.TRUSTED)
+                    .filter(quick)
+                    .count()
+                >= Protocol.majorityOf(self.members().size());
+    if (self.syncNanos() >= SLOW_SYNC_NANOS
+        && ofAMajority.test(other -> other.syncNanos() * SLOWER_BY < self.syncNanos())) {
+      return Optional.of("takes " + self.syncNanos() / 1_000_000 + " ms to sync its disk");
     }
-    restUntil = scheduler.after(REST);
-    return true;
+    Lag lag = self.majorityLag();
+    if (lag.standsOutFrom(queueing.usualMillis())
+        && ofAMajority.test(other -> lag.standsOutFrom(other.majorityLag().usualMillis()))) {
+      return Optional.of("takes " + lag.usualMillis() + " ms to reach a majority");
+    }
+    return stalls && ofAMajority.test(_ -> true) ? Optional.of("keeps stalling") : Optional.empty();
   }
 }

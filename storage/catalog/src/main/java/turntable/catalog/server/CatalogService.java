@@ -63,7 +63,9 @@ public final class CatalogService {
 
   private void tick() {
     if (!replica.isStopped()) {
-      replica.servingTerm().ifPresent(fleet::tick);
+      OptionalInt term = replica.servingTerm();
+      term.ifPresent(fleet::tick);
+      replica.setLimping(term.isPresent() && fleet.limpsAt(replica.address()));
       scheduler.schedule(this::tick, FleetTracker.TICK);
     }
   }

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ import turntable.catalog.protocol.Protocol;
 import turntable.catalog.protocol.RecentFleets;
 import turntable.catalog.protocol.Reply;
 import turntable.catalog.protocol.Request;
+import turntable.net.Address;
 import turntable.net.Deadline;
 import turntable.net.Method;
 import turntable.net.Transport;
@@ -61,13 +63,20 @@ final class FleetTracker {
   /** How long a silent node still holds clean-up back, since it may only be paused: 30 s. */
   private static final int READER_TICKS = 600;
 
-  private record Heard(Member member, long tick, long oldestOpenPosition, boolean relayed) {}
+  /** {@code report} is null for a node that only an earlier leader has heard from. */
+  private record Heard(
+      Member member,
+      long tick,
+      long oldestOpenPosition,
+      boolean relayed,
+      LimpingNodes.@Nullable Report report) {}
 
   private final Transport transport;
   private final Scheduler scheduler;
   private final Map<String, Heard> alive = new TreeMap<>();
   private final Map<String, Heard> silent = new HashMap<>();
   private final RecentFleets handedOut = new RecentFleets();
+  private LimpingNodes limping = new LimpingNodes();
   private int term;
   private int pings;
   private long ticks;
@@ -82,36 +91,51 @@ final class FleetTracker {
   synchronized Reply heard(int leaderTerm, Request.Heartbeat heartbeat) {
     enter(leaderTerm);
     // A new leader starts from the fleet that its clients know, before it tells them of any other.
-    if (ticks < SILENCE_TICKS) {
+    Fleet known = heartbeat.known();
+    if (known != null && ticks < SILENCE_TICKS) {
       boolean relayed =
-          heartbeat.known().stream().anyMatch(member -> member.role() == Member.Role.RELAY);
-      for (Member member : heartbeat.known()) {
+          known.members().stream().anyMatch(member -> member.role() == Member.Role.RELAY);
+      for (Member member : known.members()) {
         if (!silent.containsKey(member.name())
-            && alive.putIfAbsent(member.name(), new Heard(member, ticks, 0, relayed)) == null) {
+            && alive.putIfAbsent(member.name(), new Heard(member, ticks, 0, relayed, null))
+                == null) {
+          published = null;
+        }
+        if (known.limps(member)) {
+          limping.adopt(member);
           published = null;
         }
       }
     }
     Request.Beat own = heartbeat.own();
     if (own != null) {
-      note(own, false);
+      note(own, "");
     }
-    heartbeat.carried().forEach(beat -> note(beat, true));
+    String relay = own == null ? "a relay" : own.member().name();
+    heartbeat.carried().forEach(beat -> note(beat, relay));
     if (published == null) {
       published =
           new Fleet(
               (long) term << Integer.SIZE | ++changes,
-              alive.values().stream().map(Heard::member).toList());
+              alive.values().stream().map(Heard::member).toList(),
+              limping.names());
     }
     return new Reply.Alive(
         handedOut.since(heartbeat.fleetVersion(), published),
         (int) TICK.multipliedBy(heartbeatTicks()).toMillis());
   }
 
-  private void note(Request.Beat beat, boolean relayed) {
+  private void note(Request.Beat beat, String via) {
     Member member = beat.member();
     Heard before =
-        alive.put(member.name(), new Heard(member, ticks, beat.oldestOpenPosition(), relayed));
+        alive.put(
+            member.name(),
+            new Heard(
+                member,
+                ticks,
+                beat.oldestOpenPosition(),
+                !via.isEmpty(),
+                new LimpingNodes.Report(beat, via)));
     silent.remove(member.name());
     if (before == null || !before.member().equals(member)) {
       published = null;
@@ -141,6 +165,14 @@ final class FleetTracker {
         ping(heard);
       }
     }
+    if (limping.judge(
+        ticks, alive.values().stream().map(Heard::report).filter(Objects::nonNull).toList())) {
+      published = null;
+    }
+  }
+
+  synchronized boolean limpsAt(Address address) {
+    return published != null && published.limpsAt(address);
   }
 
   private synchronized void ping(Heard heard) {
@@ -165,7 +197,7 @@ final class FleetTracker {
                   && !(heard.relayed() && scheduler.passed(refusedBy))) {
                 evict(
                     heard,
-                    new Heard(heard.member(), heard.tick(), Long.MAX_VALUE, heard.relayed()),
+                    new Heard(heard.member(), heard.tick(), Long.MAX_VALUE, heard.relayed(), null),
                     "is not listening");
               }
             });
@@ -197,6 +229,7 @@ final class FleetTracker {
       changes = 0;
       alive.clear();
       silent.clear();
+      limping = new LimpingNodes();
       published = null;
     }
   }

@@ -69,7 +69,7 @@ public final class FileStore {
   }
 
   public FileName newName(long tableId, long position, FileName.Kind kind) {
-    return new FileName(tableId, position, random.nextLong(), kind);
+    return blobs.chooseName(() -> new FileName(tableId, position, random.nextLong(), kind));
   }
 
   public void put(FileName file, byte[] contents) {

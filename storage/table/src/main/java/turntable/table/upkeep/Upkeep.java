@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import turntable.blob.BlobException;
 import turntable.catalog.api.TableLog;
 import turntable.net.Transport;
 import turntable.sql.schema.StoredObject;
@@ -47,7 +48,7 @@ public record Upkeep(TableHistory history, FileStore store) {
         runs.add((Run) layers.get(start++));
       } else {
         start += count;
-        runs.addAll(merger.merge(small.subList(0, count), start == layers.size()));
+        runs.addAll(merge(merger, small.subList(0, count), start == layers.size()));
       }
     }
     FileName name = store.newName(log.head().id(), log.position(), FileName.Kind.HISTORY);
@@ -57,6 +58,23 @@ public record Upkeep(TableHistory history, FileStore store) {
     TableLog.Version last = log.tail().getLast();
     Checkpoint next = new Checkpoint(last.version(), last.position(), runs, commits);
     return swap(log, next, log.position()) ? Optional.of(next) : Optional.empty();
+  }
+
+  /** Stored runs that are out of reach stay as they are, so that the tail still gets shorter. */
+  private static List<Run> merge(RunMerger merger, List<Layer> layers, boolean oldest) {
+    try {
+      return merger.merge(layers, oldest);
+    } catch (BlobException e) {
+      if (e.reason() != BlobException.Reason.UNAVAILABLE
+          || layers.stream().allMatch(MemoryLayer.class::isInstance)) {
+        throw e;
+      }
+      List<Run> runs = new ArrayList<>();
+      for (Layer layer : layers) {
+        runs.addAll(layer instanceof Run run ? List.of(run) : merger.merge(List.of(layer), false));
+      }
+      return runs;
+    }
   }
 
   private static boolean isSmall(Layer layer) {

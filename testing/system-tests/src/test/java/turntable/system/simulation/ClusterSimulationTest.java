@@ -57,7 +57,13 @@ class ClusterSimulationTest {
         .allSatisfy(line -> {
           assertThat(line).matches("\\w+ \\w+ \\d+ \\d+");
           String[] words = line.split(" ", -1);
-          assertThat(Integer.parseInt(words[2])).isLessThan(words[0].equals("KILL") ? 500 : 1_500);
+          assertThat(Integer.parseInt(words[2]))
+              .isLessThan(
+                  switch (Drills.Fault.valueOf(words[0])) {
+                    case KILL -> 500;
+                    case SLOW_LINKS, LOSSY_LINKS, STUTTER -> 5_000;
+                    default -> 1_500;
+                  });
           assertThat(Integer.parseInt(words[3])).isLessThan(200);
         });
   }

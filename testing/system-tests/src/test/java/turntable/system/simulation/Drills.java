@@ -19,7 +19,15 @@ public final class Drills {
     CUT_FROM_LEADER,
     CUT_FROM_FOLLOWERS,
     CUT_FROM_ENGINE,
-    SLOW_DISK
+    SLOW_DISK,
+    SLOW_LINKS,
+    LOSSY_LINKS,
+    STUTTER;
+
+    /** A node that still answers takes longer to notice. */
+    Duration adaptation() {
+      return Duration.ofMillis(compareTo(SLOW_LINKS) < 0 ? 2_500 : 8_000);
+    }
   }
 
   enum Victim {
@@ -32,7 +40,7 @@ public final class Drills {
   }
 
   private static final Duration SETTLING = Duration.ofMillis(1_600);
-  private static final Duration LASTING = Duration.ofSeconds(3);
+  private static final Duration ADAPTED = Duration.ofMillis(500);
 
   private Drills() {}
 
@@ -55,7 +63,8 @@ public final class Drills {
             stall = Math.max(stall, run.longestStallMicros(0));
             late =
                 Math.max(
-                    late, run.longestStallMicros(SETTLING.plusMillis(2_500).toNanos() / 1_000));
+                    late,
+                    run.longestStallMicros(SETTLING.plus(fault.adaptation()).toNanos() / 1_000));
           }
           System.out.println(fault + " " + victim + " " + stall / 1_000 + " " + late / 1_000);
         }
@@ -68,6 +77,7 @@ public final class Drills {
       case KILL, FREEZE, ISOLATE -> true;
       case CUT_FROM_LEADER, CUT_FROM_FOLLOWERS -> victim != Victim.LEADER;
       case CUT_FROM_ENGINE -> victim == Victim.PROXY;
+      case SLOW_LINKS, LOSSY_LINKS, STUTTER -> victim != Victim.PROXY;
       case SLOW_DISK -> victim == Victim.LEADER || victim == Victim.FOLLOWER;
     };
   }
@@ -104,10 +114,25 @@ public final class Drills {
       case CUT_FROM_FOLLOWERS -> cutFrom.accept(follows);
       case CUT_FROM_ENGINE -> cutFrom.accept(box -> box.address.toString().equals("ENGINE_A:2"));
       case SLOW_DISK -> cluster.members.get(victim).syncWithin(Duration.ofMillis(200));
+      case SLOW_LINKS, LOSSY_LINKS ->
+          cluster.boxes.stream()
+              .filter(other -> !other.equals(victim))
+              .forEach(other ->
+                  cluster.wires.slow(
+                      victim.address,
+                      other.address,
+                      Duration.ofMillis(fault == Fault.SLOW_LINKS ? 100 : 0),
+                      fault == Fault.LOSSY_LINKS));
+      case STUTTER -> {
+        for (long at = 0; at < fault.adaptation().plus(ADAPTED).toMillis(); at += 300) {
+          world.at(world.now() + at * 1_000_000, victim.process()::freeze);
+          world.at(world.now() + (at + 280) * 1_000_000, victim.process()::thaw);
+        }
+      }
     }
     if (fault.compareTo(Fault.ISOLATE) <= 0) {
       victim.process().excuse();
     }
-    world.runFor(LASTING);
+    world.runFor(fault.adaptation().plus(ADAPTED));
   }
 }

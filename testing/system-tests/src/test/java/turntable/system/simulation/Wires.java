@@ -1,5 +1,6 @@
 package turntable.system.simulation;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -27,6 +28,8 @@ final class Wires {
     final Queue<Runnable> held = new ArrayDeque<>();
     long lastArrival;
     boolean cut;
+    long delayNanos;
+    boolean lossy;
   }
 
   private final World world;
@@ -64,6 +67,15 @@ final class Wires {
     wire(from, to).cut = true;
   }
 
+  /**
+   * With {@code lossy}, a fifth of the packets are lost, and each try waits twice as long as the
+   * last.
+   */
+  void slow(Address from, Address to, Duration delay, boolean lossy) {
+    wire(from, to).delayNanos = delay.toNanos();
+    wire(from, to).lossy = lossy;
+  }
+
   void heal() {
     for (Wire wire : wires.values()) {
       if (wire.cut) {
@@ -87,11 +99,19 @@ final class Wires {
       wire.held.add(arrival);
       return;
     }
+    long delay = wire.delayNanos;
+    // What is sent while a packet waits for its next try goes with that one.
+    if (wire.lossy && wire.lastArrival <= world.now() + delay + weather.latencyNanos()) {
+      for (long wait = 200_000_000; world.oneIn(5); wait *= 2) {
+        delay += wait;
+      }
+    }
     wire.lastArrival =
         Math.max(
             wire.lastArrival,
             world.now()
                 + 1
+                + delay
                 + world.random.nextLong(
                     world.oneIn(weather.lateMessage()) ? 300_000_000 : weather.latencyNanos()));
     world.at(wire.lastArrival, arrival);

@@ -1,0 +1,27 @@
+# Limping nodes
+
+On many machines, one engine node with 20% packet loss and 100 ms of delay made updates of a hot row wait 10.5 to 12.3 s. It kept
+answering heartbeats and probes within their second, so it kept its tables.
+
+| Option | Verdict |
+| --- | --- |
+| Shorter time-outs | One collector pause would then move writers, and with them locks. A lossy node would leave and rejoin every few seconds. |
+| Each proxy judges by its own requests | Proxies would disagree on a table's writer, and two writers reject each other's commits. A statement's time also says more about the statement than about the node. |
+| Nodes time their heartbeats, and the leader compares them | Chosen. One verdict, in the fleet that everyone already follows, and no new messages while all is well. |
+
+Three things look like a limp and must not move work:
+
+- **A slow leader or relay** makes all its callers slow. So a node is compared with the others that call the same one.
+- **A busy node** reads its answers late. Taking its work away would overload the next, so a node whose heartbeat was slow also calls
+  itself, and a slow answer there excuses it. A process that is stopped again and again would be excused too, so the lateness of the
+  heartbeat's timer is reported apart.
+- **One pause** delays one heartbeat, and four of sixteen are needed.
+
+A fault on a link that heartbeats do not use, such as between one proxy and one engine node, is not seen. There the proxy's own
+one-second rule applies.
+
+## Split votes
+
+The new drills also showed a frozen leader costing 2.0 s with five members. All four followers missed the same heartbeat, stood in the
+same tick and split the vote. They now stand in turn. Each split vote takes a term, which may be why a run on 1,000 machines went
+through five more terms than its one killed leader explained. That run's logs are gone, so this is not proven.

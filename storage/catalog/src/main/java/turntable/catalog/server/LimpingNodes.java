@@ -1,0 +1,145 @@
+package turntable.catalog.server;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import turntable.catalog.api.Member;
+import turntable.catalog.protocol.Lag;
+import turntable.catalog.protocol.Request.Beat;
+
+/**
+ * Decides which nodes limp: they answer, but over a slow or lossy link, or between stalls. Moving a
+ * table's writer costs its locks, so a node must stand out from the others, and it gets its work
+ * back only after a calm spell that doubles with each relapse. Not thread-safe.
+ */
+final class LimpingNodes {
+  private static final Logger LOG = LoggerFactory.getLogger(LimpingNodes.class);
+
+  /** 10 s, and at most about five minutes. */
+  private static final long FIRST_CALM_TICKS = 200;
+
+  private static final long LONGEST_CALM_TICKS = 32 * FIRST_CALM_TICKS;
+
+  /** A heartbeat, and the name of the relay that carried it, or the empty string. */
+  record Report(Beat beat, String via) {}
+
+  private static final class Case {
+    final Member member;
+    long calmTicks = FIRST_CALM_TICKS;
+    long lastSlowTick;
+    boolean limping = true;
+
+    Case(Member member) {
+      this.member = member;
+    }
+  }
+
+  private final Map<String, Case> cases = new TreeMap<>();
+
+  /** Sorted. */
+  List<String> names() {
+    return cases.values().stream()
+        .filter(each -> each.limping)
+        .map(each -> each.member.name())
+        .toList();
+  }
+
+  /** Takes over an earlier leader's verdict. */
+  void adopt(Member member) {
+    cases.putIfAbsent(member.name(), new Case(member));
+  }
+
+  /** {@code reports} has the last of each live node. True if {@link #names} may have changed. */
+  boolean judge(long tick, Collection<Report> reports) {
+    boolean changed = false;
+    for (Report report : reports) {
+      Case known = cases.get(report.beat().member().name());
+      if (known != null && !known.member.equals(report.beat().member())) {
+        cases.remove(known.member.name());
+        changed = true;
+      }
+    }
+    for (Beat beat : standingOut(reports)) {
+      changed |= noteSlow(tick, beat, reports);
+    }
+    for (Case known : cases.values()) {
+      if (known.limping && tick - known.lastSlowTick > known.calmTicks) {
+        LOG.info("{} no longer limps", known.member.name());
+        known.limping = false;
+        changed = true;
+      }
+    }
+    cases.values().removeIf(known -> tick - known.lastSlowTick > 2 * LONGEST_CALM_TICKS);
+    return changed;
+  }
+
+  /** When the leader or a relay is slow, so are all who call it, and none of them is to blame. */
+  private static List<Beat> standingOut(Collection<Report> reports) {
+    List<Report> slow =
+        reports.stream()
+            .filter(each ->
+                each.beat().travel().standsOutFrom(0) || each.beat().stalls().standsOutFrom(0))
+            .toList();
+    if (slow.isEmpty()) {
+      return List.of();
+    }
+    Map<String, Integer> travel = new HashMap<>();
+    reports.stream()
+        .collect(Collectors.groupingBy(Report::via))
+        .forEach((via, callers) ->
+            travel.put(via, median(callers, beat -> beat.travel().worstMillis())));
+    int stalls = median(reports, beat -> beat.stalls().worstMillis());
+    return slow.stream()
+        .filter(each ->
+            each.beat().travel().standsOutFrom(travel.getOrDefault(each.via(), 0))
+                || each.beat().stalls().standsOutFrom(Math.max(stalls, Lag.NOTICEABLE_MILLIS / 2)))
+        .map(Report::beat)
+        .toList();
+  }
+
+  private static int median(Collection<Report> reports, ToIntFunction<Beat> millis) {
+    return reports.stream()
+        .map(Report::beat)
+        .mapToInt(millis)
+        .sorted()
+        .toArray()[(reports.size() - 1) / 2];
+  }
+
+  private boolean noteSlow(long tick, Beat beat, Collection<Report> reports) {
+    Member member = beat.member();
+    Case known = cases.get(member.name());
+    if (known != null && known.limping) {
+      known.lastSlowTick = tick;
+      return false;
+    }
+    if (!canSpareAnother(member.role(), reports)) {
+      return false;
+    }
+    Case found = new Case(member);
+    found.lastSlowTick = tick;
+    if (known != null) {
+      found.calmTicks = Math.min(2 * known.calmTicks, LONGEST_CALM_TICKS);
+    }
+    cases.put(member.name(), found);
+    LOG.warn(
+        "{} limps, and its work goes to others: its heartbeats travel for {} ms and start {} ms late",
+        member.name(),
+        beat.travel().usualMillis(),
+        beat.stalls().usualMillis());
+    return true;
+  }
+
+  /** At least half of a role's nodes keep their work. */
+  private boolean canSpareAnother(Member.Role role, Collection<Report> reports) {
+    long limping =
+        cases.values().stream().filter(each -> each.limping && each.member.role() == role).count();
+    return 2 * (limping + 1)
+        <= reports.stream().filter(each -> each.beat().member().role() == role).count();
+  }
+}

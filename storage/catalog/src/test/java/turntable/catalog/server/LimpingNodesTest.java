@@ -1,0 +1,88 @@
+package turntable.catalog.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import turntable.catalog.api.Engine;
+import turntable.catalog.api.Fleet;
+import turntable.catalog.api.Member;
+import turntable.catalog.protocol.Lag;
+import turntable.catalog.protocol.Request;
+import turntable.net.Address;
+
+class LimpingNodesTest {
+  private final LimpingNodes limping = new LimpingNodes();
+  private long tick;
+
+  /** Four engine nodes, and eight proxies of which the last four are behind a relay. */
+  private static Member member(int number) {
+    return new Member(
+        "n" + number,
+        number < 4 ? Member.Role.ENGINE_A : Member.Role.PROXY,
+        new Address("host", number + 1),
+        "zone",
+        1);
+  }
+
+  private List<String> after(int ticks, Set<Integer> slow) {
+    for (int i = 0; i < ticks; i++) {
+      limping.judge(
+          ++tick,
+          IntStream.range(0, 12)
+              .mapToObj(number ->
+                  new LimpingNodes.Report(
+                      new Request.Beat(
+                          member(number),
+                          0,
+                          slow.contains(number) ? new Lag(200, 400) : new Lag(1, 5),
+                          Lag.NONE),
+                      number < 8 ? "" : "relay"))
+              .toList());
+    }
+    return limping.names();
+  }
+
+  @Test
+  void eachRelapseDoublesTheWait() {
+    assertThat(after(1, Set.of(0))).containsExactly("n0");
+    assertThat(after(200, Set.of())).containsExactly("n0");
+    assertThat(after(1, Set.of())).isEmpty();
+    assertThat(after(1, Set.of(0))).containsExactly("n0");
+    assertThat(after(400, Set.of())).containsExactly("n0");
+    assertThat(after(1, Set.of())).isEmpty();
+  }
+
+  @Test
+  void nodesAreNotBlamedForASlowLeaderOrRelay() {
+    assertThat(after(1, Set.of(0, 1, 2, 4, 5, 6))).isEmpty();
+    assertThat(after(1, Set.of(8, 9, 10, 11))).isEmpty();
+    assertThat(after(1, Set.of(8))).containsExactly("n8");
+  }
+
+  @Test
+  void halfOfARoleKeepsItsWork() {
+    assertThat(after(1, Set.of(0, 1, 2))).hasSize(2);
+  }
+
+  @Test
+  void aLimpingNodeWritesOnlyIfNoOtherCan() {
+    Fleet fleet = new Fleet(1, List.of(member(0), member(1)), List.of("n0"));
+    for (long table = 0; table < 20; table++) {
+      assertThat(fleet.writer(Engine.A, table)).isEqualTo(member(1));
+      assertThat(fleet.writer(Engine.A, table, node -> !node.equals(member(1))))
+          .isEqualTo(member(0));
+    }
+  }
+
+  @Test
+  void onePauseIsNoLag() {
+    Lag.Meter meter = new Lag.Meter();
+    IntStream.range(0, 3).forEach(_ -> meter.add(900_000_000));
+    assertThat(meter.read()).isEqualTo(new Lag(0, 900));
+    meter.add(60_000_000);
+    assertThat(meter.read().standsOutFrom(1)).isTrue();
+  }
+}
