@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import turntable.sql.function.ScalarFunction;
 
 /**
  * The constants of a statement that may fail, such as {@code 1/0} or {@code $1::smallint}.
@@ -51,7 +52,10 @@ public final class ConstantErrors {
     subqueries.forEach(query -> forEachUsed(query, inner -> raise(inner, parameters)));
   }
 
-  /** Such an insert computes all its values anyway, before it stores any. */
+  /**
+   * Such an insert computes all its values anyway, before it stores any. One that draws from a
+   * sequence must fail before it does.
+   */
   private static boolean isLiteralInsert(Program.Write<Plan> write) {
     Plan rows = write.changes();
     while (rows instanceof Plan.Project project) {
@@ -62,8 +66,9 @@ public final class ConstantErrors {
         && !Plans.anyExpression(
             write.changes(),
             expr ->
-                !(expr instanceof Expr.Call)
-                    && !(Exprs.children(expr).isEmpty() && Exprs.subquery(expr) == null));
+                expr instanceof Expr.Call call
+                    ? call.function().volatility() == ScalarFunction.Volatility.VOLATILE
+                    : !Exprs.children(expr).isEmpty() || Exprs.subquery(expr) != null);
   }
 
   private void collect(Plan query) {

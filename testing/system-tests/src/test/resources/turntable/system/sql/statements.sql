@@ -248,3 +248,9 @@ SELECT i FROM generate_series(1, 5) i WHERE 1 / (4 - i) >= 0 LIMIT (SELECT 1) OF
 SELECT id FROM t WHERE 1 / (5 - id) >= 0 ORDER BY id OFFSET 1 FETCH FIRST 1 ROW WITH TIES
 SELECT id, k FROM (SELECT id, k, rank() OVER (ORDER BY k) AS r, row_number() OVER (ORDER BY k) AS n FROM u) a WHERE r <= 3 ORDER BY id
 SELECT count(*) FROM (SELECT rank() OVER () AS r FROM u) a WHERE r <= 3
+
+-- An insert whose constant fails draws nothing from its sequence.
+CREATE TABLE numbered (id serial PRIMARY KEY, v smallint)
+INSERT INTO numbered (v) VALUES (70000)
+INSERT INTO numbered (v) VALUES (1), (70000)
+INSERT INTO numbered (v) VALUES (7) RETURNING id
