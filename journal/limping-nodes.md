@@ -20,6 +20,10 @@ Three things look like a limp and must not move work:
 A fault on a link that heartbeats do not use, such as between one proxy and one engine node, is not seen. There the proxy's own
 one-second rule applies.
 
+In the simulation's drills (three seeds each) the longest wait was 0.9 s with 100 ms of delay on an engine node, 3.3 s with 20% loss
+there, and 1.0 and 1.9 s with the same on the leader. Eight seconds after the fault no wait was over 32 ms. On real processes that
+were stopped for 270 ms in every 300, work had moved after three seconds.
+
 ## Split votes
 
 The new drills also showed a frozen leader costing 2.0 s with five members. All four followers missed the same heartbeat, stood in the
