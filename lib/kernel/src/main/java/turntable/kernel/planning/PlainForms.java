@@ -92,14 +92,27 @@ final class PlainForms {
             && comparison == Comparison.LESS_OR_EQUAL
             && number.id() == call.output().id()
             && Terms.isFixed(last, Terms.ids(window.output()))) {
-          Plan first = firstRows(window, last, call.kind() == WindowCall.Kind.RANK);
+          boolean withTies = call.kind() == WindowCall.Kind.RANK;
+          Plan first = firstRows(window, last, withTies);
+          // What every row now passes must go, or the planner would expect fewer rows.
+          List<Expr> rest = Exprs.conjuncts(filter.condition());
+          rest.removeIf(
+              other -> (!withTies && other.equals(term)) || isPositive(other, window.calls()));
           return new Plan.Filter(
-              new Plan.Window(first, List.of(), window.order(), window.calls()),
-              filter.condition());
+              new Plan.Window(first, List.of(), window.order(), window.calls()), Exprs.and(rest));
         }
       }
     }
     return filter;
+  }
+
+  private static boolean isPositive(Expr term, List<WindowCall> numbers) {
+    return term
+            instanceof
+            Expr.Compare(var comparison, Expr.Reference(var column), Expr.Constant(Long bound, _))
+        && comparison == Comparison.GREATER
+        && bound == 0
+        && numbers.stream().anyMatch(number -> number.output().id() == column.id());
   }
 
   private static Plan firstRows(Plan.Window window, Expr last, boolean withTies) {

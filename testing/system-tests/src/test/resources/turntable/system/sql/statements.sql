@@ -249,6 +249,11 @@ SELECT id FROM t WHERE 1 / (5 - id) >= 0 ORDER BY id OFFSET 1 FETCH FIRST 1 ROW 
 SELECT id, k FROM (SELECT id, k, rank() OVER (ORDER BY k) AS r, row_number() OVER (ORDER BY k) AS n FROM u) a WHERE r <= 3 ORDER BY id
 SELECT count(*) FROM (SELECT rank() OVER () AS r FROM u) a WHERE r <= 3
 
+-- A limit that B spells by row numbers leads to the same order of joins.
+SELECT a.id, b.id, c.id FROM t a LEFT JOIN LATERAL (SELECT * FROM u y WHERE a.b ORDER BY y.id LIMIT 2) b ON a.b LEFT JOIN (SELECT * FROM t y WHERE y.v > encode(y.s::bytea, 'hex')) c ON c.k = b.h WHERE a.v = a.s
+SELECT n FROM (SELECT row_number() OVER (ORDER BY id) AS n FROM u) a WHERE n > 0 AND n <= (SELECT NULL::int)
+SELECT n FROM (SELECT row_number() OVER (ORDER BY id) AS n FROM u) a WHERE n <= 2.5 AND n <= 3::smallint
+
 -- An insert whose constant fails draws nothing from its sequence.
 CREATE TABLE numbered (id serial PRIMARY KEY, v smallint)
 INSERT INTO numbered (v) VALUES (70000)
