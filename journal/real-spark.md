@@ -58,3 +58,33 @@ It is a recursive `UNION`. The test had not kept Spark's first answer, and it co
 
 The last row has the first run's symptom, and no experiment gave other rows. So a timeout is the likely cause, but the lost answer
 cannot confirm it. The test now prints each first answer, and fails on a timeout under a name of its own.
+
+## The demo on a crowded machine
+
+The demo of [the manual](../docs/spark.md), on 20 cores that other work kept at a load average of about 150. No figure from a quiet machine exists yet.
+It made 21 moves, and checked 1,083 statements with none wrong, lost or unserved, and 15 refusals retried.
+
+| Wait in ms, p50 / p99 | Before, on A | During the moves | After, on Spark |
+| --- | --- | --- | --- |
+| Short reads | 13 / 35 | 213 / 2,333 | 164 / 1,022 |
+| Short writes | 40 / 92 | 3,025 / 32,735 | 454 / 1,410 |
+| Dashboards | 40 / 51 | 1,260 / 2,646 | 1,546 / 5,976 |
+
+Each new shape's witness check
+is up to 31 runs of each of its queries, and that is what fills the first move, of 90 seconds. A write whose check has taken 8 seconds
+gets `40001`; the waits above include the client's retries. On the same machine, 10 statements/s over 10 tables of up to 100,000 rows
+and 30 connections was too much: no answer was wrong, but 17 of 2,308 statements went unserved.
+
+## Errors that only Spark raises
+
+Two runs of 10,200 generated statements (seeds 2027 and 2028) had no wrong rows, but 78 and 62 statements met a data error on one side
+only. In two of them PostgreSQL defines the order: Spark ran a subquery that a `FILTER` guarded, and failed on the cast of a constant
+that no row reached. A statement that worked on A would have failed after its table moved.
+
+| Option | Why, or why not |
+| --- | --- |
+| Copy the guard into the subquery | Not built. Spark turns the subquery into a join and computes all its groups, so the guard would have to reach each expression in it. It does nothing for constants. |
+| Refuse each guarded subquery that may fail | Not built. It would keep on A the many that never do fail. |
+| Check each data error on the stand-in | Chosen. It covers every cause, costs nothing until a statement fails, and gives PostgreSQL's wording. The second run reuses the sequence values of the first. |
+
+The reverse, an error that Spark's plan avoids, could be found only by running every statement twice.
