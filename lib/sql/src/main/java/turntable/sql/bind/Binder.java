@@ -1,11 +1,8 @@
 package turntable.sql.bind;
 
 import java.util.List;
-import java.util.Set;
 import turntable.sql.plan.BoundStatement;
-import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
-import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Folding;
 import turntable.sql.plan.OuterJoins;
 import turntable.sql.plan.Plan;
@@ -106,13 +103,7 @@ public final class Binder {
   /** Checks a CHECK constraint, and returns the columns that it reads. */
   public static List<Definition.TableColumn> checkConstraint(
       Expression condition, Relation table, Namespace namespace) {
-    Scope scope = Scope.root(new Binding(namespace, List.of()));
-    List<Definition.TableColumn> columns = WriteTarget.definition(table).columns();
-    List<Column> row = scope.binding().columns(columns);
-    Set<Column> read =
-        Exprs.freeColumns(
-            scope.with(List.of(Range.of(table.name(), row))).in(Clause.CHECK).condition(condition));
-    return read.stream().map(column -> columns.get(row.indexOf(column))).toList();
+    return RowExpression.of(condition, true, table, namespace).columns();
   }
 
   /** Checks a generated column, and returns the columns that it reads. */
@@ -123,5 +114,9 @@ public final class Binder {
 
   public static SqlType resolveType(TypeName name) {
     return Coercions.type(name);
+  }
+
+  public static SqlType resolveType(TypeName name, Namespace namespace) {
+    return Coercions.type(name, namespace);
   }
 }

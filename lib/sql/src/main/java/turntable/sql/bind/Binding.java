@@ -35,6 +35,7 @@ final class Binding {
   private final Map<Expr, List<Column>> recordFields = new HashMap<>();
   private Volatility volatility = Volatility.IMMUTABLE;
   private @Nullable Claim claim;
+  private @Nullable TimeLiterals timeLiterals;
   private boolean marksRows;
   private boolean wantsMarks;
   private int nextId;
@@ -95,6 +96,15 @@ final class Binding {
 
   void allow(Claim subquery) {
     claim = subquery;
+  }
+
+  void collect(TimeLiterals literals) {
+    timeLiterals = literals;
+  }
+
+  /** Null unless the text being bound is about to be stored. */
+  @Nullable TimeLiterals timeLiterals() {
+    return slots.inView() ? null : timeLiterals;
   }
 
   boolean sameOrigin(Column one, Column other) {

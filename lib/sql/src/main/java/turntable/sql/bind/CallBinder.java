@@ -27,6 +27,7 @@ import turntable.sql.syntax.Expression.LiteralKind;
 import turntable.sql.syntax.Expression.NamedArgument;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
 
 /** Tells the kinds of function apart, and binds calls of the scalar ones. */
@@ -42,6 +43,30 @@ final class CallBinder {
           "current_user",
           "current_catalog",
           "current_database");
+
+  /** The functions whose arguments may have any type, each with the index of the first such. */
+  private static final Map<String, Integer> ANY_TYPE_FROM =
+      Map.of(
+          "concat",
+          0,
+          "concat_ws",
+          1,
+          "format",
+          1,
+          "json_build_array",
+          0,
+          "jsonb_build_array",
+          0,
+          "json_build_object",
+          0,
+          "jsonb_build_object",
+          0,
+          "num_nulls",
+          0,
+          "num_nonnulls",
+          0,
+          "pg_typeof",
+          0);
 
   private CallBinder() {}
 
@@ -82,7 +107,10 @@ final class CallBinder {
       return nextValue(sequence, binding);
     }
     List<Expr> arguments = scope.bind(positional(name, call));
-    if (!exists && arguments.size() == 1 && Types.exists(name)) {
+    if (!exists
+        && arguments.size() == 1
+        && Types.exists(name)
+        && !arguments.getFirst().type().equals(SqlType.of(TypeKind.RECORD))) {
       Expr cast =
           Coercions.attempt(
               binding, arguments.getFirst(), Types.named(name, List.of()), Casts.Context.EXPLICIT);
@@ -90,7 +118,19 @@ final class CallBinder {
         return cast;
       }
     }
-    return scalar(binding, name, arguments);
+    return scalar(binding, name, withoutGuesses(name, arguments, binding));
+  }
+
+  /** An argument of any type says nothing of a parameter's, so the statement will fail. */
+  private static List<Expr> withoutGuesses(String name, List<Expr> arguments, Binding binding) {
+    List<Expr> checked = new ArrayList<>(arguments);
+    for (int i = ANY_TYPE_FROM.getOrDefault(name, checked.size()); i < checked.size(); i++) {
+      if (checked.get(i) instanceof Expr.Parameter parameter && Coercions.isUntyped(parameter)) {
+        binding.parameters().useUntyped(parameter.index());
+        checked.set(i, Coercions.nullOf(SqlType.TEXT));
+      }
+    }
+    return checked;
   }
 
   static Expr scalar(Binding binding, String name, List<Expr> arguments) {

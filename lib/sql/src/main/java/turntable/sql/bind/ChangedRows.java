@@ -14,6 +14,7 @@ import turntable.sql.plan.Source;
 import turntable.sql.schema.Definition;
 import turntable.sql.syntax.Query;
 import turntable.sql.type.SqlType;
+import turntable.sql.type.Texts;
 
 /**
  * The queries that run over the rows that a write changed: RETURNING, and the CHECK constraints.
@@ -88,7 +89,7 @@ final class ChangedRows {
     return returning;
   }
 
-  /** PostgreSQL tests constraints in the order of their names. */
+  /** PostgreSQL tests constraints in the order of their names, and before it computes indexes. */
   @Nullable Plan violations() {
     if (target.table().checks().isEmpty()) {
       return null;
@@ -98,7 +99,9 @@ final class ChangedRows {
         Scope.root(binding).with(List.of(Range.of(target.relation().name(), row))).in(Clause.CHECK);
     List<Expr.When> broken =
         target.table().checks().stream()
-            .sorted(Comparator.comparing(Definition.Check::name))
+            .sorted(
+                Comparator.comparing((Definition.Check check) -> !check.isConstraint())
+                    .thenComparing(Definition.Check::name, Texts::compare))
             .map(check ->
                 new Expr.When(
                     new Expr.Not(scope.condition(Parser.parseExpression(check.expression()))),

@@ -18,6 +18,7 @@ import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.PlanningTime;
 import turntable.sql.plan.Plans;
+import turntable.sql.schema.Namespace;
 import turntable.sql.syntax.TypeName;
 import turntable.sql.type.Environment;
 import turntable.sql.type.IntervalModifier;
@@ -69,6 +70,27 @@ final class Coercions {
       return name.array() ? type.asArray() : type;
     } catch (SqlException e) {
       throw e.at(name.name().position());
+    }
+  }
+
+  /**
+   * As {@link #type(TypeName)}, but refuses the name of a relation, which PostgreSQL would take.
+   */
+  static SqlType type(TypeName name, Namespace namespace) {
+    try {
+      return type(name);
+    } catch (SqlException e) {
+      String schema = name.name().schema();
+      if (e.state() == SqlState.UNDEFINED_OBJECT && "information_schema".equals(schema)) {
+        throw SqlException.unsupported("a domain of information_schema").at(name.name().position());
+      }
+      if (e.state() == SqlState.UNDEFINED_OBJECT
+          && (schema == null ? namespace.searchPath() : List.of(schema))
+              .stream().anyMatch(each -> namespace.find(each, name.name().name()) != null)) {
+        throw SqlException.unsupported("naming the row type of \"" + name.name() + '"')
+            .at(name.name().position());
+      }
+      throw e;
     }
   }
 
@@ -194,6 +216,10 @@ final class Coercions {
         volatility == ScalarFunction.Volatility.SESSION
             ? null
             : Types.codec(input).fromText(text, NO_SESSION);
+    TimeLiterals collected = binding.timeLiterals();
+    if (collected != null && parsed != null && volatility != ScalarFunction.Volatility.IMMUTABLE) {
+      collected.read(value, text, input);
+    }
     return volatility == ScalarFunction.Volatility.IMMUTABLE
         ? new Expr.Constant(parsed, input)
         : binding.call(

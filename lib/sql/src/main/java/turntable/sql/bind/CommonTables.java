@@ -109,6 +109,7 @@ final class CommonTables {
           switch (table.written.query()) {
             case Query query
                 when recursive
+                    && query.locking().isEmpty()
                     && query.body() instanceof Query.Combination union
                     && union.kind() == Plan.SetKind.UNION ->
                 recursiveUnion(table, query, union);

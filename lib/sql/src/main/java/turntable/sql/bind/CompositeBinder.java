@@ -26,6 +26,8 @@ import turntable.sql.type.Types;
 
 /** Builds arrays and records, and takes them apart. */
 final class CompositeBinder {
+  private static final int MAX_DIMENSIONS = 6;
+
   private CompositeBinder() {}
 
   /**
@@ -42,6 +44,10 @@ final class CompositeBinder {
             .toList();
     boolean nested = elements.stream().anyMatch(element -> element.type().array());
     if (elements.isEmpty()) {
+      if (target != null && target.isVector()) {
+        throw new SqlException(
+            SqlState.DATATYPE_MISMATCH, "array is not a valid " + Coercions.name(target));
+      }
       if (target != null) {
         return new Expr.Constant(List.of(), target);
       }
@@ -69,6 +75,15 @@ final class CompositeBinder {
     boolean slices = subscript.dimensions().stream().anyMatch(Dimension::slice);
     if (!container.type().array()) {
       return jsonPath(container, slices, subscript.dimensions(), scope);
+    }
+    if (subscript.dimensions().size() > MAX_DIMENSIONS) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "number of array dimensions ("
+              + subscript.dimensions().size()
+              + ") exceeds the maximum allowed ("
+              + MAX_DIMENSIONS
+              + ")");
     }
     List<Expr> arguments = new ArrayList<>(List.of(container));
     for (Dimension dimension : subscript.dimensions()) {

@@ -58,6 +58,7 @@ final class ExpressionBinder {
   static Expr bind(Expression expression, Scope scope) {
     scope.binding().descend(1);
     try {
+      Collations.requireOne(expression);
       return dispatch(expression, scope);
     } catch (SqlException e) {
       throw e.at(expression.position());
@@ -68,7 +69,14 @@ final class ExpressionBinder {
 
   private static Expr dispatch(Expression expression, Scope scope) {
     return switch (expression) {
-      case Literal literal -> literal(literal);
+      case Literal literal -> {
+        Expr value = literal(literal);
+        TimeLiterals collected = scope.binding().timeLiterals();
+        if (collected != null) {
+          collected.written(value, literal.position());
+        }
+        yield value;
+      }
       case ColumnName(var parts, var position) -> scope.column(parts, position);
       case Placeholder(var number, var position) -> {
         if (scope.clause().isStored()) {
@@ -182,7 +190,7 @@ final class ExpressionBinder {
   }
 
   private static Expr cast(Cast cast, Scope scope) {
-    SqlType type = Coercions.type(cast.type());
+    SqlType type = Coercions.type(cast.type(), scope.binding().slots().namespace());
     Expr operand =
         type.array() && cast.operand() instanceof ArrayOf array
             ? CompositeBinder.array(array, type, scope)

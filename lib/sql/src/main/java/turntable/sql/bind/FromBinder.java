@@ -113,7 +113,7 @@ final class FromBinder {
             Slots.scan(slot, columns),
             storedRange(
                     binding.slots().asWritten(relation),
-                    table.alias(),
+                    binding.slots().withoutDropped(table.alias(), relation, visible),
                     columns.subList(0, visible.size()),
                     scope.block())
                 .withOwn(named(stored.columns(), columns)),

@@ -6,11 +6,7 @@ import java.util.List;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.parse.Parser;
-import turntable.sql.plan.Column;
-import turntable.sql.plan.Expr;
-import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
-import turntable.sql.plan.PlanningTime;
 import turntable.sql.schema.Definition.TableColumn;
 import turntable.sql.schema.Relation;
 import turntable.sql.syntax.Expression;
@@ -46,29 +42,24 @@ final class GeneratedColumns {
 
   /** Checks a column's expression, and returns the columns that it reads. */
   static List<TableColumn> check(TableColumn column, Relation table, Binding binding) {
-    List<TableColumn> columns = WriteTarget.definition(table).columns();
-    List<Column> row = binding.columns(columns);
-    Expr value =
-        Scope.root(binding)
-            .with(List.of(Range.of(table.name(), row)))
-            .in(Clause.GENERATED)
-            .bind(expression(column));
-    List<TableColumn> read =
-        Exprs.freeColumns(value).stream().map(each -> columns.get(row.indexOf(each))).toList();
-    for (TableColumn other : read) {
+    Scope scope = Scope.root(binding).overRowOf(table).in(Clause.GENERATED);
+    RowExpression value =
+        RowExpression.of(
+            Coercions.assign(binding, scope.bind(expression(column)), column.name(), column.type()),
+            table,
+            scope);
+    for (TableColumn other : value.columns()) {
       if (other.generated()) {
         throw new SqlException(
             SqlState.INVALID_OBJECT_DEFINITION,
             "cannot use generated column \"" + other.name() + "\" in column generation expression");
       }
     }
-    if (Exprs.any(
-        Coercions.assign(binding, value, column.name(), column.type()),
-        node -> node instanceof Expr.Call call && !PlanningTime.computes(call.function()))) {
+    if (!value.immutable()) {
       throw new SqlException(
           SqlState.INVALID_OBJECT_DEFINITION, "generation expression is not immutable");
     }
-    return read;
+    return value.columns();
   }
 
   private static Expression expression(TableColumn column) {

@@ -79,6 +79,10 @@ final class LockBinder {
   static Program.Command command(Query query) {
     Set<Program.Command> commands =
         query.locking().stream().map(Query.Locking::command).collect(Collectors.toSet());
+    if (query.withTies() && commands.contains(Program.Command.LOCK_SKIP_LOCKED)) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "SKIP LOCKED and WITH TIES options cannot be used together");
+    }
     return Stream.of(Program.Command.LOCK_NOWAIT, Program.Command.LOCK_SKIP_LOCKED)
         .filter(commands::contains)
         .findFirst()
@@ -119,6 +123,13 @@ final class LockBinder {
     return target.scan(old, scope);
   }
 
+  private void rejectNamed(@Nullable String name, String what) {
+    if (unmatched.contains(name)) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED, "FOR UPDATE cannot be applied to " + what);
+    }
+  }
+
   private void rejectUnlockable(FromItem item, boolean optional) {
     switch (item) {
       case FromItem.Named table -> {
@@ -133,8 +144,10 @@ final class LockBinder {
           throw SqlException.unsupported("locking rows through a subquery");
         }
       }
-      case FromItem.FunctionRows _ -> {}
+      case FromItem.FunctionRows functions ->
+          rejectNamed(functions.alias() == null ? null : functions.alias().name(), "a function");
       case FromItem.Joined join -> {
+        rejectNamed(join.alias() == null ? join.usingAlias() : join.alias().name(), "a join");
         rejectUnlockable(
             join.left(),
             optional || join.kind() == Plan.JoinKind.RIGHT || join.kind() == Plan.JoinKind.FULL);

@@ -126,9 +126,10 @@ final class MergeBinder {
           case MergeInsert(var row) ->
               new Outcome(Program.Action.INSERT, InsertBinder.singleRow(target, row, scope));
         };
-    if (outcome != null) {
-      target.need(Access.Privilege.valueOf(outcome.action().name()));
-    }
+    target.need(
+        outcome == null
+            ? Access.Privilege.SELECT
+            : Access.Privilege.valueOf(outcome.action().name()));
     return outcome;
   }
 

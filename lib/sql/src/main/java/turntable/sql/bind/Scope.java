@@ -9,6 +9,7 @@ import turntable.sql.SqlState;
 import turntable.sql.function.Casts;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Plan;
+import turntable.sql.schema.Relation;
 import turntable.sql.syntax.Expression;
 import turntable.sql.type.SqlType;
 
@@ -41,6 +42,12 @@ record Scope(
 
   Scope with(CommonTables visible) {
     return new Scope(binding, parent, block, ranges, clause, visible);
+  }
+
+  /** The scope of an expression in a table's definition. Its one range has the table's columns. */
+  Scope overRowOf(Relation table) {
+    return with(
+        List.of(Range.of(table.name(), binding.columns(WriteTarget.definition(table).columns()))));
   }
 
   Scope in(Clause place) {

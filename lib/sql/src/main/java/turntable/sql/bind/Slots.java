@@ -24,8 +24,10 @@ import turntable.sql.plan.Plans;
 import turntable.sql.plan.Source;
 import turntable.sql.schema.Access.Privilege;
 import turntable.sql.schema.Definition;
+import turntable.sql.schema.MissingRelations;
 import turntable.sql.schema.Namespace;
 import turntable.sql.schema.Relation;
+import turntable.sql.syntax.FromItem;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.type.SqlType;
 
@@ -60,8 +62,7 @@ final class Slots {
         return relation;
       }
     }
-    throw new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist")
-        .at(name.position());
+    throw MissingRelations.error(name).at(name.position());
   }
 
   private List<String> searchPath() {
@@ -114,6 +115,31 @@ final class Slots {
             .filter(column -> seen.columns().containsKey(column.id()))
             .map(column -> column.withName(requireNonNull(seen.columns().get(column.id()))))
             .toList();
+  }
+
+  /** Inside a view, an alias without the names that it gave to columns since dropped. */
+  FromItem.@Nullable Alias withoutDropped(
+      FromItem.@Nullable Alias alias, Relation relation, List<Definition.TableColumn> visible) {
+    Definition.Dependency seen = seen(relation);
+    if (seen == null || alias == null) {
+      return alias;
+    }
+    List<Integer> ids = seen.columns().keySet().stream().sorted().toList();
+    return new FromItem.Alias(
+        alias.name(),
+        visible.stream()
+            .map(column -> ids.indexOf(column.id()))
+            .filter(place -> place < alias.columns().size())
+            .map(alias.columns()::get)
+            .toList());
+  }
+
+  Namespace namespace() {
+    return namespace;
+  }
+
+  boolean inView() {
+    return !openViews.isEmpty();
   }
 
   void dependOn(Relation relation) {

@@ -1,11 +1,7 @@
 package turntable.sql.function;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.util.List;
+import turntable.sql.NameList;
 import turntable.sql.type.SqlType;
 
 /** Gathers the families of functions. */
@@ -64,10 +60,6 @@ final class Library {
    * and not the client's mistake.
    */
   static boolean existsInPostgres(String name) {
-    try (InputStream in = Library.class.getResourceAsStream("postgres-functions.txt")) {
-      return List.of(new String(in.readAllBytes(), UTF_8).split("\\s+", -1)).contains(name);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return NameList.contains(Library.class, "postgres-functions.txt", name);
   }
 }

@@ -38,11 +38,9 @@ public enum SessionFunction {
   TO_REGCLASS("to_regclass(text): regclass"),
   TO_REGTYPE("to_regtype(text): regtype"),
   TO_REGNAMESPACE("to_regnamespace(text): regnamespace"),
-  TABLE_PRIVILEGE(
-      withRoles(
-          "has_table_privilege or has_sequence_privilege or has_any_column_privilege",
-          "text",
-          "oid")),
+  TABLE_PRIVILEGE(withRoles("has_table_privilege", "text", "oid")),
+  SEQUENCE_PRIVILEGE(withRoles("has_sequence_privilege", "text", "oid")),
+  ANY_COLUMN_PRIVILEGE(withRoles("has_any_column_privilege", "text", "oid")),
   COLUMN_PRIVILEGE(
       withRoles("has_column_privilege", "text, text", "text, int2", "oid, text", "oid, int2")),
   SCHEMA_PRIVILEGE(withRoles("has_schema_privilege", "text", "oid")),

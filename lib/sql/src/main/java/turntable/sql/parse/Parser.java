@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.syntax.Expression;
+import turntable.sql.syntax.IndexShape;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.Sourced;
 import turntable.sql.syntax.Statement;
@@ -48,6 +49,11 @@ public final class Parser {
           SqlState.SYNTAX_ERROR, "expected one statement, found " + statements.size());
     }
     return statements.getFirst().tree();
+  }
+
+  /** Reads the text of a stored index. */
+  public static IndexShape parseIndexShape(String text) {
+    return whole(text, SchemaParser::indexShape);
   }
 
   public static Expression parseExpression(String text) {

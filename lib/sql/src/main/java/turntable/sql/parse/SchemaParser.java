@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.syntax.Expression;
+import turntable.sql.syntax.IndexShape;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.Query;
 import turntable.sql.syntax.SchemaChange;
@@ -133,31 +134,29 @@ final class SchemaParser {
     String name = in.at("on") && !ifNotExists ? null : in.name();
     in.expect("on");
     QualifiedName table = FromParser.relation(in);
-    String method = in.accept("using") ? in.name() : "btree";
-    List<Sourced<Expression>> keys = in.parenthesizedList(SchemaParser::indexKey);
-    TableParser.indexOptions(in);
-    return new CreateIndex(
-        name,
-        table,
-        unique,
-        ifNotExists,
+    return new CreateIndex(name, table, unique, ifNotExists, indexShape(in));
+  }
+
+  static IndexShape indexShape(Tokens in) {
+    String method = in.accept("using") ? in.name() : IndexShape.BTREE;
+    List<IndexShape.Key> keys = in.parenthesizedList(SchemaParser::indexKey);
+    List<String> included = TableParser.indexOptions(in);
+    return new IndexShape(
         method,
         keys,
+        included,
         in.accept("where") ? in.sourced(ExpressionParser::expression) : null);
   }
 
-  private static Sourced<Expression> indexKey(Tokens in) {
-    Sourced<Expression> key = in.sourced(OperandParser::operand);
-    TableParser.collation(in);
-    if (in.peek().isName() && !in.at("nulls")) {
-      // An operator class changes no answer.
-      in.qualifiedName();
-    }
-    in.acceptAny("asc", "desc");
-    if (in.accept("nulls")) {
-      in.expectAny("first", "last");
-    }
-    return key;
+  private static IndexShape.Key indexKey(Tokens in) {
+    Sourced<Expression> value = in.sourced(OperandParser::operand);
+    String collation = TableParser.collation(in);
+    String operatorClass = in.peek().isName() && !in.at("nulls") ? in.qualifiedName().name() : null;
+    in.refuse("an option of an operator class", "(");
+    boolean descending = in.acceptAny("asc", "desc").equals("desc");
+    boolean nullsFirst =
+        in.accept("nulls") ? in.expectAny("first", "last").equals("first") : descending;
+    return new IndexShape.Key(value, collation, operatorClass, descending, nullsFirst);
   }
 
   static @Nullable ColumnOf owningColumn(Tokens in) {

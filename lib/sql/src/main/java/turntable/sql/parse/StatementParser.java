@@ -112,10 +112,8 @@ final class StatementParser {
         in.atStatementEnd() ? List.of() : in.list(StatementParser::tableWithColumns));
   }
 
-  private static QualifiedName tableWithColumns(Tokens in) {
-    QualifiedName table = in.qualifiedName();
-    in.columnNames();
-    return table;
+  private static Statement.TableColumns tableWithColumns(Tokens in) {
+    return new Statement.TableColumns(in.qualifiedName(), in.columnNames());
   }
 
   /** Options in parentheses, or else any of the given bare keywords. */

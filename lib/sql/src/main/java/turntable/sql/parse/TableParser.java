@@ -156,11 +156,7 @@ final class TableParser {
       if (in.at("not", "null") || in.at("null")) {
         boolean stated = in.accept("not");
         in.next();
-        if (notNull != null && notNull != stated) {
-          throw Tokens.syntaxError(
-              "conflicting NULL/NOT NULL declarations for column \"" + name + '"', position);
-        }
-        notNull = stated;
+        notNull = nullability(notNull, stated, name, position);
       } else if (in.accept("default")) {
         defaultValue = in.sourced(ExpressionParser::restricted);
       } else if (in.at("generated", "always", "as", "(")) {
@@ -169,8 +165,8 @@ final class TableParser {
         in.expect("stored");
       } else if (in.at("generated")) {
         identity = identity(in);
-        notNull = true;
-      } else if (!collation(in)) {
+        notNull = nullability(notNull, true, name, position);
+      } else if (collation(in) == null) {
         constraints.add(constraint(in, constraintName, _ -> List.of(name)));
       }
     }
@@ -189,14 +185,23 @@ final class TableParser {
         constraints);
   }
 
+  private static boolean nullability(
+      @Nullable Boolean earlier, boolean notNull, String column, int position) {
+    if (earlier != null && earlier != notNull) {
+      throw Tokens.syntaxError(
+          "conflicting NULL/NOT NULL declarations for column \"" + column + '"', position);
+    }
+    return notNull;
+  }
+
   /** Reads an optional COLLATE that names the only order we have. */
-  static boolean collation(Tokens in) {
+  static @Nullable String collation(Tokens in) {
     if (!in.accept("collate")) {
-      return false;
+      return null;
     }
     QualifiedName name = in.qualifiedName();
     Expression.Collate.requireByteOrder(name.name(), name.position());
-    return true;
+    return name.name();
   }
 
   static IdentitySpec identity(Tokens in) {
@@ -254,8 +259,7 @@ final class TableParser {
       boolean primary = in.accept("primary");
       in.expect(primary ? "key" : "unique");
       nullsDistinct(in);
-      constraint = new KeyConstraint(name, primary, columns.apply(in));
-      indexOptions(in);
+      constraint = new KeyConstraint(name, primary, columns.apply(in), indexOptions(in));
     }
     in.accept("not", "deferrable");
     in.accept("initially", "immediate");
@@ -272,14 +276,13 @@ final class TableParser {
     }
   }
 
-  /** Reads the clauses that only say how PostgreSQL should lay out an index. */
-  static void indexOptions(Tokens in) {
-    if (in.accept("include")) {
-      in.parenthesizedList(Tokens::name);
-    }
+  /** Reads the clauses that say how to lay out an index, and returns the included columns. */
+  static List<String> indexOptions(Tokens in) {
+    List<String> included = in.accept("include") ? keyColumns(in) : List.of();
     nullsDistinct(in);
     storageOptions(in);
     in.accept("using", "index");
     tablespace(in);
+    return included;
   }
 }

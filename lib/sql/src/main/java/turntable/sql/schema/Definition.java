@@ -147,5 +147,15 @@ public sealed interface Definition {
 
   record Key(String name, List<Integer> columnIds) {}
 
-  record Check(String name, String expression) {}
+  record Check(String name, String expression) {
+    /**
+     * The name of the check that computes a table's indexed expressions for their errors. It is
+     * never false.
+     */
+    public static final String OF_INDEXES = "";
+
+    public boolean isConstraint() {
+      return !name.equals(OF_INDEXES);
+    }
+  }
 }

@@ -60,7 +60,8 @@ public sealed interface SchemaChange extends Statement {
     @Nullable String name();
   }
 
-  record KeyConstraint(@Nullable String name, boolean primary, List<String> columns)
+  record KeyConstraint(
+      @Nullable String name, boolean primary, List<String> columns, List<String> included)
       implements Constraint {}
 
   /** With {@code notValid}, the rows that are there already need not pass. */
@@ -97,17 +98,12 @@ public sealed interface SchemaChange extends Statement {
       Sourced<Query> query)
       implements SchemaChange {}
 
-  /**
-   * Each key is a column name or an expression; its direction changes no answer and is not kept.
-   */
   record CreateIndex(
       @Nullable String name,
       QualifiedName table,
       boolean unique,
       boolean ifNotExists,
-      String method,
-      List<Sourced<Expression>> keys,
-      @Nullable Sourced<Expression> where)
+      IndexShape shape)
       implements SchemaChange {}
 
   record CreateSequence(

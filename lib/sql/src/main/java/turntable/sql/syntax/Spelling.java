@@ -22,10 +22,10 @@ public final class Spelling {
     return left.isEmpty() && right.isEmpty();
   }
 
-  /** Every part of a statement, at any depth. */
-  public static List<Object> parts(Statement statement) {
+  /** Every part of a statement or an expression, at any depth. */
+  public static List<Object> parts(Object tree) {
     List<Object> parts = new ArrayList<>();
-    for (Deque<Object> pending = new ArrayDeque<>(List.of(statement));
+    for (Deque<Object> pending = new ArrayDeque<>(List.of(tree));
         !pending.isEmpty();
         open(parts.getLast(), pending)) {
       parts.add(pending.pop());

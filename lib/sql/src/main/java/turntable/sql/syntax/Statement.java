@@ -134,8 +134,10 @@ public sealed interface Statement
   record Explain(List<Option> options, Sourced<Statement> statement) implements Statement {}
 
   /** VACUUM, or ANALYZE alone. */
-  record Vacuum(boolean analyzeOnly, List<Option> options, List<QualifiedName> tables)
+  record Vacuum(boolean analyzeOnly, List<Option> options, List<TableColumns> tables)
       implements Statement {}
+
+  record TableColumns(QualifiedName table, List<String> columns) {}
 
   /** ALTER SYSTEM SET or RESET. A null name means ALL, and no values means the default. */
   record AlterSystem(@Nullable String name, List<String> values) implements Statement {}

@@ -123,9 +123,19 @@ final class Alterations {
           Editor.column(table, none.column());
         }
       }
-      case OwnedBy owned ->
-          new StoredSequences(editor)
-              .setOwningTable(Editor.ofKind(item, Entry.Kind.SEQUENCE), owned.column());
+      case OwnedBy owned -> {
+        requireNoIdentity(Editor.ofKind(item, Entry.Kind.SEQUENCE));
+        new StoredSequences(editor).setOwningTable(item, owned.column());
+      }
+    }
+  }
+
+  private void requireNoIdentity(Item sequence) {
+    if (StoredSequences.tablesDrawingFrom(sequence, editor).stream()
+        .flatMap(table -> table.table().columns().stream())
+        .anyMatch(column -> column.isIdentity() && editor.entries().drawsFrom(column, sequence))) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED, "cannot change ownership of identity sequence");
     }
   }
 
@@ -156,7 +166,7 @@ final class Alterations {
   }
 
   private boolean hasConstraint(Item table, String name, boolean ifExists) {
-    return TableDraft.of(editor, Editor.ofKind(table, Entry.Kind.TABLE)).hasConstraint(name)
+    return new Constraints(editor).exists(Editor.ofKind(table, Entry.Kind.TABLE), name)
         || editor.skip(
             ifExists,
             new SqlException(

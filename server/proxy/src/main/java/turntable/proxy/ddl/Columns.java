@@ -13,13 +13,11 @@ import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.Binder;
 import turntable.sql.function.ScalarFunction;
-import turntable.sql.parse.Identifiers;
 import turntable.sql.parse.Parser;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Definition.Identity;
 import turntable.sql.schema.Definition.TableColumn;
-import turntable.sql.schema.StoredObject;
 import turntable.sql.syntax.SchemaChange;
 import turntable.sql.syntax.SchemaChange.*;
 import turntable.sql.type.SqlType;
@@ -85,6 +83,10 @@ final class Columns {
 
   void drop(DropColumn drop) {
     TableColumn column = TableDraft.of(editor, table()).findColumn(drop.column());
+    if (column == null && TableDraft.SYSTEM_COLUMNS.contains(drop.column())) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED, "cannot drop system column \"" + drop.column() + '"');
+    }
     if (column == null) {
       editor.skip(
           drop.ifExists(),
@@ -111,14 +113,9 @@ final class Columns {
         "column " + column.name() + " of table " + table().name(),
         drop.cascade(),
         editor);
+    Indexes indexes = new Indexes(editor);
+    indexes.using(table(), column).forEach(indexes::drop);
     constraints.checksOn(table(), column).forEach(check -> constraints.drop(table(), check.name()));
-    for (Item index : indexesOn(column)) {
-      if (((StoredObject.Index) index.object()).kind() == StoredObject.IndexKind.PLAIN) {
-        editor.drop(index);
-      } else {
-        constraints.drop(table(), index.name());
-      }
-    }
     StoredSequences.of(table(), column, editor).forEach(editor::drop);
     TableDraft draft = TableDraft.of(editor, table());
     draft.removeColumn(column);
@@ -144,26 +141,9 @@ final class Columns {
                   requireNonNull(generated.defaultExpression()), table(), column, rename.newName()),
               Identity.GENERATED));
     }
+    new Indexes(editor).followRename(table(), column, rename.newName());
     draft.put(column.withName(rename.newName()));
     draft.save();
-    for (Item item : indexesOn(column)) {
-      StoredObject.Index index = (StoredObject.Index) item.object();
-      List<String> before =
-          Indexes.columnNames(table().table(), index.columnIds()).stream()
-              .map(name -> name.equals(rename.newName()) ? column.name() : name)
-              .map(Identifiers::quote)
-              .toList();
-      if (!index.text().equals(Indexes.text("btree", before))) {
-        throw SqlException.unsupported("renaming a column of a partial or expression index");
-      }
-      String text =
-          Indexes.text(
-              "btree",
-              Indexes.columnNames(table().table(), index.columnIds()).stream()
-                  .map(Identifiers::quote)
-                  .toList());
-      editor.replace(item, new StoredObject.Index(tableId, index.kind(), index.columnIds(), text));
-    }
   }
 
   void setDefault(SetDefault set) {
@@ -230,7 +210,13 @@ final class Columns {
       }
     }
     draft.checkGeneratedColumns();
+    Indexes indexes = new Indexes(editor);
+    List<Item> affected =
+        changes.stream()
+            .flatMap(set -> indexes.using(table(), column(set.column())).stream())
+            .toList();
     constraints.rewrite(table(), draft, computed);
+    affected.forEach(index -> indexes.recheck(index, table()));
   }
 
   private TableColumn retyped(TableColumn column, SetType set) {
@@ -243,7 +229,14 @@ final class Columns {
           SqlState.FEATURE_NOT_SUPPORTED,
           "cannot alter type of a column used by a generated column");
     }
-    SqlType type = TableDraft.storable(column.name(), Binder.resolveType(set.type()));
+    if (column.generated() && set.using() != null) {
+      throw new SqlException(
+          SqlState.INVALID_COLUMN_DEFINITION,
+          "cannot specify USING when altering type of generated column");
+    }
+    SqlType type =
+        TableDraft.storable(
+            column.name(), Binder.resolveType(set.type(), editor.workspace().names()));
     if (column.isIdentity()) {
       new StoredSequences(editor)
           .retype(StoredSequences.of(table(), column, editor).getFirst(), set.type());
@@ -321,12 +314,6 @@ final class Columns {
           "column \"" + name + "\" of relation \"" + table().name() + "\" is an identity column");
     }
     return column(name);
-  }
-
-  private List<Item> indexesOn(TableColumn column) {
-    return Indexes.of(table(), editor).stream()
-        .filter(index -> ((StoredObject.Index) index.object()).columnIds().contains(column.id()))
-        .toList();
   }
 
   private void save(TableColumn column) {

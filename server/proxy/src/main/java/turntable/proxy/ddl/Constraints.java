@@ -1,5 +1,7 @@
 package turntable.proxy.ddl;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +21,7 @@ import turntable.sql.schema.Definition.TableColumn;
 import turntable.sql.schema.Relation;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.schema.StoredObject.IndexKind;
+import turntable.sql.syntax.IndexShape;
 import turntable.sql.syntax.SchemaChange;
 import turntable.sql.syntax.SchemaChange.*;
 
@@ -45,7 +48,7 @@ final class Constraints {
               table,
               key.name(),
               key.primary() ? IndexKind.PRIMARY_KEY : IndexKind.UNIQUE_CONSTRAINT,
-              key.columns());
+              IndexShape.ofColumns(key.columns(), key.included()));
       case CheckConstraint written -> {
         TableDraft draft = TableDraft.of(editor, table);
         Definition.Check check = draft.addCheck(written);
@@ -66,14 +69,16 @@ final class Constraints {
     }
   }
 
-  void addKey(Item table, @Nullable String name, IndexKind kind, List<String> columns) {
+  void addKey(Item table, @Nullable String name, IndexKind kind, IndexShape shape) {
     workspace.lock(table);
     TableDraft draft = TableDraft.of(editor, table);
-    Definition.Key key = draft.addKey(name, kind, columns);
+    Definition.Key key = draft.addKey(name, kind, shape);
     if (kind == IndexKind.PRIMARY_KEY) {
       rewrite(table, draft, Map.of());
       return;
     }
+    List<String> columns =
+        shape.keys().stream().map(part -> requireNonNull(part.column())).toList();
     String list = columns.stream().map(Identifiers::quote).collect(Collectors.joining(", "));
     String present =
         columns.stream()
@@ -105,12 +110,18 @@ final class Constraints {
               SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
               "index \"" + item.name() + "\" is already associated with a constraint");
     }
+    IndexShape shape = Indexes.shape(item);
+    if (!shape.keys().stream().allMatch(IndexShape.Key::sortsByDefault)) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE,
+          "index \"" + item.name() + "\" does not have default sorting behavior");
+    }
     drop(table, item.name());
     addKey(
         editor.get(table.id()),
         Objects.requireNonNullElse(adopt.name(), item.name()),
         adopt.primary() ? IndexKind.PRIMARY_KEY : IndexKind.UNIQUE_CONSTRAINT,
-        Indexes.columnNames(table.table(), index.columnIds()));
+        shape);
   }
 
   void requireNoNulls(Item table, String column) {
@@ -224,6 +235,14 @@ final class Constraints {
         .toList();
   }
 
+  /** A unique index is a key of the table, but no constraint. */
+  boolean exists(Item table, String name) {
+    return TableDraft.of(editor, table).hasConstraint(name)
+        && indexOfKey(table, name)
+            .filter(item -> Indexes.index(item).kind() == IndexKind.UNIQUE)
+            .isEmpty();
+  }
+
   private Optional<Item> indexOfKey(Item table, String name) {
     return Indexes.of(table, editor).stream()
         .filter(index ->
@@ -232,7 +251,7 @@ final class Constraints {
         .findFirst();
   }
 
-  private boolean anyRow(Item table, String condition) {
+  boolean anyRow(Item table, String condition) {
     workspace.lock(table);
     return workspace.anyRow(
         table,

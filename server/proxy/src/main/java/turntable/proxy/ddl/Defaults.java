@@ -46,6 +46,6 @@ final class Defaults {
     return written.tree() instanceof Expression.Literal literal
             && literal.kind() == Expression.LiteralKind.NULL
         ? null
-        : written.text();
+        : editor.storedText().ofExpression(written.text(), null, column.type());
   }
 }

@@ -39,9 +39,8 @@ public final class Drops {
       }
     }
     for (Item item : named) {
-      if (item.object() instanceof StoredObject.Index index
-          && index.kind() != StoredObject.IndexKind.PLAIN) {
-        dropKey(item, index, editor);
+      if (item.object() instanceof StoredObject.Index index) {
+        dropIndex(item, index, editor);
       } else {
         dropWithDependents(item, editor);
       }
@@ -147,9 +146,10 @@ public final class Drops {
                 "drop cascades to " + (count == 1 ? first : count + " other objects")));
   }
 
-  private static void dropKey(Item item, StoredObject.Index index, Editor editor) {
+  private static void dropIndex(Item item, StoredObject.Index index, Editor editor) {
     Item table = editor.get(index.tableId());
-    if (index.kind() != StoredObject.IndexKind.UNIQUE) {
+    if (index.kind() != StoredObject.IndexKind.UNIQUE
+        && index.kind() != StoredObject.IndexKind.PLAIN) {
       throw new SqlException(
           SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
           "cannot drop index "
@@ -160,6 +160,6 @@ public final class Drops {
               + table.name()
               + " requires it");
     }
-    new Constraints(editor).drop(table, item.name());
+    new Indexes(editor).drop(item);
   }
 }

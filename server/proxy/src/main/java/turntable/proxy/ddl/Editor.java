@@ -16,6 +16,7 @@ import turntable.proxy.plan.Scope;
 import turntable.proxy.spi.SystemCatalog;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.bind.StoredText;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Access.Privilege;
 import turntable.sql.schema.Definition;
@@ -43,17 +44,25 @@ public final class Editor {
     return workspace;
   }
 
+  StoredText storedText() {
+    return new StoredText(workspace.names(), workspace.environment());
+  }
+
+  /** Those of a table or a view. */
+  static List<TableColumn> columns(Item table) {
+    return table.rel().definition() instanceof Definition.View view
+        ? view.columns()
+        : table.table().columns();
+  }
+
   public static TableColumn column(Item table, String name) {
-    return (table.rel().definition() instanceof Definition.View view
-            ? view.columns()
-            : table.table().columns())
-        .stream()
-            .filter(column -> column.name().equals(name))
-            .findFirst()
-            .orElseThrow(() ->
-                new SqlException(
-                    SqlState.UNDEFINED_COLUMN,
-                    "column \"" + name + "\" of relation \"" + table.name() + "\" does not exist"));
+    return columns(table).stream()
+        .filter(column -> column.name().equals(name))
+        .findFirst()
+        .orElseThrow(() ->
+            new SqlException(
+                SqlState.UNDEFINED_COLUMN,
+                "column \"" + name + "\" of relation \"" + table.name() + "\" does not exist"));
   }
 
   /** A table, view, sequence or index. */
@@ -140,7 +149,10 @@ public final class Editor {
   /** Where a new relation of this name goes. */
   Item schemaFor(QualifiedName name, boolean temporary) {
     String stated = name.schema();
-    if (Scope.TEMP.equals(stated) || (temporary && stated == null)) {
+    List<String> path = stated == null ? workspace.session().schemas() : List.of();
+    if (Scope.TEMP.equals(stated)
+        || (temporary && stated == null)
+        || (!path.isEmpty() && path.getFirst().startsWith(Scope.TEMP_PREFIX))) {
       return workspace.temporarySchema(this);
     }
     if (temporary) {
@@ -152,7 +164,7 @@ public final class Editor {
         schema(
             stated != null
                 ? stated
-                : workspace.session().schemas().stream()
+                : path.stream()
                     .findFirst()
                     .orElseThrow(() ->
                         new SqlException(

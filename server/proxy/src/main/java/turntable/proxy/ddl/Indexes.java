@@ -1,32 +1,34 @@
 package turntable.proxy.ddl;
 
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
 import turntable.metadata.Item;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
-import turntable.sql.function.ScalarFunction;
+import turntable.sql.bind.RowExpression;
 import turntable.sql.parse.Parser;
-import turntable.sql.plan.BoundStatement;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Definition;
+import turntable.sql.schema.Definition.TableColumn;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.schema.StoredObject.IndexKind;
 import turntable.sql.syntax.Expression;
-import turntable.sql.syntax.Query;
+import turntable.sql.syntax.IndexShape;
 import turntable.sql.syntax.SchemaChange.CreateIndex;
 import turntable.sql.syntax.Sourced;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeKind;
 
 /**
- * CREATE INDEX. A unique index becomes a key of its table. Any other changes no answer, and is only
- * recorded.
+ * A table's indexes. A unique one is a key of the table. Any other is only recorded, but its
+ * expressions are computed for each new row, since their errors keep that row out.
  */
 final class Indexes {
-  private static final Set<String> METHODS =
-      Set.of("btree", "hash", "gin", "gist", "spgist", "brin");
-
   private final Editor editor;
 
   Indexes(Editor editor) {
@@ -41,83 +43,184 @@ final class Indexes {
         .toList();
   }
 
-  static String text(String method, List<String> keys) {
-    return "USING " + method + " (" + String.join(", ", keys) + ")";
+  static StoredObject.Index index(Item item) {
+    return (StoredObject.Index) item.object();
   }
 
-  static List<String> columnNames(Definition.Table table, List<Integer> ids) {
-    return ids.stream()
-        .flatMap(id -> table.columns().stream().filter(column -> column.id() == id))
-        .map(Definition.TableColumn::name)
-        .toList();
+  static IndexShape shape(Item item) {
+    return Parser.parseIndexShape(index(item).text());
   }
 
   void create(CreateIndex create) {
     Item table = editor.table(create.table());
     editor.rights().requireOwner(table);
     editor.rights().require(editor.get(table.parent()), Access.Privilege.CREATE);
-    if (!METHODS.contains(create.method())) {
-      throw new SqlException(
-          SqlState.UNDEFINED_OBJECT, "access method \"" + create.method() + "\" does not exist");
-    }
-    List<String> keys = create.keys().stream().map(Sourced::text).toList();
-    String where = create.where() == null ? "" : " WHERE " + create.where().text();
-    BoundStatement bound =
-        editor
-            .workspace()
-            .bind(
-                (Query)
-                    Parser.parseStatement(
-                        "SELECT "
-                            + String.join(", ", keys)
-                            + " FROM "
-                            + editor.entries().sqlName(table)
-                            + where));
-    if (bound.volatility().compareTo(ScalarFunction.Volatility.ZONED) > 0) {
-      throw new SqlException(
-          SqlState.INVALID_OBJECT_DEFINITION, "functions in an index must be marked IMMUTABLE");
-    }
+    IndexMethods.check(create.shape(), create.unique());
+    IndexShape shape = checked(create.shape(), table);
     if (create.name() != null
         && !editor.claim(table.parent(), create.name(), create.ifNotExists())) {
       return;
     }
-    List<Optional<String>> columns =
-        create.keys().stream()
-            .map(key ->
-                key.tree() instanceof Expression.ColumnName column
-                    ? Optional.of(column.parts().getLast())
-                    : Optional.<String>empty())
-            .toList();
-    if (create.unique()) {
-      if (create.where() != null || columns.contains(Optional.<String>empty())) {
-        throw SqlException.unsupported("a unique index that is partial or on an expression");
-      }
-      new Constraints(editor)
-          .addKey(
-              table,
-              create.name(),
-              IndexKind.UNIQUE,
-              columns.stream().map(Optional::orElseThrow).toList());
-      return;
+    if (!create.unique()) {
+      addPlain(table, create.name(), shape);
+    } else if (shape.where() != null
+        || shape.keys().stream().anyMatch(key -> key.column() == null)) {
+      throw SqlException.unsupported("a unique index that is partial or on an expression");
+    } else {
+      new Constraints(editor).addKey(table, create.name(), IndexKind.UNIQUE, shape);
     }
+  }
+
+  void addPlain(Item table, @Nullable String stated, IndexShape shape) {
     String name =
-        create.name() != null
-            ? create.name()
+        stated != null
+            ? stated
             : GeneratedNames.choose(
                 table.name(),
-                columns.stream().map(column -> column.orElse("expr")).toList(),
+                shape.labels(),
                 "idx",
                 candidate -> editor.isTaken(table.parent(), candidate));
     List<Integer> ids =
-        columns.stream()
-            .map(column -> column.map(each -> Editor.column(table, each).id()).orElse(0))
+        shape.keys().stream()
+            .map(key -> key.column() == null ? 0 : Editor.column(table, key.column()).id())
             .toList();
     editor.create(
         Editor.relationName(table.parent(), name),
         Entry.Kind.INDEX,
-        new StoredObject.Index(
-            table.id(), IndexKind.PLAIN, ids, text(create.method(), keys) + where));
-    // A concurrent DROP TABLE that has not seen this index must find the table changed.
-    editor.replace(table, table.object());
+        new StoredObject.Index(table.id(), IndexKind.PLAIN, ids, shape.text()));
+    String computed = computation(shape, table);
+    if (computed != null) {
+      new Constraints(editor).anyRow(table, "NOT " + computed);
+    }
+    // This also makes a concurrent DROP TABLE that has not seen the index find the table changed.
+    saveComputations(table.id());
+  }
+
+  void drop(Item item) {
+    Item table = editor.get(index(item).tableId());
+    if (index(item).kind() != IndexKind.PLAIN) {
+      new Constraints(editor).drop(table, item.name());
+      return;
+    }
+    editor.drop(item);
+    if (!table.table().checks().stream().allMatch(Definition.Check::isConstraint)) {
+      saveComputations(table.id());
+    }
+  }
+
+  /** Those with the column as a key, in an expression, in their condition or included. */
+  List<Item> using(Item table, TableColumn column) {
+    return sound(table)
+        .filter(item ->
+            shape(item).included().contains(column.name())
+                || columnsRead(item, table).contains(column))
+        .toList();
+  }
+
+  private List<TableColumn> columnsRead(Item index, Item table) {
+    IndexShape shape = shape(index);
+    return Stream.concat(
+            shape.keys().stream().map(IndexShape.Key::value), Stream.ofNullable(shape.where()))
+        .flatMap(part -> bind(part, false, table).columns().stream())
+        .toList();
+  }
+
+  /** Leaves out an index whose stored expression names a column that is gone. It has no effect. */
+  private Stream<Item> sound(Item table) {
+    return of(table, editor).stream()
+        .filter(item -> {
+          try {
+            columnsRead(item, table);
+            return true;
+          } catch (SqlException _) {
+            return false;
+          }
+        });
+  }
+
+  /** {@code table} is as it was before. */
+  void followRename(Item table, TableColumn column, String newName) {
+    Function<Sourced<Expression>, String> renamed =
+        part -> new Constraints(editor).withColumnRenamed(part.text(), table, column, newName);
+    for (Item item : using(table, column)) {
+      StoredObject.Index index = index(item);
+      String text =
+          shape(item).text(renamed, renamed, name -> name.equals(column.name()) ? newName : name);
+      editor.replace(
+          item, new StoredObject.Index(table.id(), index.kind(), index.columnIds(), text));
+    }
+  }
+
+  /** Checks that an index still makes sense, now that a column's type has changed. */
+  void recheck(Item index, Item table) {
+    checked(shape(index), table);
+  }
+
+  /** The shape as it is to be stored. */
+  private IndexShape checked(IndexShape shape, Item table) {
+    TableDraft.requireFewKeys(shape);
+    for (IndexShape.Key key : shape.keys()) {
+      SqlType type = immutable(key.value(), false, table).type();
+      if (type.kind() == TypeKind.RECORD) {
+        TableDraft.storable(key.value().text(), type);
+      }
+      IndexMethods.checkKey(shape.method(), key, type);
+    }
+    shape.included().forEach(name -> Editor.column(table, name));
+    if (shape.where() != null) {
+      immutable(shape.where(), true, table);
+    }
+    Function<Sourced<Expression>, String> stored =
+        part ->
+            editor.storedText().ofExpression(part.text(), editor.entries().asRelation(table), null);
+    return Parser.parseIndexShape(shape.text(stored, stored, UnaryOperator.identity()));
+  }
+
+  private RowExpression immutable(Sourced<Expression> part, boolean condition, Item table) {
+    RowExpression bound = bind(part, condition, table);
+    if (!bound.immutable()) {
+      throw new SqlException(
+          SqlState.INVALID_OBJECT_DEFINITION, "functions in an index must be marked IMMUTABLE");
+    }
+    return bound;
+  }
+
+  private RowExpression bind(Sourced<Expression> part, boolean condition, Item table) {
+    return RowExpression.of(
+        part.tree(), condition, editor.entries().asRelation(table), editor.workspace().names());
+  }
+
+  /** A condition that is true unless computing the index fails; null if that never does. */
+  private @Nullable String computation(IndexShape shape, Item table) {
+    List<String> failing =
+        shape.keys().stream()
+            .map(IndexShape.Key::value)
+            .filter(key -> bind(key, false, table).canFail())
+            .map(Sourced::text)
+            .toList();
+    Sourced<Expression> where = shape.where();
+    if (failing.isEmpty()) {
+      return where != null && bind(where, true, table).canFail() ? computes(where.text()) : null;
+    }
+    String keys = computes(String.join(", ", failing));
+    return where == null ? keys : "CASE WHEN " + where.text() + " THEN " + keys + " ELSE true END";
+  }
+
+  private static String computes(String values) {
+    return "pg_catalog.num_nulls(" + values + ") >= 0";
+  }
+
+  private void saveComputations(long tableId) {
+    Item table = editor.get(tableId);
+    String all =
+        sound(table)
+            .flatMap(item -> Stream.ofNullable(computation(shape(item), table)))
+            .collect(Collectors.joining(" AND "));
+    TableDraft draft = TableDraft.of(editor, table);
+    draft.removeConstraint(Definition.Check.OF_INDEXES);
+    if (!all.isEmpty()) {
+      draft.addCheck(new Definition.Check(Definition.Check.OF_INDEXES, all));
+    }
+    draft.save();
   }
 }

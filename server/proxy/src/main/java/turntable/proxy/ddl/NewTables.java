@@ -1,11 +1,14 @@
 package turntable.proxy.ddl;
 
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import turntable.catalog.api.Entry;
 import turntable.metadata.Item;
+import turntable.proxy.settings.Options;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.plan.BoundStatement;
@@ -15,6 +18,7 @@ import turntable.sql.schema.Definition.Identity;
 import turntable.sql.schema.Definition.TableColumn;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.schema.StoredObject.IndexKind;
+import turntable.sql.syntax.IndexShape;
 import turntable.sql.syntax.SchemaChange.*;
 import turntable.sql.syntax.Statement;
 
@@ -42,6 +46,9 @@ final class NewTables {
     if (!editor.claim(schema.id(), header.name().name(), header.ifNotExists())) {
       return;
     }
+    // Once it exists, the new table could hide one that it is like.
+    Map<LikeTable, Item> sources = new LinkedHashMap<>();
+    create.likes().forEach(like -> sources.put(like, editor.relation(like.table())));
     TableDraft draft = TableDraft.fresh(editor, schema, header.name().name());
     for (int index = 0; index <= create.columns().size(); index++) {
       for (LikeTable like : create.likes()) {
@@ -56,7 +63,8 @@ final class NewTables {
     draft.checkGeneratedColumns();
     addConstraints(create.constraints(), draft);
     create.likes().forEach(like -> copyConstraints(like, draft));
-    finish(draft, header);
+    long tableId = finish(draft, header).id();
+    sources.forEach((like, source) -> copyIndexesAndComments(like, source, tableId));
   }
 
   /** Returns the command tag. */
@@ -103,10 +111,7 @@ final class NewTables {
     return table;
   }
 
-  /**
-   * The primary key goes first, and an unnamed key that repeats another is dropped, as in
-   * PostgreSQL.
-   */
+  /** The primary key goes first, and a key that repeats another is dropped, as in PostgreSQL. */
   private static void addConstraints(List<Constraint> constraints, TableDraft draft) {
     List<KeyConstraint> keys = new ArrayList<>();
     for (Constraint constraint : constraints) {
@@ -115,15 +120,24 @@ final class NewTables {
         case KeyConstraint key -> keys.add(key.primary() ? 0 : keys.size(), key);
       }
     }
-    Set<List<String>> seen = new HashSet<>();
+    // A repeated key gives its name to the first one, if that has none.
+    Map<IndexShape, KeyConstraint> distinct = new LinkedHashMap<>();
     for (KeyConstraint key : keys) {
-      if (seen.add(key.columns()) || key.primary() || key.name() != null) {
+      IndexShape shape = IndexShape.ofColumns(key.columns(), key.included());
+      KeyConstraint first = distinct.putIfAbsent(shape, key);
+      if (first != null && first.name() == null) {
+        distinct.put(
+            shape, new KeyConstraint(key.name(), first.primary(), key.columns(), key.included()));
+      }
+    }
+    if (keys.size() > 1 && keys.get(1).primary()) {
+      throw draft.secondPrimaryKey();
+    }
+    distinct.forEach((shape, key) ->
         draft.addKey(
             key.name(),
             key.primary() ? IndexKind.PRIMARY_KEY : IndexKind.UNIQUE_CONSTRAINT,
-            key.columns());
-      }
-    }
+            shape));
   }
 
   private void copyColumns(LikeTable like, TableDraft draft) {
@@ -161,19 +175,48 @@ final class NewTables {
   private void copyConstraints(LikeTable like, TableDraft draft) {
     Item source = editor.relation(like.table());
     if (source.kind() == Entry.Kind.TABLE && like.including().contains("constraints")) {
-      source.table().checks().forEach(draft::addCheck);
+      source.table().checks().stream()
+          .filter(Definition.Check::isConstraint)
+          .forEach(draft::addCheck);
     }
-    for (Item item :
-        like.including().contains("indexes") ? Indexes.of(source, editor) : List.<Item>of()) {
-      StoredObject.Index index = (StoredObject.Index) item.object();
-      if (index.kind() != IndexKind.PLAIN) {
-        draft.addKey(null, index.kind(), Indexes.columnNames(source.table(), index.columnIds()));
+    for (Item item : copiedIndexes(like, source)) {
+      if (Indexes.index(item).kind() != IndexKind.PLAIN) {
+        draft.addKey(null, Indexes.index(item).kind(), Indexes.shape(item));
       }
     }
   }
 
+  /** Copies what can only be added to a table that exists. */
+  private void copyIndexesAndComments(LikeTable like, Item source, long tableId) {
+    for (Item item : copiedIndexes(like, source)) {
+      if (Indexes.index(item).kind() == IndexKind.PLAIN) {
+        new Indexes(editor).addPlain(editor.get(tableId), null, Indexes.shape(item));
+      }
+    }
+    if (like.including().contains("comments")) {
+      Item table = editor.get(tableId);
+      StoredObject.Rel rel = table.rel();
+      Map<Integer, String> comments = new HashMap<>(rel.comments());
+      for (TableColumn from : Editor.columns(source)) {
+        comments.computeIfAbsent(
+            Editor.column(table, from.name()).id(), _ -> source.rel().comments().get(from.id()));
+      }
+      editor.replace(
+          table, new StoredObject.Rel(rel.definition(), rel.access(), comments, rel.options()));
+    }
+  }
+
+  private List<Item> copiedIndexes(LikeTable like, Item source) {
+    return like.including().contains("indexes") ? Indexes.of(source, editor) : List.of();
+  }
+
   static List<String> storageOptions(List<Statement.Option> stated) {
+    if (stated.stream().anyMatch(option -> option.name().equals("oids") && Options.flag(option))) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED, "tables declared WITH OIDS are not supported");
+    }
     return stated.stream()
+        .filter(option -> !option.name().equals("oids"))
         .map(option -> {
           if (!STORAGE_OPTIONS.contains(option.name())
               && !option.name().startsWith("autovacuum_")

@@ -1,5 +1,7 @@
 package turntable.proxy.ddl;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -12,13 +14,13 @@ import turntable.metadata.Item;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.Binder;
-import turntable.sql.parse.Identifiers;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Definition.*;
 import turntable.sql.schema.Definition.Identity;
 import turntable.sql.schema.Relation;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.schema.StoredObject.IndexKind;
+import turntable.sql.syntax.IndexShape;
 import turntable.sql.syntax.SchemaChange.*;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Texts;
@@ -35,7 +37,7 @@ final class TableDraft {
 
   private static final int MAX_KEY_COLUMNS = 32;
 
-  private static final Set<String> SYSTEM_COLUMNS =
+  static final Set<String> SYSTEM_COLUMNS =
       Set.of("ctid", "xmin", "xmax", "cmin", "cmax", "tableoid");
 
   private final Editor editor;
@@ -114,7 +116,7 @@ final class TableDraft {
   }
 
   TableColumn addColumn(ColumnDefinition written) {
-    SqlType type = Binder.resolveType(written.type());
+    SqlType type = Binder.resolveType(written.type(), editor.workspace().names());
     TableColumn column = addColumn(written.name(), type).withNotNull(written.notNull());
     if (Stream.of(written.serial(), written.identity() != null, written.defaultValue() != null)
             .filter(stated -> stated)
@@ -155,9 +157,14 @@ final class TableDraft {
 
   /** They may read later columns, so this waits until all are there. */
   void checkGeneratedColumns() {
-    columns.stream()
-        .filter(TableColumn::generated)
-        .forEach(column -> Binder.checkGenerated(column, relation(), editor.workspace().names()));
+    for (TableColumn column : columns.stream().filter(TableColumn::generated).toList()) {
+      Binder.checkGenerated(column, relation(), editor.workspace().names());
+      String text =
+          editor
+              .storedText()
+              .ofExpression(requireNonNull(column.defaultExpression()), relation(), column.type());
+      put(column.withDefault(text, Identity.GENERATED));
+    }
   }
 
   void requireFreeColumnName(String column) {
@@ -224,7 +231,12 @@ final class TableDraft {
                 read.size() == 1 ? List.of(read.getFirst().name()) : List.of(),
                 "check",
                 this::hasConstraint);
-    return addCheck(new Check(chosen, written.condition().text()));
+    return addCheck(
+        new Check(
+            chosen,
+            editor
+                .storedText()
+                .ofExpression(written.condition().text(), relation(), SqlType.BOOL)));
   }
 
   Check addCheck(Check check) {
@@ -235,39 +247,39 @@ final class TableDraft {
     return check;
   }
 
-  Key addKey(@Nullable String stated, IndexKind kind, List<String> columnNames) {
-    boolean primary = kind == IndexKind.PRIMARY_KEY;
-    if (primary && primaryKey != null) {
-      throw new SqlException(
-          SqlState.INVALID_TABLE_DEFINITION,
-          "multiple primary keys for table \"" + name + "\" are not allowed");
-    }
-    if (columnNames.size() > MAX_KEY_COLUMNS) {
+  static void requireFewKeys(IndexShape shape) {
+    if (shape.keys().size() + shape.included().size() > MAX_KEY_COLUMNS) {
       throw new SqlException(
           SqlState.TOO_MANY_COLUMNS,
           "cannot use more than " + MAX_KEY_COLUMNS + " columns in an index");
     }
+  }
+
+  /** Each of the shape's keys is a column. */
+  Key addKey(@Nullable String stated, IndexKind kind, IndexShape shape) {
+    boolean primary = kind == IndexKind.PRIMARY_KEY;
+    if (primary && primaryKey != null) {
+      throw secondPrimaryKey();
+    }
+    requireFewKeys(shape);
+    shape.included().forEach(this::namedInKey);
     List<Integer> ids = new ArrayList<>();
-    for (String columnName : columnNames) {
-      TableColumn column = keyColumn(columnName, ids);
+    for (IndexShape.Key part : shape.keys()) {
+      TableColumn column = keyColumn(requireNonNull(part.column()), ids);
       ids.add(put(column.withNotNull(column.notNull() || primary)).id());
     }
     String chosen =
         stated != null
             ? stated
             : freeRelationName(
-                primary ? List.of() : columnNames,
+                primary ? List.of() : shape.labels(),
                 primary ? "pkey" : kind == IndexKind.UNIQUE ? "idx" : "key");
     editor.claim(schema.id(), chosen, false);
     requireFreeConstraintName(chosen);
     editor.create(
         Editor.relationName(schema.id(), chosen),
         Entry.Kind.INDEX,
-        new StoredObject.Index(
-            id,
-            kind,
-            ids,
-            Indexes.text("btree", columnNames.stream().map(Identifiers::quote).toList())));
+        new StoredObject.Index(id, kind, ids, shape.text()));
     Key key = new Key(chosen, ids);
     if (primary) {
       primaryKey = key;
@@ -275,6 +287,12 @@ final class TableDraft {
       uniqueKeys.add(key);
     }
     return key;
+  }
+
+  SqlException secondPrimaryKey() {
+    return new SqlException(
+        SqlState.INVALID_TABLE_DEFINITION,
+        "multiple primary keys for table \"" + name + "\" are not allowed");
   }
 
   boolean hasConstraint(String constraint) {
@@ -312,12 +330,17 @@ final class TableDraft {
         check -> check.name().equals(from) ? new Check(to, check.expression()) : check);
   }
 
-  private TableColumn keyColumn(String columnName, List<Integer> earlier) {
+  private TableColumn namedInKey(String columnName) {
     TableColumn column = findColumn(columnName);
     if (column == null) {
       throw new SqlException(
           SqlState.UNDEFINED_COLUMN, "column \"" + columnName + "\" named in key does not exist");
     }
+    return column;
+  }
+
+  private TableColumn keyColumn(String columnName, List<Integer> earlier) {
+    TableColumn column = namedInKey(columnName);
     if (earlier.contains(column.id())) {
       throw new SqlException(
           SqlState.DUPLICATE_COLUMN, "column \"" + columnName + "\" appears twice in a key");

@@ -17,6 +17,7 @@ import turntable.sql.plan.Program;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Definition.TableColumn;
 import turntable.sql.schema.Relation;
+import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.Query;
 import turntable.sql.syntax.SchemaChange.CreateView;
 
@@ -86,7 +87,7 @@ final class Views {
             .toList();
     Definition.View view =
         new Definition.View(
-            create.query().text(),
+            editor.storedText().ofQuery(create.query().text()),
             path,
             columns(query, create.columns()),
             query.dependencies().stream().map(Views::asSeenNow).toList());
@@ -186,6 +187,25 @@ final class Views {
       throw new SqlException(
           SqlState.INVALID_TABLE_DEFINITION, "cannot change name or data type of a view column");
     }
+    List<String> collations = collations(view);
+    List<String> collationsBefore = collations((Definition.View) old.rel().definition());
+    for (int i = 0; i < Math.min(collations.size(), collationsBefore.size()); i++) {
+      if (!collations.get(i).equals(collationsBefore.get(i))) {
+        throw SqlException.unsupported("changing the collation of a view's column");
+      }
+    }
     editor.replace(old, old.rel().with(view));
+  }
+
+  /** The collation that each item of the select list states. */
+  private static List<String> collations(Definition.View view) {
+    return ((Query) Parser.parseStatement(view.query())).body() instanceof Query.Select select
+        ? select.items().stream()
+            .map(item ->
+                item.value() instanceof Expression.Collate collate
+                    ? collate.collation()
+                    : "default")
+            .toList()
+        : List.of();
   }
 }

@@ -10,6 +10,7 @@ import turntable.proxy.ddl.Drops;
 import turntable.proxy.ddl.Editor;
 import turntable.proxy.ddl.SchemaChanges;
 import turntable.proxy.ddl.TableLocks;
+import turntable.proxy.ddl.Vacuums;
 import turntable.proxy.dispatch.StalePlanException;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -48,15 +49,11 @@ final class SchemaCommands {
     return stage(List.of(), call, editor -> ClusterSettings.alter(alter, editor));
   }
 
-  /**
-   * Upkeep runs by itself, and there are no statistics to gather, so only the names are checked.
-   */
   Answer vacuum(Statement.Vacuum vacuum, Call call) {
     if (!vacuum.analyzeOnly()) {
       transaction.requireAlone("VACUUM", call.last());
     }
-    Editor editor = editor(List.of(), call);
-    vacuum.tables().forEach(editor::relation);
+    Vacuums.check(vacuum, editor(List.of(), call));
     return Answer.done(vacuum.analyzeOnly() ? "ANALYZE" : "VACUUM");
   }
 

@@ -1,11 +1,13 @@
 package turntable.proxy.session;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.Rights;
+import turntable.proxy.plan.Scope;
 import turntable.proxy.settings.Settings;
 import turntable.proxy.spi.Activity;
 import turntable.proxy.spi.SessionInfo;
@@ -69,10 +71,16 @@ final class SessionView implements SessionInfo {
 
   @Override
   public List<String> schemas() {
-    return session.namedSchemas().stream()
-        .distinct()
-        .filter(name -> SystemCatalog.SCHEMAS.contains(name) || entries().schema(name) != null)
-        .toList();
+    List<String> schemas = new ArrayList<>();
+    for (String name : session.namedSchemas().stream().distinct().toList()) {
+      // At the head of the path, the temporary schema counts before it is made.
+      if (name.equals(Scope.TEMP) && (schemas.isEmpty() || tempSchema() != null)) {
+        schemas.add(Scope.TEMP_PREFIX + processId());
+      } else if (SystemCatalog.SCHEMAS.contains(name) || entries().schema(name) != null) {
+        schemas.add(name);
+      }
+    }
+    return schemas;
   }
 
   @Override

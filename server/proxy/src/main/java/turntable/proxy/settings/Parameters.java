@@ -1,11 +1,7 @@
 package turntable.proxy.settings;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static turntable.proxy.settings.Checks.*;
 
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +10,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.proxy.settings.Parameter.Check;
+import turntable.sql.NameList;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 
@@ -45,13 +42,9 @@ final class Parameters {
     return BY_KEY.get(key);
   }
 
-  /** Whether PostgreSQL has a setting of this name. Only errors ask, so the list is not kept. */
+  /** Whether PostgreSQL has a setting of this name. */
   static boolean existsInPostgres(String key) {
-    try (InputStream names = Parameters.class.getResourceAsStream("postgres-settings.txt")) {
-      return List.of(new String(names.readAllBytes(), UTF_8).split("\\s+", -1)).contains(key);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return NameList.contains(Parameters.class, "postgres-settings.txt", key);
   }
 
   private static List<Parameter> reported() {

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import turntable.proxy.spi.SessionInfo;
@@ -45,6 +46,9 @@ public final class Settings {
   /** Applications keep a few values of their own in settings with dotted names. */
   private static final int MAX_CHANGED = 1000;
 
+  private static final Pattern CUSTOM_NAME =
+      Pattern.compile("(?:(?:^|\\.)[a-zA-Z_\\P{ASCII}][\\w$\\P{ASCII}]*+)++");
+
   /** {@code kept} is what remains after a commit: everything but SET LOCAL. */
   public record State(Values current, Values kept) {}
 
@@ -66,8 +70,15 @@ public final class Settings {
     if (parameter != null) {
       return parameter.check().apply(parameter.name(), value);
     }
-    if (name.indexOf('.') <= 0 || Parameter.keyOf(name).startsWith("turntable.")) {
+    if (name.indexOf('.') < 0 || Parameter.keyOf(name).startsWith("turntable.")) {
       throw unrecognized(name);
+    }
+    if (name.startsWith(".") || !CUSTOM_NAME.matcher(name).matches()) {
+      throw new SqlException(
+              SqlState.INVALID_NAME, "invalid configuration parameter name \"" + name + '"')
+          .with(
+              'D',
+              "Custom parameter names must be two or more simple identifiers separated by dots.");
     }
     return value;
   }

@@ -12,6 +12,7 @@ import turntable.sql.schema.Definition.TableColumn;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.type.SqlType;
+import turntable.sql.type.Types;
 
 /** A row of pg_attribute. */
 record ColumnInfo(RelationInfo relation, TableColumn column) {
@@ -19,8 +20,17 @@ record ColumnInfo(RelationInfo relation, TableColumn column) {
     return relation.columns().stream().map(column -> new ColumnInfo(relation, column));
   }
 
+  /** With the system columns, which no statement can read, and the dropped ones. */
+  static Stream<ColumnInfo> attributes(RelationInfo relation) {
+    return Stream.concat(
+        Stream.of(SystemColumn.values())
+            .filter(_ -> relation.kind() == 'r' || relation.kind() == 'S')
+            .map(column -> new ColumnInfo(relation, column.column())),
+        withDropped(relation));
+  }
+
   /** With a placeholder for each dropped column, as pg_dump needs numbers without gaps. */
-  static Stream<ColumnInfo> withDropped(RelationInfo relation) {
+  private static Stream<ColumnInfo> withDropped(RelationInfo relation) {
     if (!relation.isStoredTable()
         || !(relation.definition() instanceof Definition.Table table)
         || table.nextColumnId() == table.columns().size() + 1) {
@@ -40,6 +50,16 @@ record ColumnInfo(RelationInfo relation, TableColumn column) {
                         null,
                         Identity.NONE,
                         null))));
+  }
+
+  int typeId() {
+    SystemColumn system = SystemColumn.of(this);
+    return system != null ? system.typeId : dropped() ? 0 : Types.oid(type());
+  }
+
+  int bytes() {
+    SystemColumn system = SystemColumn.of(this);
+    return system != null ? system.bytes : Types.length(type());
   }
 
   boolean dropped() {

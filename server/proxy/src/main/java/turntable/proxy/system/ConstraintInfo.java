@@ -3,6 +3,7 @@ package turntable.proxy.system;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -13,13 +14,14 @@ import turntable.sql.parse.Parser;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
 import turntable.sql.schema.StoredObject;
+import turntable.sql.syntax.IndexShape;
 import turntable.sql.type.SqlType;
 
 /**
  * A row of pg_constraint. A key shares its id with its index.
  *
  * @param kind PostgreSQL's contype: p, u or c
- * @param body a CHECK's expression, or a key's column names
+ * @param body a CHECK's expression, or a key's lists of columns
  */
 record ConstraintInfo(
     long id, RelationInfo table, String name, char kind, List<Integer> columnIds, String body) {
@@ -42,10 +44,12 @@ record ConstraintInfo(
 
   private static @Nullable ConstraintInfo key(RelationInfo table, RelationInfo indexRelation) {
     StoredObject.Index index = requireNonNull(indexRelation.index());
+    IndexShape shape = indexRelation.shape();
     String names =
-        indexRelation.columns().stream()
-            .map(column -> Identifiers.quote(column.name()))
-            .collect(Collectors.joining(", "));
+        shape.keys().stream()
+                .map(key -> Identifiers.quote(String.valueOf(key.column())))
+                .collect(Collectors.joining(", ", "(", ")"))
+            + shape.includeClause(UnaryOperator.identity());
     return switch (index.kind()) {
       case PRIMARY_KEY ->
           new ConstraintInfo(
@@ -62,7 +66,7 @@ record ConstraintInfo(
   }
 
   String definition(boolean pretty) {
-    return typeName() + " (" + (kind == 'c' ? condition(pretty) : body) + ")";
+    return typeName() + " " + (kind == 'c' ? "(" + condition(pretty) + ")" : body);
   }
 
   String condition(boolean pretty) {

@@ -67,13 +67,26 @@ record ExpressionText(RelationInfo table, boolean pretty) {
     }
   }
 
+  /** Text, for a form that is not handled here. */
+  SqlType typeOf(Expression expression) {
+    try {
+      return show(expression).type();
+    } catch (SqlException _) {
+      return SqlType.TEXT;
+    }
+  }
+
   private Shown show(Expression expression) {
     return switch (expression) {
       case Expression.Literal literal -> literal(literal);
       case Expression.ColumnName name ->
           new Shown(
               Identifiers.quote(name.parts().getLast()),
-              RegisteredNames.column(table, name.parts().getLast()).type(),
+              table.ownColumns().stream()
+                  .filter(column -> column.name().equals(name.parts().getLast()))
+                  .findFirst()
+                  .orElseThrow(ExpressionText::unhandled)
+                  .type(),
               Form.SIMPLE);
       case Expression.Cast cast -> cast(show(cast.operand()), Binder.resolveType(cast.type()));
       case Expression.Infix infix ->

@@ -1,5 +1,7 @@
 package turntable.proxy.system;
 
+import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.metadata.Item;
@@ -19,15 +21,51 @@ import turntable.sql.type.Texts;
 record PrivilegeInquiry(Directory directory, Arguments arguments, int objectArguments) {
   private static final String GRANT_OPTION = " WITH GRANT OPTION";
 
-  @Nullable Boolean onRelation() {
-    RelationInfo relation = new RegisteredNames(directory).relation(object());
-    if (relation == null) {
-      return null;
+  @Nullable Boolean onTable() {
+    return onRelation(relation(), "SELECT INSERT UPDATE DELETE TRUNCATE REFERENCES TRIGGER RULE");
+  }
+
+  @Nullable Boolean onSequence() {
+    RelationInfo relation = relation();
+    Boolean held = onRelation(relation, "USAGE SELECT UPDATE");
+    if (relation != null && relation.kind() != 'S') {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE, '"' + relation.name() + "\" is not a sequence");
     }
-    if (objectArguments > 1 && arguments.get(arguments.count() - 2) instanceof String column) {
-      RegisteredNames.column(relation, column);
+    return held;
+  }
+
+  /** Rights are on whole tables, so any column that exists has its table's. */
+  @Nullable Boolean onColumn() {
+    RelationInfo relation = relation();
+    boolean exists =
+        relation != null
+            && (objectArguments == 1 || hasColumn(relation, arguments.get(arguments.count() - 2)));
+    return onRelation(exists ? relation : null, "SELECT INSERT UPDATE REFERENCES");
+  }
+
+  private static boolean hasColumn(RelationInfo relation, Object nameOrNumber) {
+    Optional<ColumnInfo> found =
+        ColumnInfo.attributes(relation)
+            .filter(c ->
+                nameOrNumber.equals(c.column().name())
+                    || nameOrNumber.equals((long) c.column().id()))
+            .findFirst();
+    if (found.isEmpty() && nameOrNumber instanceof String name) {
+      RegisteredNames.column(relation, name);
     }
-    return onItem(directory.tableOf(relation).item(), Privilege.SELECT);
+    return found.isPresent() && !found.get().dropped();
+  }
+
+  private @Nullable RelationInfo relation() {
+    return new RegisteredNames(directory).relation(object());
+  }
+
+  private @Nullable Boolean onRelation(@Nullable RelationInfo relation, String known) {
+    List<String> wanted = wanted(known);
+    return relation == null
+        ? null
+        : Boolean.valueOf(onItem(directory.tableOf(relation).item(), wanted, Privilege.SELECT));
   }
 
   @Nullable Boolean onSchema() {
@@ -35,7 +73,9 @@ record PrivilegeInquiry(Directory directory, Arguments arguments, int objectArgu
         object() instanceof String name
             ? new RegisteredNames(directory).schema(name)
             : directory.schema((Long) object());
-    return schema == null ? null : Boolean.valueOf(onItem(schema.item(), Privilege.USAGE));
+    return schema == null
+        ? null
+        : Boolean.valueOf(onItem(schema.item(), wanted("CREATE USAGE"), Privilege.USAGE));
   }
 
   @Nullable Boolean onDatabase() {
@@ -46,44 +86,50 @@ record PrivilegeInquiry(Directory directory, Arguments arguments, int objectArgu
     if (object() instanceof Long id && id != Directory.DATABASE_ID) {
       return null;
     }
-    return wanted()
+    return wanted("CONNECT TEMP TEMPORARY CREATE").stream()
         .anyMatch(word ->
-            switch (word) {
-              case "CONNECT", "TEMP", "TEMPORARY" -> true;
-              case "CREATE" -> rights().administrator();
-              default -> throw unrecognized(word);
-            });
+            rights().administrator() || (!word.equals("CREATE") && !word.endsWith(GRANT_OPTION)));
   }
 
   boolean onRole() {
-    return rights().actsAs(roleId(object()));
+    Rights rights = rights();
+    long role = roleId(object());
+    return wanted("USAGE MEMBER").stream()
+        .anyMatch(
+            word -> word.endsWith(GRANT_OPTION) ? rights.administrator() : rights.actsAs(role));
   }
 
   /** A system object has no item, and grants everyone one privilege. */
-  private boolean onItem(@Nullable Item item, Privilege onSystemObjects) {
-    return wanted()
-        .anyMatch(word -> {
-          Privilege privilege =
-              Stream.of(Privilege.values())
-                  .filter(known -> word.replace(GRANT_OPTION, "").equals(known.name()))
-                  .findFirst()
-                  .orElseThrow(() -> unrecognized(word));
-          if (item == null) {
-            return privilege == onSystemObjects;
-          }
-          return word.endsWith(GRANT_OPTION)
-              ? rights().actsAs(item.access().owner())
-              : rights().allows(item, privilege);
-        });
+  private boolean onItem(@Nullable Item item, List<String> wanted, Privilege onSystemObjects) {
+    Rights rights = rights();
+    return wanted.stream()
+        .anyMatch(word ->
+            Stream.of(Privilege.values())
+                .filter(known -> word.replace(GRANT_OPTION, "").equals(known.name()))
+                .anyMatch(privilege ->
+                    item == null
+                        ? word.equals(onSystemObjects.name())
+                        : word.endsWith(GRANT_OPTION)
+                            ? rights.actsAs(item.access().owner())
+                            : rights.allows(item, privilege)));
   }
 
   private Object object() {
     return arguments.get(arguments.count() - 1 - objectArguments);
   }
 
-  private Stream<String> wanted() {
-    return Stream.of(Texts.upper(arguments.text(arguments.count() - 1)).split(",", -1))
-        .map(Texts::trim);
+  /** The privileges asked about, each of which must be among the words of {@code known}. */
+  private List<String> wanted(String known) {
+    List<String> wanted =
+        Stream.of(Texts.upper(arguments.text(arguments.count() - 1)).split(",", -1))
+            .map(word -> Texts.trim(word).replace(" WITH ADMIN OPTION", GRANT_OPTION))
+            .toList();
+    for (String word : wanted) {
+      if (!List.of(known.split(" ", -1)).contains(word.replace(GRANT_OPTION, ""))) {
+        throw unrecognized(word);
+      }
+    }
+    return wanted;
   }
 
   private Rights rights() {

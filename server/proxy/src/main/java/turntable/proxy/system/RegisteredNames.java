@@ -8,6 +8,7 @@ import turntable.sql.SqlState;
 import turntable.sql.bind.Binder;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.parse.Parser;
+import turntable.sql.schema.MissingRelations;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.type.ObjectNames;
 import turntable.sql.type.TypeKind;
@@ -41,7 +42,9 @@ record RegisteredNames(Directory directory) implements ObjectNames {
   public long oidOf(TypeKind kind, String name) {
     return switch (kind) {
       case REGCLASS -> relation(name).id();
-      case REGTYPE -> Types.oid(Binder.resolveType(Parser.parseTypeName(name)));
+      case REGTYPE ->
+          Types.oid(
+              Binder.resolveType(Parser.parseTypeName(name), directory.session().namespace()));
       case REGNAMESPACE -> schema(Parser.parseRelationName(name).toString()).id();
       default -> {
         Long oid = TypeCatalogs.ARRAY_FUNCTIONS.get(Parser.parseRelationName(name).name());
@@ -77,7 +80,7 @@ record RegisteredNames(Directory directory) implements ObjectNames {
       if (name.schema() != null) {
         schema(name.schema());
       }
-      throw new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist");
+      throw MissingRelations.error(name);
     }
     return relation;
   }

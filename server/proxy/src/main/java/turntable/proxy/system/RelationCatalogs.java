@@ -8,7 +8,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
-import turntable.sql.parse.Identifiers;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.schema.StoredObject.IndexKind;
@@ -18,7 +17,6 @@ import turntable.sql.type.Types;
 /** The tables and views of pg_catalog that describe schemas, relations and their parts. */
 final class RelationCatalogs {
   static final long HEAP = 2;
-  static final long BTREE = 403;
 
   private record Comment(long objectId, long catalogId, int columnId, String text) {}
 
@@ -86,7 +84,9 @@ final class RelationCatalogs {
             .with("tablename", (r, directory) -> directory.tableOf(r).name())
             .seeking("tablename", Seek.Key.NAME)
             .with(
-                "indexdef", (r, directory) -> indexText(r, directory.tableOf(r).qualifiedName())));
+                "indexdef",
+                (r, directory) ->
+                    new IndexText(r, false).statement(directory.tableOf(r).qualifiedName())));
     add.accept(
         "pg_sequences",
         ofKind('S')
@@ -113,7 +113,14 @@ final class RelationCatalogs {
         .key("relname", Seek.Key.NAME, RelationInfo::name)
         .key("relnamespace", Seek.Key.SCHEMA_ID, r -> r.schema().id())
         .with("relowner", (r, directory) -> Directory.ownerId(directory.access(r)))
-        .with("relam", r -> r.kind() == 'r' ? HEAP : r.kind() == 'i' ? BTREE : 0)
+        .with(
+            "relam",
+            r ->
+                r.kind() == 'r'
+                    ? Long.valueOf(HEAP)
+                    : r.kind() == 'i'
+                        ? TypeCatalogs.ACCESS_METHODS.get(r.shape().method())
+                        : Long.valueOf(0))
         .with("reltype", TypeCatalogs::rowType)
         .constant("reltuples", -1.0)
         .constant("relispopulated", true)
@@ -134,14 +141,14 @@ final class RelationCatalogs {
   }
 
   private static Contents<ColumnInfo> attributes() {
-    return new Contents<>(PER_COLUMN, seek -> seek.relations().flatMap(ColumnInfo::withDropped))
+    return new Contents<>(PER_COLUMN, seek -> seek.relations().flatMap(ColumnInfo::attributes))
         .key("attrelid", Seek.Key.ID, c -> c.relation().id())
         .with("attisdropped", ColumnInfo::dropped)
         .with("attname", c -> c.column().name())
         .with("attnum", c -> c.column().id())
-        .with("atttypid", c -> c.dropped() ? 0 : Types.oid(c.type()))
+        .with("atttypid", ColumnInfo::typeId)
         .with("atttypmod", c -> Math.max(-1, c.type().typmod()))
-        .with("attlen", c -> Types.length(c.type()))
+        .with("attlen", ColumnInfo::bytes)
         .with("attndims", c -> c.type().array() ? 1 : 0)
         .with("attbyval", c -> TypeCatalogs.isByValue(c.type()))
         .with("attalign", c -> TypeCatalogs.alignment(c.type()))
@@ -167,22 +174,31 @@ final class RelationCatalogs {
     return new Contents<>(PER_RELATION, RelationCatalogs::indexesOf)
         .key("indexrelid", Seek.Key.ID, RelationInfo::id)
         .key("indrelid", Seek.Key.ID, r -> index(r).tableId())
-        .with("indnatts indnkeyatts", r -> index(r).columnIds().size())
+        .with("indnatts", r -> r.indexedIds().size())
+        .with("indnkeyatts", r -> index(r).columnIds().size())
         .with("indisunique", r -> index(r).kind() != IndexKind.PLAIN)
         .with("indisprimary", r -> index(r).kind() == IndexKind.PRIMARY_KEY)
         .constant("indimmediate indisvalid indisready indislive", true)
-        .with("indkey", r -> SqlArrays.vector(longs(index(r).columnIds())))
+        .with("indkey", r -> SqlArrays.vector(longs(r.indexedIds())))
         .with(
             "indcollation",
             r ->
                 SqlArrays.vector(
                     r.columns().stream()
+                        .limit(index(r).columnIds().size())
                         .map(column -> TypeCatalogs.collation(column.type()))
                         .toList()))
         .with(
-            "indclass indoption",
-            r -> SqlArrays.vector(Collections.nCopies(index(r).columnIds().size(), 0L)))
-        .with("indexprs", r -> index(r).columnIds().contains(0) ? index(r).text() : null);
+            "indclass", r -> SqlArrays.vector(Collections.nCopies(index(r).columnIds().size(), 0L)))
+        .with(
+            "indoption",
+            r ->
+                SqlArrays.vector(
+                    r.shape().keys().stream()
+                        .map(key -> (key.descending() ? 1L : 0L) + (key.nullsFirst() ? 2L : 0L))
+                        .toList()))
+        .with("indexprs", r -> new IndexText(r, false).expressions())
+        .with("indpred", r -> new IndexText(r, false).condition());
   }
 
   private static Contents<ConstraintInfo> constraints() {
@@ -235,17 +251,6 @@ final class RelationCatalogs {
 
   private static boolean hasIndex(RelationInfo relation, Directory directory) {
     return directory.dependents(relation, 'i').findAny().isPresent();
-  }
-
-  static String indexText(RelationInfo relation, String tableName) {
-    return "CREATE "
-        + (index(relation).kind() == IndexKind.PLAIN ? "" : "UNIQUE ")
-        + "INDEX "
-        + Identifiers.quote(relation.name())
-        + " ON "
-        + tableName
-        + " "
-        + index(relation).text();
   }
 
   static Definition.Sequence sequence(RelationInfo relation) {

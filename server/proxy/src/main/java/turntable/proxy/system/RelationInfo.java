@@ -1,14 +1,19 @@
 package turntable.proxy.system;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.metadata.Item;
 import turntable.sql.parse.Identifiers;
+import turntable.sql.parse.Parser;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Definition.TableColumn;
 import turntable.sql.schema.StoredObject;
+import turntable.sql.syntax.IndexShape;
 import turntable.sql.type.SqlType;
 
 /**
@@ -26,6 +31,16 @@ record RelationInfo(
     char kind,
     Definition definition,
     @Nullable Item item) {
+  private static final List<TableColumn> SEQUENCE_COLUMNS =
+      List.of(
+          builtIn(1, "last_value", SqlType.INT8),
+          builtIn(2, "log_cnt", SqlType.INT8),
+          builtIn(3, "is_called", SqlType.BOOL));
+
+  static TableColumn builtIn(int id, String name, SqlType type) {
+    return new TableColumn(id, name, type, true, null, Definition.Identity.NONE, null);
+  }
+
   StoredObject.@Nullable Index index() {
     return item != null && item.object() instanceof StoredObject.Index index ? index : null;
   }
@@ -38,20 +53,40 @@ record RelationInfo(
     return kind == 'r' && item != null;
   }
 
-  /** An index's columns are its keys, numbered afresh. */
+  IndexShape shape() {
+    return Parser.parseIndexShape(requireNonNull(index()).text());
+  }
+
+  /** For an index, the ids of its keys and included columns, with 0 for an expression. */
+  List<Integer> indexedIds() {
+    return Stream.concat(
+            requireNonNull(index()).columnIds().stream(),
+            shape().included().stream()
+                .flatMap(name -> ownColumns().stream().filter(column -> column.name().equals(name)))
+                .map(TableColumn::id))
+        .toList();
+  }
+
+  /** An index's columns are its keys and included columns, numbered afresh. */
   List<TableColumn> columns() {
-    StoredObject.Index index = index();
-    if (index == null) {
+    if (index() == null) {
       return ownColumns();
     }
+    IndexShape shape = shape();
+    List<String> labels = shape.labels();
     List<TableColumn> keys = new ArrayList<>();
-    for (int columnId : index.columnIds()) {
+    for (int columnId : indexedIds()) {
       TableColumn key = column(columnId);
+      SqlType type =
+          key != null
+              ? key.type()
+              : new ExpressionText(this, false)
+                  .typeOf(shape.keys().get(keys.size()).value().tree());
       keys.add(
           new TableColumn(
               keys.size() + 1,
-              key == null ? "expr" : key.name(),
-              key == null ? SqlType.TEXT : key.type(),
+              labels.get(keys.size()),
+              type,
               false,
               null,
               Definition.Identity.NONE,
@@ -60,12 +95,13 @@ record RelationInfo(
     return keys;
   }
 
-  private List<TableColumn> ownColumns() {
+  /** For an index, those of its table. */
+  List<TableColumn> ownColumns() {
     return switch (definition) {
       case Definition.Table table -> table.columns();
       case Definition.View view -> view.columns();
       case Definition.SystemView view -> view.columns();
-      case Definition.Sequence _ -> List.of();
+      case Definition.Sequence _ -> SEQUENCE_COLUMNS;
     };
   }
 
@@ -75,7 +111,9 @@ record RelationInfo(
   }
 
   List<Definition.Check> checks() {
-    return kind == 'r' && definition instanceof Definition.Table table ? table.checks() : List.of();
+    return kind == 'r' && definition instanceof Definition.Table table
+        ? table.checks().stream().filter(Definition.Check::isConstraint).toList()
+        : List.of();
   }
 
   /** By column id; 0 is the relation's own. */

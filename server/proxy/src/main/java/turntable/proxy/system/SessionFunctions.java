@@ -13,7 +13,6 @@ import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.function.Arguments;
 import turntable.sql.function.SessionFunction;
-import turntable.sql.parse.Identifiers;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 
@@ -74,8 +73,10 @@ record SessionFunctions(Directory directory, Catalog catalog, long startTime)
       case TO_REGCLASS -> names.oidOrNull(TypeKind.REGCLASS, a.text(0));
       case TO_REGTYPE -> names.oidOrNull(TypeKind.REGTYPE, a.text(0));
       case TO_REGNAMESPACE -> names.oidOrNull(TypeKind.REGNAMESPACE, a.text(0));
-      case TABLE_PRIVILEGE -> new PrivilegeInquiry(directory, a, 1).onRelation();
-      case COLUMN_PRIVILEGE -> new PrivilegeInquiry(directory, a, 2).onRelation();
+      case TABLE_PRIVILEGE -> new PrivilegeInquiry(directory, a, 1).onTable();
+      case SEQUENCE_PRIVILEGE -> new PrivilegeInquiry(directory, a, 1).onSequence();
+      case ANY_COLUMN_PRIVILEGE -> new PrivilegeInquiry(directory, a, 1).onColumn();
+      case COLUMN_PRIVILEGE -> new PrivilegeInquiry(directory, a, 2).onColumn();
       case SCHEMA_PRIVILEGE -> new PrivilegeInquiry(directory, a, 1).onSchema();
       case DATABASE_PRIVILEGE -> new PrivilegeInquiry(directory, a, 1).onDatabase();
       case HAS_ROLE -> new PrivilegeInquiry(directory, a, 1).onRole();
@@ -124,15 +125,13 @@ record SessionFunctions(Directory directory, Catalog catalog, long startTime)
     if (index == null || index.kind() != 'i') {
       return null;
     }
-    long key = a.int8Or(1, 0);
-    if (key != 0) {
-      return key < 0 || key > index.columns().size()
-          ? ""
-          : Identifiers.quote(index.columns().get((int) key - 1).name());
-    }
+    boolean pretty = a.count() > 2 && a.bool(2);
+    IndexText text = new IndexText(index, pretty);
     RelationInfo table = directory.tableOf(index);
-    return RelationCatalogs.indexText(
-        index, a.count() > 2 && a.bool(2) ? directory.shortestName(table) : table.qualifiedName());
+    long key = a.int8Or(1, 0);
+    return key != 0
+        ? text.column(key)
+        : text.statement(pretty ? directory.shortestName(table) : table.qualifiedName());
   }
 
   private @Nullable String serialSequence(ColumnInfo column) {

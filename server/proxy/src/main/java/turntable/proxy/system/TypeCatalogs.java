@@ -30,6 +30,23 @@ final class TypeCatalogs {
           "array_subscript_handler",
           6179L);
 
+  static final Map<String, Long> ACCESS_METHODS =
+      Map.of(
+          "heap",
+          RelationCatalogs.HEAP,
+          "btree",
+          403L,
+          "hash",
+          405L,
+          "gist",
+          783L,
+          "gin",
+          2742L,
+          "brin",
+          3580L,
+          "spgist",
+          4000L);
+
   static final long TABLESPACE = 1663;
   private static final long DEFAULT_COLLATION = 100;
   private static final long C_COLLATION = 950;
@@ -46,7 +63,7 @@ final class TypeCatalogs {
             .constant("prokind", 'f'));
     add.accept(
         "pg_am",
-        listed(Map.of("heap", RelationCatalogs.HEAP, "btree", RelationCatalogs.BTREE), "amname")
+        listed(ACCESS_METHODS, "amname")
             .with("amtype", am -> am.getValue() == RelationCatalogs.HEAP ? 't' : 'i'));
     add.accept(
         "pg_tablespace",

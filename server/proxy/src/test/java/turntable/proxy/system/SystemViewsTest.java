@@ -110,14 +110,14 @@ class SystemViewsTest {
         """,
         """
         SELECT a.attname, k.conname FROM pg_constraint k JOIN pg_class c ON k.conrelid = c.oid JOIN pg_namespace n ON c.relnamespace = n.oid
-        JOIN pg_attribute a ON a.attrelid = c.oid WHERE k.contype = 'p' AND n.nspname = 'shop' AND c.relname = 'sales_17'\
+        JOIN pg_attribute a ON a.attrelid = c.oid WHERE a.attnum > 0 AND k.contype = 'p' AND n.nspname = 'shop' AND c.relname = 'sales_17'\
         """,
         """
         SELECT x.relname FROM pg_index i JOIN pg_class x ON x.oid = i.indexrelid JOIN pg_class c ON c.oid = i.indrelid
         WHERE i.indisprimary AND c.relname = 'sales_17'\
         """,
         "SELECT c.oid FROM pg_class c LEFT JOIN pg_namespace n ON n.oid = c.relnamespace WHERE c.relname ~ '^(sales_17)$' AND pg_table_is_visible(c.oid)",
-        "SELECT (SELECT count(*) FROM pg_attrdef d WHERE d.adrelid = a.attrelid) FROM pg_attribute a WHERE a.attrelid = 'sales_17'::regclass",
+        "SELECT (SELECT count(*) FROM pg_attrdef d WHERE d.adrelid = a.attrelid) FROM pg_attribute a WHERE a.attrelid = 'sales_17'::regclass AND a.attnum > 0",
         "SELECT column_name FROM information_schema.columns WHERE table_schema = 'shop' AND table_name = 'sales_17'"
       })
   void readsFewRowsToDescribeOneTable(String sql) {

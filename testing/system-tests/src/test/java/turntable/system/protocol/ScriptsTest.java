@@ -37,6 +37,7 @@ final class ScriptsTest {
   @ValueSource(
       strings = {
         "tables",
+        "definitions",
         "views",
         "transactions",
         "settings",

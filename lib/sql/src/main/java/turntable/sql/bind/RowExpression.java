@@ -1,0 +1,54 @@
+package turntable.sql.bind;
+
+import java.util.List;
+import java.util.function.Predicate;
+import turntable.sql.function.ScalarFunction;
+import turntable.sql.plan.Expr;
+import turntable.sql.plan.Exprs;
+import turntable.sql.plan.PlanningTime;
+import turntable.sql.schema.Definition;
+import turntable.sql.schema.Namespace;
+import turntable.sql.schema.Relation;
+import turntable.sql.syntax.Expression;
+import turntable.sql.type.SqlType;
+
+/**
+ * What is known of an expression in a table's definition.
+ *
+ * @param columns those that it reads
+ * @param immutable whether the row alone decides its value
+ * @param canFail whether some row may make it raise an error
+ */
+public record RowExpression(
+    SqlType type, List<Definition.TableColumn> columns, boolean immutable, boolean canFail) {
+
+  /** Binds a value, or with {@code condition} a boolean. */
+  public static RowExpression of(
+      Expression written, boolean condition, Relation table, Namespace namespace) {
+    Scope scope = Scope.root(new Binding(namespace, List.of())).overRowOf(table).in(Clause.CHECK);
+    return of(condition ? scope.condition(written) : scope.typed(written), table, scope);
+  }
+
+  /** {@code scope} is {@linkplain Scope#overRowOf over the table's row}. */
+  static RowExpression of(Expr value, Relation table, Scope scope) {
+    List<Expr> row = Field.values(scope.ranges().getFirst().fields());
+    List<Definition.TableColumn> columns = WriteTarget.definition(table).columns();
+    return new RowExpression(
+        value.type(),
+        Exprs.freeColumns(value).stream()
+            .map(column -> columns.get(row.indexOf(new Expr.Reference(column))))
+            .toList(),
+        !anyCall(value, function -> !PlanningTime.computes(function)),
+        anyCall(value, function -> !function.isTotal()));
+  }
+
+  /** The reading of a literal is no call, since {@link StoredText} fixes its value. */
+  private static boolean anyCall(Expr value, Predicate<ScalarFunction> test) {
+    return Exprs.any(
+        value,
+        node ->
+            node instanceof Expr.Call(var function, var _)
+                && !function.parameters().equals(List.of(SqlType.UNKNOWN))
+                && test.test(function));
+  }
+}

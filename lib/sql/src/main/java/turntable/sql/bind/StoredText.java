@@ -1,0 +1,65 @@
+package turntable.sql.bind;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.parse.Parser;
+import turntable.sql.parse.TokenEdits;
+import turntable.sql.plan.Expr;
+import turntable.sql.schema.Namespace;
+import turntable.sql.schema.Relation;
+import turntable.sql.syntax.Expression;
+import turntable.sql.syntax.Query;
+import turntable.sql.syntax.Spelling;
+import turntable.sql.type.Environment;
+import turntable.sql.type.SqlType;
+
+/**
+ * Gives the text of a view, a default, a check or an index in a form that keeps its meaning. Such a
+ * text is bound anew by each session that uses it, whereas PostgreSQL reads its literals once.
+ */
+public record StoredText(Namespace namespace, Environment session) {
+
+  public String ofQuery(String text) {
+    TimeLiterals literals = new TimeLiterals(session);
+    QueryBinder.bind((Query) Parser.parseStatement(text), root(literals));
+    return TokenEdits.replace(text, literals.fixed(_ -> false));
+  }
+
+  /**
+   * Columns lose their table's name, which may change.
+   *
+   * @param table the table whose columns it may read
+   * @param type the type of its value, if that is set from outside
+   */
+  public String ofExpression(String text, @Nullable Relation table, @Nullable SqlType type) {
+    TimeLiterals literals = new TimeLiterals(session);
+    Expression tree = Parser.parseExpression(text);
+    Scope root = root(literals);
+    Expr value = (table == null ? root : root.overRowOf(table)).in(Clause.CHECK).bind(tree);
+    if (type != null) {
+      Coercions.assign(root.binding(), value, "", type);
+    }
+    Set<Integer> underCasts = new HashSet<>();
+    Map<Integer, String> edits = new HashMap<>();
+    for (Object part : Spelling.parts(tree)) {
+      if (part instanceof Expression.Cast cast
+          && cast.operand() instanceof Expression.Literal literal) {
+        underCasts.add(literal.position());
+      } else if (part instanceof Expression.ColumnName name && name.parts().size() == 2) {
+        edits.put(name.position(), "");
+      }
+    }
+    edits.putAll(literals.fixed(position -> !underCasts.contains(position)));
+    return TokenEdits.replace(text, edits);
+  }
+
+  private Scope root(TimeLiterals literals) {
+    Binding binding = new Binding(namespace, List.of());
+    binding.collect(literals);
+    return Scope.root(binding);
+  }
+}

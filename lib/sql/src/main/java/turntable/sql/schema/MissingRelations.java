@@ -1,0 +1,22 @@
+package turntable.sql.schema;
+
+import java.util.Objects;
+import turntable.sql.NameList;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.syntax.QualifiedName;
+
+/**
+ * Tells a relation that does not exist from one that PostgreSQL has built in and Turntable lacks.
+ */
+public final class MissingRelations {
+
+  private MissingRelations() {}
+
+  public static SqlException error(QualifiedName name) {
+    String inFull = Objects.requireNonNullElse(name.schema(), "pg_catalog") + "." + name.name();
+    return NameList.contains(MissingRelations.class, "postgres-relations.txt", inFull)
+        ? SqlException.unsupported("the system relation " + inFull)
+        : new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist");
+  }
+}

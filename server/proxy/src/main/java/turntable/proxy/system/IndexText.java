@@ -1,0 +1,68 @@
+package turntable.proxy.system;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.parse.Identifiers;
+import turntable.sql.schema.StoredObject;
+import turntable.sql.syntax.Expression;
+import turntable.sql.syntax.IndexShape;
+import turntable.sql.syntax.Sourced;
+import turntable.sql.type.SqlType;
+
+/** An index's definition, as PostgreSQL shows it. */
+record IndexText(RelationInfo index, boolean pretty) {
+
+  String statement(String tableName) {
+    boolean unique = requireNonNull(index.index()).kind() != StoredObject.IndexKind.PLAIN;
+    return "CREATE "
+        + (unique ? "UNIQUE " : "")
+        + "INDEX "
+        + Identifiers.quote(index.name())
+        + " ON "
+        + tableName
+        + " "
+        + index.shape().text(this::key, this::expression, UnaryOperator.identity());
+  }
+
+  /** A key or an included column, counted from one; empty if there is no such. */
+  String column(long number) {
+    IndexShape shape = index.shape();
+    return Stream.concat(
+            shape.keys().stream().map(key -> key(key.value())),
+            shape.included().stream().map(Identifiers::quote))
+        .skip(number < 1 ? Long.MAX_VALUE : number - 1)
+        .findFirst()
+        .orElse("");
+  }
+
+  @Nullable String expressions() {
+    List<String> all =
+        index.shape().keys().stream()
+            .filter(key -> key.column() == null)
+            .map(key -> expression(key.value()))
+            .toList();
+    return all.isEmpty() ? null : String.join(", ", all);
+  }
+
+  @Nullable String condition() {
+    Sourced<Expression> where = index.shape().where();
+    return where == null ? null : expression(where);
+  }
+
+  private String key(Sourced<Expression> key) {
+    boolean bare =
+        key.tree() instanceof Expression.ColumnName
+            || key.tree() instanceof Expression.FunctionCall
+            || key.tree() instanceof Expression.SpecialForm;
+    String text = expression(key);
+    return bare ? text : "(" + text + ")";
+  }
+
+  private String expression(Sourced<Expression> written) {
+    return new ExpressionText(index, pretty).of(written.text(), SqlType.TEXT);
+  }
+}
