@@ -13,6 +13,7 @@ import turntable.sql.SqlState;
 import turntable.sql.type.Json;
 import turntable.sql.type.Json.Fields;
 import turntable.sql.type.Json.Items;
+import turntable.sql.type.SqlArrays;
 import turntable.sql.type.TypeKind;
 
 /** Makes changed copies of jsonb values. */
@@ -103,7 +104,7 @@ final class JsonEdits {
     r.add(
         "-(jsonb, text[]): jsonb",
         a ->
-            without(json(a, 0), JsonFunctions.strings(a.array(1)).collect(Collectors.toSet()))
+            without(json(a, 0), JsonFunctions.strings(steps(a)).collect(Collectors.toSet()))
                 .text());
     r.add(
         "-(jsonb, int4): jsonb",
@@ -113,20 +114,18 @@ final class JsonEdits {
           }
           return edit(a, List.of(a.shown(1)), Action.DELETE);
         });
-    r.add("#-(jsonb, text[]): jsonb", a -> edit(a, a.array(1), Action.DELETE));
+    r.add("#-(jsonb, text[]): jsonb", a -> edit(a, steps(a), Action.DELETE));
     r.add(
         "jsonb_set(jsonb, text[], jsonb; bool): jsonb",
         a ->
             edit(
-                a,
-                a.array(1),
-                a.count() > 3 && !a.bool(3) ? Action.REPLACE : Action.REPLACE_OR_ADD));
+                a, steps(a), a.count() > 3 && !a.bool(3) ? Action.REPLACE : Action.REPLACE_OR_ADD));
     r.add(
         "jsonb_insert(jsonb, text[], jsonb; bool): jsonb",
         a ->
             edit(
                 a,
-                a.array(1),
+                steps(a),
                 a.count() > 3 && a.bool(3) ? Action.INSERT_AFTER : Action.INSERT_BEFORE));
     r.add("json_strip_nulls(json): json", a -> withoutNulls(json(a, 0)));
     r.add(
@@ -182,5 +181,12 @@ final class JsonEdits {
       case Json.Text string -> Json.quote(string.value());
       case Json.Literal literal -> literal.text();
     };
+  }
+
+  private static List<?> steps(Arguments a) {
+    if (SqlArrays.dimensions(a.array(1)).size() > 1) {
+      throw new SqlException(SqlState.ARRAY_SUBSCRIPT_ERROR, "wrong number of array subscripts");
+    }
+    return a.array(1);
   }
 }

@@ -57,7 +57,7 @@ final class JsonFunctions {
     r.add("-" + arrow + "(" + type + ", int4): " + result, a -> shown.apply(item(a)));
     r.add(
         "#" + arrow + "(" + type + ", text[]): " + result,
-        a -> shown.apply(follow(json(a, 0), a.array(1))));
+        a -> shown.apply(follow(json(a, 0), SqlArrays.flatten(a.array(1)))));
     r.add(
         type + "_extract_path" + suffix + "(" + type + ", text...): " + result,
         a -> shown.apply(follow(json(a, 0), Arrays.asList(a.values()).subList(1, a.count()))));

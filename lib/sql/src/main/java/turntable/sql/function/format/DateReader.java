@@ -289,6 +289,7 @@ public final class DateReader {
 
   /** Days since 1970. */
   public long date() {
+    checkZone();
     time();
     try {
       return calendarDate().toEpochDay();
@@ -297,7 +298,7 @@ public final class DateReader {
     }
   }
 
-  public long instant(ZoneId sessionZone) {
+  private void checkZone() {
     if (get(Part.ZONE_HOUR) < 0
         || get(Part.ZONE_MINUTE) < 0
         || get(Part.ZONE_HOUR) > 15
@@ -306,6 +307,10 @@ public final class DateReader {
           SqlState.INVALID_TIME_ZONE_DISPLACEMENT_VALUE,
           "time zone displacement out of range: \"" + text + "\"");
     }
+  }
+
+  public long instant(ZoneId sessionZone) {
+    checkZone();
     ZoneId zone =
         zoneSign == 0 && !parts.containsKey(Part.ZONE_MINUTE)
             ? sessionZone

@@ -94,7 +94,8 @@ public final class NumberWriter {
       fitDecimals(template, kind, shifted.setScale(0, RoundingMode.HALF_EVEN).precision());
     }
     BigDecimal rounded = shifted.setScale(template.after, mode);
-    boolean negativeZero = value instanceof Double && rounded.signum() == 0 && number.signum() < 0;
+    boolean negativeZero =
+        value instanceof Double given && rounded.signum() == 0 && Double.compare(given, 0) < 0;
     return new NumberWriter(
             template,
             (negativeZero ? "-" : "") + rounded.toPlainString(),

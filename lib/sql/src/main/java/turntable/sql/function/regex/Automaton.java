@@ -43,7 +43,10 @@ final class Automaton {
 
   record Capture(int group, Piece body) implements Division {}
 
-  record SameAs(int group) implements Division {}
+  /**
+   * From {@code min} to {@code max} copies of a group, which must have taken part even for none.
+   */
+  record SameAs(int group, int min, int max) implements Division {}
 
   record Piece(State entry, State exit, boolean shortest, Division division) {}
 
@@ -61,26 +64,26 @@ final class Automaton {
           case Node.Look look -> step(node, compile(look.body()));
           case Node.Sequence sequence -> sequence(sequence.parts());
           case Node.Choice choice -> choice(choice);
+          case Node.Repeat(Node.BackReference(int group), int min, int max, _) when max > 0 ->
+              anything(new SameAs(group, min, max));
           case Node.Repeat repeat -> repeat(repeat);
           case Node.Group group -> {
             Piece body = compile(group.body());
             yield new Piece(body.entry(), body.exit(), false, new Capture(group.number(), body));
           }
-          case Node.BackReference reference -> {
-            // The automaton lets any text through here; dividing the match checks it.
-            Piece anything =
-                compile(
-                    new Node.Repeat(
-                        new Node.OneOf(_ -> true), 0, Node.UNBOUNDED, Appetite.LONGEST));
-            yield new Piece(
-                anything.entry(), anything.exit(), false, new SameAs(reference.number()));
-          }
+          case Node.BackReference(int group) -> anything(new SameAs(group, 1, 1));
         };
     return new Piece(
         piece.entry(),
         piece.exit(),
         node.appetite() == Appetite.SHORTEST,
         node.captures() ? piece.division() : new Whole());
+  }
+
+  /** The automaton lets any text through a back reference; dividing the match checks it. */
+  private Piece anything(SameAs check) {
+    Piece any = rounds(new Node.OneOf(_ -> true), Node.UNBOUNDED);
+    return new Piece(any.entry(), any.exit(), false, check);
   }
 
   private Piece step(@Nullable Node condition, @Nullable Piece lookBody) {

@@ -147,9 +147,9 @@ public final class Regex {
             case Automaton.Whole _ -> true;
             case Automaton.Capture(int group, Piece body) ->
                 divide(body, from, to) && record(group, from, to);
-            case Automaton.SameAs(int group) ->
+            case Automaton.SameAs(int group, int min, int max) ->
                 new Match(text, bounds).group(group) instanceof String earlier
-                    && same(earlier, text.substring(from, to));
+                    && repeats(earlier, text.substring(from, to), min, max);
             case Automaton.Branches(List<Piece> branches) ->
                 branches.stream()
                     .anyMatch(
@@ -161,6 +161,7 @@ public final class Regex {
                         to,
                         middle ->
                             simulation.spans(rest, middle, to)
+                                && (!hasBackReferences || forget(piece))
                                 && divide(first, from, middle)
                                 && divide(rest, middle, to))
                     >= 0;
@@ -222,6 +223,14 @@ public final class Regex {
       bounds[2 * group] = from;
       bounds[2 * group + 1] = to;
       return true;
+    }
+
+    private boolean repeats(String unit, String whole, int min, int max) {
+      if (unit.isEmpty()) {
+        return whole.isEmpty();
+      }
+      int copies = whole.length() / unit.length();
+      return copies >= min && copies <= max && same(unit.repeat(copies), whole);
     }
 
     private boolean same(String left, String right) {
