@@ -60,3 +60,10 @@ ALTER SEQUENCE c CACHE -1;
 CREATE TABLE q (a int GENERATED ALWAYS AS IDENTITY (AS bigint));
 CREATE TABLE r (a int GENERATED ALWAYS AS IDENTITY, b serial);
 SELECT sequence_name FROM information_schema.sequences WHERE sequence_schema = current_schema() AND sequence_name LIKE 'r%';
+
+-- A default keeps the type in which it was written.
+CREATE TABLE u (a date DEFAULT '2020-01-01 10:00', b boolean DEFAULT 't', c float8 DEFAULT '1.5', d text DEFAULT '5', e char(4) DEFAULT 'ab', g int GENERATED ALWAYS AS (1) STORED);
+ALTER TABLE u ALTER a TYPE timestamp, ALTER b TYPE text, ALTER c TYPE int, ALTER e TYPE text;
+ALTER TABLE u ALTER d TYPE int USING d::int;
+ALTER TABLE u ALTER g TYPE bigint USING 7;
+INSERT INTO u DEFAULT VALUES RETURNING *;

@@ -50,9 +50,8 @@ public enum SessionFunction {
       "pg_relation_size(regclass; text): int8",
       "pg_table_size or pg_total_relation_size(regclass): int8"),
   INDEXES_SIZE("pg_indexes_size(regclass): int8"),
-  DATABASE_SIZE(
-      "pg_database_size or pg_tablespace_size(name): int8",
-      "pg_database_size or pg_tablespace_size(oid): int8"),
+  DATABASE_SIZE("pg_database_size(name): int8", "pg_database_size(oid): int8"),
+  TABLESPACE_SIZE("pg_tablespace_size(name): int8", "pg_tablespace_size(oid): int8"),
   SET_VALUE("setval(regclass, int8; bool): int8"),
   NEXT_VALUE("nextval(regclass): int8"),
   LAST_DRAWN("pg_sequence_last_value(regclass): int8"),

@@ -129,12 +129,12 @@ final class SchemaParser {
   }
 
   private static CreateIndex index(Tokens in, boolean unique) {
-    in.accept("concurrently");
+    boolean concurrently = in.accept("concurrently");
     boolean ifNotExists = ifNotExists(in);
     String name = in.at("on") && !ifNotExists ? null : in.name();
     in.expect("on");
     QualifiedName table = FromParser.relation(in);
-    return new CreateIndex(name, table, unique, ifNotExists, indexShape(in));
+    return new CreateIndex(name, table, unique, concurrently, ifNotExists, indexShape(in));
   }
 
   static IndexShape indexShape(Tokens in) {
@@ -241,7 +241,7 @@ final class SchemaParser {
     ObjectKind kind = kind(in, "DROP");
     boolean concurrently = kind == ObjectKind.INDEX && in.accept("concurrently");
     boolean ifExists = ifExists(in);
-    Drop drop = new Drop(kind, in.list(Tokens::qualifiedName), ifExists, cascade(in));
+    Drop drop = new Drop(kind, in.list(Tokens::qualifiedName), ifExists, cascade(in), concurrently);
     if (concurrently && (drop.names().size() > 1 || drop.cascade())) {
       throw in.unsupported("DROP INDEX CONCURRENTLY with several indexes or CASCADE");
     }

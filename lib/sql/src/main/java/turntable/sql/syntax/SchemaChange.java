@@ -102,6 +102,7 @@ public sealed interface SchemaChange extends Statement {
       @Nullable String name,
       QualifiedName table,
       boolean unique,
+      boolean concurrently,
       boolean ifNotExists,
       IndexShape shape)
       implements SchemaChange {}
@@ -114,7 +115,12 @@ public sealed interface SchemaChange extends Statement {
       @Nullable ColumnOf owner)
       implements SchemaChange {}
 
-  record Drop(ObjectKind kind, List<QualifiedName> names, boolean ifExists, boolean cascade)
+  record Drop(
+      ObjectKind kind,
+      List<QualifiedName> names,
+      boolean ifExists,
+      boolean cascade,
+      boolean concurrently)
       implements SchemaChange {}
 
   record Truncate(List<QualifiedName> tables, boolean restartIdentity, boolean cascade)

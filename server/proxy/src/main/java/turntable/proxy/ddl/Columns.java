@@ -240,12 +240,19 @@ final class Columns {
     if (column.isIdentity()) {
       new StoredSequences(editor)
           .retype(StoredSequences.of(table(), column, editor).getFirst(), set.type());
-    } else if (column.defaultExpression() != null && !column.generated()) {
+    } else if (column.generated()) {
+      if (set.using() != null) {
+        throw new SqlException(
+            SqlState.INVALID_COLUMN_DEFINITION,
+            "cannot specify USING when altering type of generated column");
+      }
+    } else if (column.defaultExpression() != null) {
+      String written = column.defaultExpression();
+      String kept =
+          type.kind() == column.type().kind() ? written : Defaults.typed(written, column.type());
       Binder.bindDefault(
-          Parser.parseExpression(column.defaultExpression()),
-          column.name(),
-          type,
-          editor.workspace().names());
+          Parser.parseExpression(kept), column.name(), type, editor.workspace().names());
+      return column.withDefault(kept, Identity.NONE).withType(type, null);
     }
     return column.withType(type, null);
   }

@@ -6,15 +6,32 @@ import turntable.sql.SqlException;
 import turntable.sql.bind.Binder;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.parse.Identifiers;
+import turntable.sql.parse.Parser;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.schema.Definition;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.Sourced;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
 
 /** Stores a column's default so that it means in every session what it meant in this one. */
 final class Defaults {
   private Defaults() {}
+
+  /**
+   * A bare string took its column's type when it was stored, and keeps it if the column's changes.
+   */
+  static String typed(String stored, SqlType type) {
+    return Parser.parseExpression(stored) instanceof Expression.Literal literal
+            && literal.kind() == Expression.LiteralKind.STRING
+        ? Identifiers.literal(literal.text())
+            + "::"
+            + (type.kind() == TypeKind.BPCHAR && !type.array()
+                ? "bpchar"
+                : Types.displayName(type.unmodified()))
+        : stored;
+  }
 
   /** Null for DEFAULT NULL. */
   static @Nullable String text(

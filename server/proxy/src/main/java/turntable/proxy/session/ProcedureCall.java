@@ -70,7 +70,7 @@ final class ProcedureCall {
         .roles()
         .rights(context.session().entries())
         .requireAdministrator("call turntable." + procedure.name());
-    session.transaction().requireAlone("CALL turntable." + procedure.name(), call.last());
+    session.transaction().requireUntouched("CALL turntable." + procedure.name(), call.last());
     session.transaction().requireWritable("CALL");
     List<@Nullable Object> values = new ArrayList<>();
     for (int i = 0; i < arguments.size(); i++) {

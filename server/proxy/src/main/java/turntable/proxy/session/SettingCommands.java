@@ -82,6 +82,7 @@ final class SettingCommands {
     return switch (key) {
       case Settings.ISOLATION -> transaction.isolation();
       case Settings.READ_ONLY -> transaction.readOnly() ? "on" : "off";
+      case Settings.DEFERRABLE -> transaction.deferrable() ? "on" : "off";
       case Settings.DEFAULT_ENGINE ->
           ClusterSettings.defaultEngine(entries.get()).name().toLowerCase(Locale.ROOT);
       default -> settings.find(key);
@@ -100,6 +101,7 @@ final class SettingCommands {
     switch (key) {
       case Settings.ISOLATION -> transaction.setIsolation(value);
       case Settings.READ_ONLY -> transaction.setReadOnly(value.equals("on"));
+      case Settings.DEFERRABLE -> transaction.setDeferrable(value.equals("on"));
       case Settings.ROLE -> session.roles().setRole(value, local, transaction.confirmedEntries());
       case Settings.SESSION_AUTHORIZATION ->
           session.roles().setSessionUser(value, local, transaction.confirmedEntries());

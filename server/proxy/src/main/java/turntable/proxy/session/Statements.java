@@ -105,6 +105,7 @@ final class Statements {
   }
 
   Answer execute(Prepared statement, Call call) {
+    transaction.countStatement();
     return switch (statement) {
       case Planned planned -> queries.run(planned, call);
       case Prepared.Empty _ -> Answer.done("");
@@ -143,7 +144,14 @@ final class Statements {
       case Statement.Vacuum vacuum -> schema.vacuum(vacuum, call);
       case Statement.LockTable lock -> schema.lock(lock, call);
       case Statement.AlterSystem alter -> schema.alterSystem(alter, call);
-      case SchemaChange change -> schema.change(change, types, call);
+      case SchemaChange change -> {
+        if (change instanceof SchemaChange.CreateIndex create && create.concurrently()) {
+          transaction.requireAlone("CREATE INDEX CONCURRENTLY", call.last());
+        } else if (change instanceof SchemaChange.Drop drop && drop.concurrently()) {
+          transaction.requireAlone("DROP INDEX CONCURRENTLY", call.last());
+        }
+        yield schema.change(change, types, call);
+      }
       case AccessChange change -> schema.change(change, call);
     };
   }
@@ -161,6 +169,8 @@ final class Statements {
   }
 
   private Prepared prepareOneOfMany(Sourced<Statement> statement) {
+    // It shares its message with others, even if they have committed.
+    transaction.countStatement();
     Planned shared =
         !transaction.failed() && statement.tree() instanceof Statement.Plannable
             ? planning.find(statement.text(), List.of())

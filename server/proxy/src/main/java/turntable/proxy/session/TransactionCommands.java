@@ -26,7 +26,7 @@ final class TransactionCommands {
               SqlState.ACTIVE_SQL_TRANSACTION, "there is already a transaction in progress");
         }
         transaction.openBlock();
-        setModes(begin.modes(), Settings.ISOLATION, Settings.READ_ONLY);
+        setModes(begin.modes(), Settings.ISOLATION, Settings.READ_ONLY, Settings.DEFERRABLE);
         yield begin.start() ? "START TRANSACTION" : "BEGIN";
       }
       case Statement.Commit(boolean chain) -> end("COMMIT", !transaction.failed(), chain);
@@ -48,14 +48,18 @@ final class TransactionCommands {
       }
       case Statement.SetTransaction set -> {
         if (set.session()) {
-          setModes(set.modes(), Settings.DEFAULT_ISOLATION, Settings.DEFAULT_READ_ONLY);
+          setModes(
+              set.modes(),
+              Settings.DEFAULT_ISOLATION,
+              Settings.DEFAULT_READ_ONLY,
+              Settings.DEFAULT_DEFERRABLE);
         } else {
           if (call.last() && !transaction.inBlock()) {
             session.warn(
                 SqlState.NO_ACTIVE_SQL_TRANSACTION,
                 "SET TRANSACTION can only be used in transaction blocks");
           }
-          setModes(set.modes(), Settings.ISOLATION, Settings.READ_ONLY);
+          setModes(set.modes(), Settings.ISOLATION, Settings.READ_ONLY, Settings.DEFERRABLE);
         }
         yield "SET";
       }
@@ -71,6 +75,7 @@ final class TransactionCommands {
     }
     String isolation = transaction.isolation();
     boolean readOnly = transaction.readOnly();
+    boolean deferrable = transaction.deferrable();
     if (committing) {
       commit.run();
     } else {
@@ -81,18 +86,25 @@ final class TransactionCommands {
       transaction.openBlock();
       transaction.setIsolation(isolation);
       transaction.setReadOnly(readOnly);
+      transaction.setDeferrable(deferrable);
     }
     return committing ? "COMMIT" : "ROLLBACK";
   }
 
   private void setModes(
-      Statement.TransactionModes modes, String isolationSetting, String readOnlySetting) {
+      Statement.TransactionModes modes,
+      String isolationSetting,
+      String readOnlySetting,
+      String deferrableSetting) {
     SettingCommands settings = new SettingCommands(session);
     if (modes.isolation() != null) {
       settings.set(isolationSetting, modes.isolation().name().replace('_', ' '), false);
     }
     if (modes.readOnly() != null) {
       settings.set(readOnlySetting, modes.readOnly().toString(), false);
+    }
+    if (modes.deferrable() != null) {
+      settings.set(deferrableSetting, modes.deferrable().toString(), false);
     }
   }
 

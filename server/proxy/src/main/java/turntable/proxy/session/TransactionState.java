@@ -55,7 +55,11 @@ final class TransactionState {
   private Block block = Block.NONE;
   private String isolation = "";
   private boolean readOnly;
+  private boolean deferrable;
   private boolean queried;
+
+  /** How many statements have begun in this transaction. */
+  private long statements;
 
   /** Zero between transactions. Read by other threads too. */
   private volatile long startTime;
@@ -105,6 +109,10 @@ final class TransactionState {
     return queried;
   }
 
+  boolean deferrable() {
+    return deferrable;
+  }
+
   boolean readOnly() {
     return readOnly;
   }
@@ -132,6 +140,7 @@ final class TransactionState {
       startTime = now;
       isolation = settings.values().defaultIsolation();
       readOnly = settings.values().defaultReadOnly();
+      deferrable = settings.values().defaultDeferrable();
     }
   }
 
@@ -157,6 +166,20 @@ final class TransactionState {
     readOnly = value;
   }
 
+  /** It matters only to SERIALIZABLE transactions, so it is merely shown. */
+  void setDeferrable(boolean value) {
+    if (queried || work != null) {
+      throw new SqlException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "SET TRANSACTION [NOT] DEFERRABLE must be called before any query");
+    }
+    deferrable = value;
+  }
+
+  void countStatement() {
+    statements++;
+  }
+
   void requireWritable(String command) {
     if (readOnly) {
       throw new SqlException(
@@ -165,7 +188,13 @@ final class TransactionState {
     }
   }
 
+  /** No other statement may share its transaction. */
   void requireAlone(String command, boolean last) {
+    requireUntouched(command, last && statements <= 1);
+  }
+
+  /** Statements that changed nothing may come before it. */
+  void requireUntouched(String command, boolean last) {
     if (!last || !untouched()) {
       throw new SqlException(
           SqlState.ACTIVE_SQL_TRANSACTION, command + " cannot run inside a transaction block");
@@ -277,6 +306,7 @@ final class TransactionState {
   }
 
   void release(String name) {
+    readOnly = savepoints.get(indexOf(name)).readOnly();
     savepoints.subList(indexOf(name), savepoints.size()).clear();
   }
 
@@ -331,6 +361,7 @@ final class TransactionState {
     atCommit.clear();
     block = Block.NONE;
     queried = false;
+    statements = 0;
     startTime = 0;
   }
 

@@ -27,6 +27,8 @@ public final class Settings {
   public static final String MIN_MESSAGES = "client_min_messages";
   public static final String DEFAULT_ISOLATION = "default_transaction_isolation";
   public static final String DEFAULT_READ_ONLY = "default_transaction_read_only";
+  public static final String DEFAULT_DEFERRABLE = "default_transaction_deferrable";
+  public static final String DEFERRABLE = "transaction_deferrable";
   public static final String ISOLATION = "transaction_isolation";
   public static final String READ_ONLY = "transaction_read_only";
   public static final String DEFAULT_ENGINE = "turntable.default_engine";

@@ -28,6 +28,7 @@ public final class Values {
   private final String currentUser;
   private final String defaultIsolation;
   private final boolean defaultReadOnly;
+  private final boolean defaultDeferrable;
   private final long idleInTransactionMillis;
 
   Values(Map<String, String> changed) {
@@ -46,6 +47,7 @@ public final class Values {
     currentUser = get(Settings.ROLE).equals(Settings.NO_ROLE) ? sessionUser : get(Settings.ROLE);
     defaultIsolation = get(Settings.DEFAULT_ISOLATION);
     defaultReadOnly = isOn(Settings.DEFAULT_READ_ONLY);
+    defaultDeferrable = isOn(Settings.DEFAULT_DEFERRABLE);
     terms =
         new Terms(
             (int) millis(Settings.LOCK_TIMEOUT),
@@ -66,6 +68,10 @@ public final class Values {
 
   public String defaultIsolation() {
     return defaultIsolation;
+  }
+
+  public boolean defaultDeferrable() {
+    return defaultDeferrable;
   }
 
   public boolean defaultReadOnly() {

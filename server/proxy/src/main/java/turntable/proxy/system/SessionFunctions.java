@@ -83,7 +83,8 @@ record SessionFunctions(Directory directory, Catalog catalog, long startTime)
       case RELATION_SIZE ->
           new Sizes(directory, catalog).ofRelation(a.int8(0), a.textOr(1, "main"));
       case INDEXES_SIZE -> directory.relation(a.int8(0)) == null ? null : Long.valueOf(0);
-      case DATABASE_SIZE -> new Sizes(directory, catalog).ofDatabase();
+      case DATABASE_SIZE -> new Sizes(directory, catalog).ofDatabase(a.get(0));
+      case TABLESPACE_SIZE -> new Sizes(directory, catalog).ofAllTables();
       case SET_VALUE -> sequences(a).set(a.int8(0), a.int8(1), a.count() < 3 || a.bool(2));
       case NEXT_VALUE -> sequences(a).next(a.int8(0));
       case LAST_DRAWN -> sequences(a).lastDrawn(a.int8(0));

@@ -27,7 +27,16 @@ record Sizes(Directory directory, Catalog catalog) {
         : 0;
   }
 
-  long ofDatabase() {
+  long ofDatabase(Object nameOrId) {
+    if (!nameOrId.equals(directory.session().database())
+        && !nameOrId.equals(Directory.DATABASE_ID)) {
+      throw new SqlException(
+          SqlState.INVALID_CATALOG_NAME, "database \"" + nameOrId + "\" does not exist");
+    }
+    return ofAllTables();
+  }
+
+  long ofAllTables() {
     return sum(Transport.await(catalog.allTables(ClusterViews.deadline())));
   }
 

@@ -45,6 +45,9 @@ final class ScriptsTest {
         "copy",
         "rights",
         "sequences",
+        "alterations",
+        "zones",
+        "modes",
         "generated"
       })
   void printsWhatPostgresPrints(String script) {
