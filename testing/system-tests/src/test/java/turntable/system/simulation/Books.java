@@ -1,60 +1,127 @@
 package turntable.system.simulation;
 
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import turntable.bench.faults.history.Event;
 import turntable.bench.faults.history.Ledger;
-import turntable.catalog.api.Engine;
-import turntable.cli.cluster.LikeTables;
-import turntable.proxy.dispatch.Result;
-import turntable.proxy.dispatch.Runner;
-import turntable.proxy.rows.RowFormat;
-import turntable.sql.type.SqlType;
+import turntable.bench.faults.work.Mutex;
+import turntable.catalog.simulation.World;
 
-/** The workload's tables. */
+/** The workload's tables: made before a run, and read after it. */
 final class Books {
-  record Answer(long count, List<String[]> rows) {}
-
   static final List<Ledger> LEDGERS =
-      List.of(Ledger.ACCOUNTS, Ledger.SAVINGS, Ledger.TALLIES, Ledger.ENTRIES);
+      Stream.of(Ledger.values())
+          .filter(ledger -> ledger != Ledger.PAYOUTS && ledger != Ledger.BATCHES)
+          .toList();
 
-  final LikeTables tables =
-      new LikeTables(
-          LEDGERS.stream().map(Ledger::table).toList(),
-          List.of(
-              Map.entry("k", SqlType.INT8),
-              Map.entry("n", SqlType.INT8),
-              Map.entry("latest", SqlType.INT8),
-              Map.entry("total", SqlType.INT8),
-              Map.entry("trail", SqlType.TEXT),
-              Map.entry("seen", SqlType.TEXT)));
+  /** More rows than a write takes locks for. */
+  private static final int LARGE_ROWS = 4_200;
 
-  long id(Ledger ledger) {
-    return tables.relation(ledger.table()).id();
+  private final World world;
+  private final Journal journal;
+  private final boolean large;
+
+  Books(World world, Journal journal, boolean large) {
+    this.world = world;
+    this.journal = journal;
+    this.large = large;
   }
 
-  Answer run(Runner runner, Engine forced, String sql, long... parameters) {
-    try (Result result = tables.run(runner, forced, sql, parameters)) {
-      List<String[]> rows = new ArrayList<>();
-      for (Result.Chunk chunk = result.next(); chunk != null; chunk = result.next()) {
-        for (ByteBuffer in = ByteBuffer.wrap(chunk.dataRows()); in.hasRemaining(); ) {
-          rows.add(row(in));
-        }
+  private static int keys(Ledger ledger) {
+    return ledger == Ledger.GUARDED ? Mutex.values().length : Script.KEYS;
+  }
+
+  /** No fault strikes meanwhile, but the weather may have the transaction refused. */
+  void create(Client client) {
+    Stream<String> ledgers =
+        LEDGERS.stream()
+            .map(ledger ->
+                "CREATE TABLE %s (k bigint PRIMARY KEY, n bigint, latest bigint, total bigint, trail text, seen text%s)"
+                    .formatted(ledger.table(), ledger.extraColumns()));
+    persist(client, Stream.concat(ledgers, Mutex.SET_UP.stream()).collect(Collectors.joining(";")));
+    for (Ledger ledger : LEDGERS) {
+      if (world.oneIn(2)) {
+        persist(client, "ALTER TABLE " + ledger.table() + " SET ENGINE b");
       }
-      return new Answer(result.count(), rows);
+      if (ledger.prefilled()) {
+        persist(
+            client,
+            "INSERT INTO %s SELECT k, 0, 0, 0, '', '' FROM generate_series(0, %d) AS g (k) ON CONFLICT DO NOTHING"
+                .formatted(
+                    ledger.table(),
+                    (large && ledger == Ledger.ACCOUNTS ? LARGE_ROWS : keys(ledger)) - 1));
+      }
     }
   }
 
-  private static String[] row(ByteBuffer in) {
-    String[] row =
-        new String[in.position(in.position() + RowFormat.HEADER_BYTES - Short.BYTES).getShort()];
-    for (int i = 0; i < row.length; i++) {
-      byte[] text = new byte[Math.max(0, in.getInt())];
-      in.get(text);
-      row[i] = new String(text, StandardCharsets.UTF_8);
+  /** Every lock must be free again, and either engine must read the same. */
+  void audit(Client client) {
+    persist(client, "SELECT k FROM savings FOR UPDATE");
+    persist(client, "LOCK TABLE gate, latches, rebuilt; SELECT 1");
+    persist(client, "SET turntable.engine = '" + world.anyOf(List.of("a", "b")) + "'");
+    for (String[] row : persist(client, allTrails())) {
+      journal.events.add(
+          new Event.Trail(
+              Ledger.valueOf(row[5]),
+              Script.seen(row),
+              Stream.of(row[4].split(" ", -1)).skip(1).map(Long::valueOf).toList()));
     }
-    return row;
+    for (String[] row :
+        persist(client, "SELECT k, orders.number, lines.number FROM orders JOIN lines USING (k)")) {
+      journal.events.add(
+          new Event.Serial(Long.parseLong(row[0]), Long.parseLong(row[1]), Long.parseLong(row[2])));
+    }
+    if (large) {
+      auditSweeps(client);
+    }
+    persist(client, "RESET turntable.engine");
+    auditCommits(client);
+    journal.events.add(new Event.End());
+  }
+
+  private static String allTrails() {
+    return LEDGERS.stream()
+        .map(ledger ->
+            "SELECT k, n, latest, total::bigint, trail, '%s' FROM %s%s"
+                .formatted(
+                    ledger, ledger.table(), ledger.prefilled() ? " WHERE k < " + keys(ledger) : ""))
+        .collect(Collectors.joining(" UNION ALL "));
+  }
+
+  private void auditSweeps(Client client) {
+    List<String[]> groups =
+        persist(
+            client, "SELECT count(*) FROM accounts WHERE k >= " + Script.KEYS + " GROUP BY trail");
+    if (groups.size() != 1 || Integer.parseInt(groups.getFirst()[0]) != LARGE_ROWS - Script.KEYS) {
+      journal.trouble("a sweep missed some rows, or repeated them");
+    }
+  }
+
+  private void auditCommits(Client client) {
+    for (String[] row :
+        persist(
+            client,
+            "SELECT operation, table_name, version, engine, epoch, computed_epoch FROM turntable.commits ORDER BY 2, 3")) {
+      long epoch = Long.parseLong(row[4]);
+      journal.events.add(
+          new Event.Commit(row[0], new Event.Route(row[1], Long.parseLong(row[2]), row[3], epoch)));
+      journal.count(
+          "commits handed over", Long.parseLong(row[5]) < epoch && !row[0].equals("route") ? 1 : 0);
+    }
+  }
+
+  private List<String[]> persist(Client client, String sql) {
+    while (true) {
+      try {
+        return client.run(sql).rows();
+      } catch (Client.Failure e) {
+        if (!List.of("40001", "08007", "72000").contains(e.state)) {
+          throw e;
+        }
+        journal.count("retries in the calm " + e.state);
+        Pause.upTo(world, 200);
+      }
+    }
   }
 }

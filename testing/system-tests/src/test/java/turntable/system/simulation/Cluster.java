@@ -5,12 +5,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import turntable.blob.BlobException;
 import turntable.catalog.CatalogClient;
 import turntable.catalog.api.Catalog;
-import turntable.catalog.api.IdSource;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.Member.Role;
 import turntable.catalog.raft.Tuning;
@@ -26,16 +25,14 @@ import turntable.net.Address;
 import turntable.net.Deadline;
 import turntable.net.RpcException;
 import turntable.net.Transport;
-import turntable.proxy.dispatch.Dispatcher;
-import turntable.proxy.dispatch.FleetDispatcher;
 import turntable.sql.SqlException;
 import turntable.table.StoredTables;
 import turntable.table.upkeep.TableCleanUp;
 import turntable.table.upkeep.TailFlusher;
 
 /**
- * The real catalog members, engines, dispatchers and clean-up, wired together with sizes so small
- * that every limit is reached.
+ * The real catalog members, engines, proxies and clean-up, wired together with sizes so small that
+ * every limit is reached.
  */
 final class Cluster {
   /**
@@ -44,15 +41,16 @@ final class Cluster {
    */
   record Shape(boolean large, boolean relays, boolean cramped) {}
 
-  /** What runs in a proxy's process once its dispatcher is there. */
+  /** What runs in a proxy's process once the proxy serves. */
   interface Clients {
-    void start(Dispatcher dispatcher, Threads.Group process);
+    void start(Proxy proxy, Threads.Group process);
   }
 
   final Wires wires;
   final SlowStore store;
   final List<Box> boxes = new ArrayList<>();
   final Map<Box, CatalogMember> members = new LinkedHashMap<>();
+  final List<Proxy> proxies = new ArrayList<>();
   private final World world;
   private final Threads threads;
   private final Journal journal;
@@ -143,17 +141,14 @@ final class Cluster {
   }
 
   /** Runs a task on a new proxy that no fault strikes. */
-  void visit(String name, BiConsumer<Catalog, Dispatcher> task) {
+  void visit(String name, Consumer<Client> task) {
     new Box(
             new Address(name, 1),
             Role.PROXY,
             world,
             threads,
             wires,
-            (self, transport, process) -> {
-              Catalog catalog = connect(self, transport, process);
-              task.accept(catalog, dispatcher(self, transport, catalog));
-            })
+            proxy((proxy, _) -> task.accept(new Client(proxy))))
         .startIfDown();
   }
 
@@ -180,16 +175,20 @@ final class Cluster {
     return catalog;
   }
 
-  private static Dispatcher dispatcher(Member self, Transport transport, Catalog catalog) {
-    Dispatcher dispatcher =
-        new FleetDispatcher(transport, catalog, new IdSource(catalog), self.address());
-    catalog.join(self, dispatcher::oldestOpenPosition);
-    return dispatcher;
-  }
-
   private Box.Program proxy(Clients clients) {
-    return (self, transport, process) ->
-        clients.start(dispatcher(self, transport, connect(self, transport, process)), process);
+    return (self, transport, process) -> {
+      Proxy proxy;
+      try {
+        proxy = new Proxy(self, transport, connect(self, transport, process));
+      } catch (RpcException | SqlException _) {
+        journal.count("proxies that failed to start");
+        process.kill();
+        wires.detach(self.address());
+        return;
+      }
+      proxies.add(proxy);
+      clients.start(proxy, process);
+    };
   }
 
   private void runEngine(Member self, Transport transport, Threads.Group process) {

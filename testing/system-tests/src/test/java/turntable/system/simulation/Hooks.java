@@ -4,6 +4,9 @@ import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
 import java.security.SecureRandom;
 import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -61,6 +64,11 @@ public final class Hooks {
     return START_MILLIS + nanoTime() / 1_000_000;
   }
 
+  @Replaces("java/lang/management/ThreadMXBean")
+  public static long getCurrentThreadCpuTime(Object clocks) {
+    return nanoTime();
+  }
+
   @Replaces("java/time/Instant")
   public static Instant now() {
     return Instant.ofEpochMilli(currentTimeMillis());
@@ -74,6 +82,11 @@ public final class Hooks {
   @Replaces("java/security/SecureRandom")
   public static long nextLong(SecureRandom generator) {
     return host.random();
+  }
+
+  @Replaces("java/util/Collections")
+  public static void shuffle(List<?> list) {
+    Collections.shuffle(list, new SplittableRandom(host.random()));
   }
 
   @Replaces("java/util/UUID")
@@ -138,6 +151,12 @@ public final class Hooks {
       CompletableFuture<T> future, T value, long delay, TimeUnit unit) {
     delayedExecutor(delay, unit).execute(() -> future.complete(value));
     return future;
+  }
+
+  /** Clients reach a proxy through pipes. */
+  @Replaces("turntable/proxy/wire/Listener")
+  public static int listen(Object listener, String host, int port, boolean shared) {
+    return port;
   }
 
   public static Executor schedulerOf(Thread thread) {

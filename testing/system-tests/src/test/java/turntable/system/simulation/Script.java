@@ -1,20 +1,19 @@
 package turntable.system.simulation;
 
+import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import turntable.bench.faults.history.Event.Scan;
 import turntable.bench.faults.history.Event.Seen;
 import turntable.bench.faults.history.Event.Touch;
 import turntable.bench.faults.history.Ledger;
-import turntable.catalog.api.Engine;
-import turntable.catalog.api.EntryChange;
-import turntable.catalog.api.Route;
-import turntable.catalog.api.TableHead;
+import turntable.bench.faults.work.Mutex;
+import turntable.bench.faults.work.Redefinition;
+import turntable.catalog.api.ReadPoint;
 import turntable.catalog.simulation.World;
-import turntable.proxy.dispatch.Cancellation;
-import turntable.proxy.dispatch.Transaction;
-import turntable.proxy.dispatch.Transaction.Isolation;
-import turntable.sql.SqlException;
+import turntable.net.Deadline;
 import turntable.sql.SqlState;
 
 /** What the clients do. Each write appends its id to a trail under each key that it touches. */
@@ -31,11 +30,17 @@ final class Script {
     SAVEPOINT,
     LOCK_THEN_WRITE,
     READ_THEN_WRITE,
+    MUTEX,
+    READ_INSIDE,
+    ORDER,
+    UPSERT_REBUILT,
     SLOW_WRITE,
     SWEEP,
     FLIP,
     FORCE_FLIP,
-    REDEFINE
+    REDEFINE,
+    REBUILD,
+    RESTART_SEQUENCE
   }
 
   /** Few, so that writes collide. */
@@ -45,6 +50,18 @@ final class Script {
       " SET n = n + 1, latest = $1, total = total + $1, trail = trail || ' ' || CAST($1 AS text)";
   private static final String NEW_ROW = " VALUES ($2, 1, $1, $1, ' ' || CAST($1 AS text), '')";
   private static final long CLAIM_NANOS = 100_000_000;
+
+  /** All want the same mutex for this long, so that they contend for it. */
+  private static final long MUTEX_NANOS = 400_000_000;
+
+  /** Those that are locked come more often. */
+  private static final List<String> FLIPPED =
+      Stream.of(
+              Books.LEDGERS.stream().map(Ledger::table),
+              Mutex.TABLES.stream(),
+              Stream.of("accounts", "accounts", "savings", "savings", "latches"))
+          .flatMap(tables -> tables)
+          .toList();
 
   private final World world;
   private final Journal journal;
@@ -59,21 +76,24 @@ final class Script {
   void run(Kind kind) {
     Ledger ledger = world.oneIn(2) ? Ledger.ACCOUNTS : Ledger.SAVINGS;
     Ledger other = ledger == Ledger.ACCOUNTS ? Ledger.SAVINGS : Ledger.ACCOUNTS;
+    attempt.run("RESET turntable.engine");
     switch (kind) {
       case READ -> read(world.anyOf(Books.LEDGERS));
       case REPEATABLE_READ -> {
-        attempt.begin(Isolation.REPEATABLE_READ);
+        attempt.beginRepeatable();
         read(ledger);
         Pause.upTo(world, world.oneIn(4) ? 1_500 : 30);
-        read(other);
+        read(world.oneIn(3) ? Ledger.REBUILT : other);
         read(ledger);
+        attempt.commit();
       }
       case APPEND -> append(ledger, key());
       case COPY_VALUE -> copyValue(ledger);
-      case UPSERT -> upsert();
+      case UPSERT -> upsert(Ledger.TALLIES);
+      case UPSERT_REBUILT -> upsert(Ledger.REBUILT);
       case CLAIM -> claim();
       case PAYMENT -> {
-        attempt.begin(Isolation.READ_COMMITTED);
+        attempt.begin();
         append(Ledger.ACCOUNTS, key());
         Pause.upTo(world, 10);
         append(Ledger.SAVINGS, key());
@@ -84,15 +104,32 @@ final class Script {
         attempt.commit();
       }
       case SAVEPOINT -> {
-        Transaction transaction = transfer(Ledger.ACCOUNTS, Ledger.SAVINGS);
-        Transaction.Savepoint savepoint = transaction.savepoint();
-        upsert();
-        transaction.rollbackTo(savepoint);
+        transfer(Ledger.ACCOUNTS, Ledger.SAVINGS);
+        attempt.run("SAVEPOINT s");
+        upsert(Ledger.TALLIES);
+        attempt.run("ROLLBACK TO s");
         attempt.touches.removeLast();
         attempt.commit();
       }
-      case LOCK_THEN_WRITE -> readThenWrite(ledger, Isolation.READ_COMMITTED, " FOR UPDATE");
-      case READ_THEN_WRITE -> readThenWrite(ledger, Isolation.REPEATABLE_READ, "");
+      case LOCK_THEN_WRITE -> {
+        attempt.begin();
+        readThenWrite(ledger, key(), " FOR UPDATE");
+        attempt.commit();
+      }
+      case READ_THEN_WRITE -> {
+        attempt.beginRepeatable();
+        readThenWrite(ledger, key(), "");
+        attempt.commit();
+      }
+      case MUTEX ->
+          guardedBy(Mutex.values()[(int) (world.now() / MUTEX_NANOS % Mutex.values().length)]);
+      case READ_INSIDE -> {
+        transfer(ledger, other);
+        think();
+        readUnderOwnChanges();
+        attempt.commit();
+      }
+      case ORDER -> order();
       case SLOW_WRITE ->
           write(
               ledger,
@@ -102,9 +139,12 @@ final class Script {
                   + APPEND
                   + " WHERE k = $2 AND (SELECT count(*) FROM pg_sleep(0.25)) = 1");
       case SWEEP -> sweep();
-      case FLIP -> flip(world.anyOf(Books.LEDGERS), false);
+      case FLIP -> flip(attempt::run, world.anyOf(FLIPPED), "");
       case FORCE_FLIP -> writeAcrossForcedFlip(ledger);
-      case REDEFINE -> redefine(ledger);
+      // The definition stays the same, but work that was planned under the old one is stale.
+      case REDEFINE -> attempt.run("ALTER TABLE " + ledger.table() + " ALTER seen SET DEFAULT ''");
+      case REBUILD -> inTransaction(world.anyOf(List.of(Redefinition.values())).statements());
+      case RESTART_SEQUENCE -> restartSequence();
     }
   }
 
@@ -127,23 +167,47 @@ final class Script {
 
   private void read(Ledger ledger) {
     long last = ledger.prefilled() ? KEYS - 1 : Integer.MAX_VALUE;
+    attempt.run("SET turntable.engine = '" + world.anyOf(List.of("auto", "auto", "a", "b")) + "'");
     List<String[]> rows =
         attempt
-            .runOn(
-                world.oneIn(2) ? null : world.anyOf(List.of(Engine.values())),
-                "SELECT k, n, latest, total FROM " + ledger.table() + " WHERE k <= $1",
+            .run(
+                "SELECT k, n, latest, total::bigint FROM " + ledger.table() + " WHERE k <= $1",
                 last)
             .rows();
     attempt.scans.add(new Scan(ledger, 0, last, rows.stream().map(Script::seen).toList()));
+  }
+
+  /** Under its own changes, what a transaction reads must be one committed snapshot. */
+  private void readUnderOwnChanges() {
+    List<String[]> rows =
+        attempt
+            .run(
+                "SELECT k, n, latest, total, trail, 'ACCOUNTS' FROM accounts WHERE k < $1 UNION ALL SELECT k, n, latest, total, trail, 'SAVINGS' FROM savings",
+                KEYS)
+            .rows();
+    for (Touch touch : attempt.touches) {
+      attempt.scans.add(
+          new Scan(
+              touch.ledger(),
+              0,
+              KEYS - 1,
+              rows.stream()
+                  .filter(row -> row[5].equals(touch.ledger().name()))
+                  .map(row ->
+                      seen(row).latest() == attempt.id
+                          ? seen(row).before(touch, row[4])
+                          : seen(row))
+                  .toList()));
+    }
   }
 
   /**
    * The touch is noted first, since it may commit without an answer. Any RETURNING list starts with
    * n.
    */
-  private Books.Answer write(Ledger ledger, long key, String sql) {
+  private Client.Answer write(Ledger ledger, long key, String sql) {
     attempt.touches.add(new Touch(ledger, key, attempt.id, Touch.ANYWHERE));
-    Books.Answer answer = attempt.run(sql, attempt.id, key);
+    Client.Answer answer = attempt.run(sql, attempt.id, key);
     expectPlace(
         answer.count() != 1
             ? Touch.MISSED
@@ -191,11 +255,13 @@ final class Script {
         });
   }
 
-  private void upsert() {
+  private void upsert(Ledger ledger) {
     write(
-        Ledger.TALLIES,
+        ledger,
         key(),
-        "INSERT INTO tallies AS t"
+        "INSERT INTO "
+            + ledger.table()
+            + " AS t"
             + NEW_ROW
             + " ON CONFLICT (k) DO UPDATE SET n = t.n + 1, latest = $1, total = t.total + $1, trail = t.trail || excluded.trail");
   }
@@ -209,8 +275,8 @@ final class Script {
     try {
       write(Ledger.ENTRIES, key, "INSERT INTO entries" + NEW_ROW);
       expectPlace(1);
-    } catch (SqlException e) {
-      if (e.state() != SqlState.UNIQUE_VIOLATION) {
+    } catch (Client.Failure e) {
+      if (!e.state.equals(SqlState.UNIQUE_VIOLATION.code())) {
         throw e;
       }
       attempt.touches.removeLast();
@@ -221,8 +287,8 @@ final class Script {
   }
 
   /** Leaves its transaction open. The tables come in either order, so some deadlock. */
-  private Transaction transfer(Ledger from, Ledger to) {
-    Transaction transaction = attempt.begin(Isolation.READ_COMMITTED);
+  private void transfer(Ledger from, Ledger to) {
+    attempt.begin();
     append(from, key());
     think();
     long key = key();
@@ -235,22 +301,51 @@ final class Script {
             .equals(String.valueOf(attempt.id))) {
       expectPlace(Touch.MISSED);
     }
-    return transaction;
   }
 
-  private void readThenWrite(Ledger ledger, Isolation isolation, String lock) {
-    long key = key();
-    attempt.begin(isolation);
-    int count =
-        Integer.parseInt(
-            attempt
-                .run("SELECT n FROM " + ledger.table() + " WHERE k = $1" + lock, key)
-                .rows()
-                .getFirst()[0]);
+  private void readThenWrite(Ledger ledger, long key, String lock) {
+    long count =
+        attempt.run("SELECT n FROM " + ledger.table() + " WHERE k = $1" + lock, key).number();
     think();
     append(ledger, key);
-    expectPlace(count + 1);
+    expectPlace((int) count + 1);
     think();
+  }
+
+  /** Only the mutex keeps others from between the read and the write. */
+  private void guardedBy(Mutex mutex) {
+    attempt.begin();
+    if (attempt.run(mutex.enter()).count() > 0 || !mutex.givesRow()) {
+      readThenWrite(Ledger.GUARDED, mutex.ordinal(), "");
+      if (!mutex.leave().isEmpty()) {
+        attempt.run(mutex.leave());
+      }
+    }
+    attempt.commit();
+  }
+
+  private void order() {
+    attempt.begin();
+    append(Ledger.ACCOUNTS, key());
+    write(Ledger.ORDERS, attempt.id, "INSERT INTO orders" + NEW_ROW);
+    think();
+    write(
+        Ledger.LINES,
+        attempt.id,
+        "INSERT INTO lines" + NEW_ROW.replace("'')", "'', currval('orders_number_seq'))"));
+    attempt.commit();
+  }
+
+  private void restartSequence() {
+    inTransaction(List.of(Redefinition.restartOfSequence(attempt.id, world.random)));
+  }
+
+  private void inTransaction(List<String> statements) {
+    attempt.begin();
+    for (String statement : statements) {
+      attempt.run(statement);
+      Pause.upTo(world, 30);
+    }
     attempt.commit();
   }
 
@@ -262,43 +357,43 @@ final class Script {
     attempt.run("UPDATE accounts" + APPEND, attempt.id);
   }
 
-  private TableHead head(Ledger ledger) {
-    return attempt
-        .dispatcher
-        .readPoint(new long[] {attempt.books.id(ledger)})
-        .tables()
-        .get(attempt.books.id(ledger));
+  /** The catalog's own account, for what SQL does not show. */
+  static ReadPoint readPoint(Client client, long... tableIds) {
+    while (true) {
+      ReadPoint point =
+          client
+              .proxy
+              .catalog
+              .readPoint(tableIds, Deadline.after(Duration.ofSeconds(1)))
+              .exceptionally(_ -> null)
+              .join();
+      if (point != null) {
+        return point;
+      }
+      Pause.of(CLAIM_NANOS);
+    }
   }
 
-  /** Returns the route that it moved from. */
-  private Route flip(Ledger ledger, boolean force) {
-    Route route = head(ledger).route();
-    attempt.dispatcher.flip(
-        new long[] {attempt.books.id(ledger)},
-        route.engine() == Engine.A ? Engine.B : Engine.A,
-        force);
-    return route;
+  private void flip(Function<String, Client.Answer> session, String table, String force) {
+    String engine =
+        session
+            .apply("SELECT engine FROM turntable.routes WHERE table_name = '" + table + "'")
+            .rows()
+            .getFirst()[0];
+    var _ =
+        session.apply(
+            "ALTER TABLE " + table + " SET ENGINE " + (engine.equals("a") ? "b" : "a") + force);
   }
 
   private void writeAcrossForcedFlip(Ledger ledger) {
-    Transaction transaction = attempt.begin(Isolation.READ_COMMITTED);
+    long id = attempt.run("SELECT '" + ledger.table() + "'::regclass::oid").number();
+    attempt.begin();
     append(ledger, key());
-    // Otherwise a lost lock may have the proxy compute it all again, on the trusted engine.
-    transaction.rollbackTo(transaction.savepoint());
-    if (flip(ledger, true).epoch() < head(ledger).route().trustedSince()) {
+    long epoch = readPoint(attempt.client, id).tables().get(id).route().epoch();
+    flip(new Client(attempt.client.proxy)::run, ledger.table(), " FORCE");
+    if (epoch < readPoint(attempt.client, id).tables().get(id).route().trustedSince()) {
       attempt.expectNoEffect();
     }
-    attempt.commit();
-  }
-
-  /** The definition stays the same, but work that was planned under the old one is stale. */
-  private void redefine(Ledger ledger) {
-    long definedAt = head(ledger).definedAt();
-    Transaction transaction = attempt.begin(Isolation.READ_COMMITTED);
-    transaction.lockTable(
-        attempt.books.tables.relation(ledger.table()), definedAt, new Cancellation());
-    transaction.stage(
-        new EntryChange.Replace(attempt.books.tables.entry(ledger.table()), definedAt));
     attempt.commit();
   }
 }

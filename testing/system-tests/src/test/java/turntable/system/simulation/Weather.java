@@ -14,6 +14,17 @@ record Weather(
   private static final int NEVER = Integer.MAX_VALUE;
   static final Weather FAIR = new Weather(200_000, NEVER, NEVER, NEVER, NEVER, NEVER);
 
+  /** Threads race, but nothing is so late that a node is taken for dead. */
+  static Weather mild(World world) {
+    return new Weather(
+        world.anyOf(List.of(100_000L, 1_000_000L)),
+        NEVER,
+        world.anyOf(List.of(2_000, NEVER)),
+        world.anyOf(List.of(5, 50, NEVER)),
+        NEVER,
+        NEVER);
+  }
+
   static Weather any(World world) {
     return new Weather(
         world.anyOf(List.of(100_000L, 1_000_000L, 8_000_000L)),

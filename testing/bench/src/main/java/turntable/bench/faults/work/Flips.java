@@ -57,35 +57,16 @@ final class Flips {
     return new Flip(call, table.equals(Ledger.REBUILT.table()) ? List.of() : routes);
   }
 
-  static Flip redefine(Session session, Redefinition redefinition) {
+  static Flip redefine(Session session, String kind, List<String> statements) {
     return new Flip(
         session.attempt(
-            "redefine: " + Workload.label(redefinition),
+            kind,
             () -> {
               session.begin("READ COMMITTED");
-              for (String statement : redefinition.statements()) {
+              for (String statement : statements) {
                 session.execute(statement);
                 Workload.pause(BETWEEN_STATEMENTS);
               }
-              session.commit();
-            }),
-        List.of());
-  }
-
-  /** Each restart has a million values of its own, so that none may repeat in any order. */
-  static Flip restartSequence(Session session, Keys keys, RandomGenerator random) {
-    String restart =
-        random.nextBoolean()
-            ? "ALTER SEQUENCE orders_number_seq RESTART WITH %d"
-            : "SELECT setval('orders_number_seq', %d)";
-    long million = random.nextBoolean() ? keys.nextId() : Integer.MAX_VALUE - keys.nextId();
-    return new Flip(
-        session.attempt(
-            "restart sequence",
-            () -> {
-              session.begin("READ COMMITTED");
-              session.execute(restart.formatted(million * 1_000_000));
-              Workload.pause(BETWEEN_STATEMENTS);
               session.commit();
             }),
         List.of());

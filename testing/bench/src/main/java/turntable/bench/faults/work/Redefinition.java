@@ -1,6 +1,7 @@
 package turntable.bench.faults.work;
 
 import java.util.List;
+import java.util.random.RandomGenerator;
 
 /** Transactions that replace or rewrite the table {@code rebuilt}, and must keep its rows. */
 public enum Redefinition {
@@ -24,6 +25,17 @@ public enum Redefinition {
 
   Redefinition(String... statements) {
     this.statements = List.of(statements);
+  }
+
+  /**
+   * Sends the sequence of {@code orders} forward or back, to a million values that belong to this
+   * id alone. So none may repeat, in whatever order restarts come.
+   */
+  public static String restartOfSequence(long id, RandomGenerator random) {
+    long first = (random.nextBoolean() ? id : Integer.MAX_VALUE - id) * 1_000_000;
+    return random.nextBoolean()
+        ? "ALTER SEQUENCE orders_number_seq RESTART WITH " + first
+        : "SELECT setval('orders_number_seq', " + first + ")";
   }
 
   public List<String> statements() {

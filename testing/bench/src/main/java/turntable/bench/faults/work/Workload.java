@@ -114,14 +114,7 @@ public final class Workload implements AutoCloseable {
           random -> session -> new Writes(session, keys, random).guardedBy(busyMutex()));
     }
     if (ALL_LOCKS) {
-      launch(
-          REDEFINE_PAUSE,
-          random ->
-              session ->
-                  List.of(
-                      random.nextInt(4) == 0
-                          ? Flips.restartSequence(session, keys, random)
-                          : Flips.redefine(session, any(List.of(Redefinition.values()), random))));
+      launch(REDEFINE_PAUSE, random -> session -> List.of(redefine(session, random)));
     }
     Stream.concat(Stream.of(Ledger.values()).map(Ledger::table), Mutex.TABLES.stream())
         .forEach(table ->
@@ -136,6 +129,17 @@ public final class Workload implements AutoCloseable {
                   List.of(Flips.alter(session, any(List.of(Ledger.values()), random), random)));
     }
     launch(MIGRATE_PAUSE, random -> session -> List.of(Flips.migrate(session, schema, random)));
+  }
+
+  private Event redefine(Session session, RandomGenerator random) {
+    if (random.nextInt(4) == 0) {
+      return Flips.redefine(
+          session,
+          "restart sequence",
+          List.of(Redefinition.restartOfSequence(keys.nextId(), random)));
+    }
+    Redefinition redefinition = any(List.of(Redefinition.values()), random);
+    return Flips.redefine(session, "redefine: " + label(redefinition), redefinition.statements());
   }
 
   /** All want the same one for a while, so that they contend for it. */

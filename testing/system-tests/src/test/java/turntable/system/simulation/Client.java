@@ -1,0 +1,70 @@
+package turntable.system.simulation;
+
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** One session of a proxy. It logs in when it is first used, and again if it is ended. */
+final class Client {
+  record Answer(long count, List<String[]> rows) {
+    long number() {
+      return Long.parseLong(rows.getFirst()[0]);
+    }
+  }
+
+  /** An error of a statement or of the login. */
+  static final class Failure extends RuntimeException {
+    final String state;
+
+    Failure(SQLException cause) {
+      super(cause.getMessage(), cause);
+      state = String.valueOf(cause.getSQLState());
+    }
+  }
+
+  private static final Pattern PARAMETER = Pattern.compile("\\$(\\d)");
+
+  final Proxy proxy;
+  private Connection connection;
+
+  Client(Proxy proxy) {
+    this.proxy = proxy;
+  }
+
+  /** The parameters are written $1, $2 and so on. */
+  Answer run(String sql, long... parameters) {
+    try {
+      if (connection == null || connection.isClosed()) {
+        connection = proxy.connect();
+      }
+      try (PreparedStatement statement =
+          connection.prepareStatement(PARAMETER.matcher(sql).replaceAll("?"))) {
+        int next = 1;
+        for (var use = PARAMETER.matcher(sql); use.find(); next++) {
+          statement.setLong(next, parameters[Integer.parseInt(use.group(1)) - 1]);
+        }
+        return statement.execute()
+            ? rows(statement.getResultSet())
+            : new Answer(statement.getUpdateCount(), List.of());
+      }
+    } catch (SQLException e) {
+      throw new Failure(e);
+    }
+  }
+
+  private static Answer rows(ResultSet result) throws SQLException {
+    List<String[]> rows = new ArrayList<>();
+    while (result.next()) {
+      String[] row = new String[result.getMetaData().getColumnCount()];
+      for (int i = 0; i < row.length; i++) {
+        row[i] = result.getString(i + 1);
+      }
+      rows.add(row);
+    }
+    return new Answer(rows.size(), rows);
+  }
+}

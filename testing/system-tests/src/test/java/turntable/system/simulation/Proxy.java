@@ -1,0 +1,80 @@
+package turntable.system.simulation;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.lang.reflect.Field;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import turntable.catalog.api.Catalog;
+import turntable.catalog.api.Member;
+import turntable.client.Endpoint;
+import turntable.net.Transport;
+import turntable.proxy.ProxyNode;
+import turntable.proxy.ProxySettings;
+
+/** A whole proxy node. It binds no port, and the real driver reaches it through {@link Pipe}s. */
+final class Proxy {
+  private static final Endpoint ENDPOINT =
+      new Endpoint(List.of("127.0.0.1"), 1, "books", "admin", "secret", Map.of());
+
+  final Catalog catalog;
+  private final ChannelHandler acceptor;
+
+  /** Kept, or the driver would close one from a real thread when it is collected. */
+  private final List<Connection> connections = new ArrayList<>();
+
+  Proxy(Member self, Transport transport, Catalog catalog) {
+    this.catalog = catalog;
+    ProxyNode node =
+        new ProxyNode(
+            transport,
+            new EmbeddedChannel().eventLoop(),
+            catalog,
+            new ProxySettings(
+                self,
+                "",
+                0,
+                0,
+                ENDPOINT.database(),
+                ENDPOINT.user(),
+                ENDPOINT.password(),
+                100,
+                null));
+    acceptor =
+        ((ServerBootstrap) field(field(node, "listener"), "bootstrap")).config().childHandler();
+  }
+
+  private static Object field(Object owner, String name) {
+    try {
+      Field field = owner.getClass().getDeclaredField(name);
+      field.setAccessible(true);
+      return field.get(owner);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  Connection connect() throws SQLException {
+    Connection connection = ScopedValue.where(Pipe.Factory.ACCEPTOR, acceptor)
+        .call(() ->
+            ENDPOINT.connect(
+                Map.of("socketFactory", Pipe.Factory.class.getName(), "sslmode", "disable")));
+    connections.add(connection);
+    return connection;
+  }
+
+  /** After the run. The driver holds on to an open connection, and so to the whole cluster. */
+  void disconnect() {
+    try {
+      for (Connection connection : connections) {
+        connection.close();
+      }
+    } catch (SQLException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}
