@@ -112,8 +112,8 @@ public final class Pipe extends Socket {
       @Override
       public void write(byte[] bytes, int offset, int length) {
         if (isSimulated()) {
-channel.writeInbound(Unpooled.copiedBuffer(bytes, offset, length));
-}
+          channel.writeInbound(Unpooled.copiedBuffer(bytes, offset, length));
+        }
       }
     };
   }

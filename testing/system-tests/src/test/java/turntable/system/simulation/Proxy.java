@@ -59,10 +59,11 @@ final class Proxy {
   }
 
   Connection connect() throws SQLException {
-    Connection connection = ScopedValue.where(Pipe.Factory.ACCEPTOR, acceptor)
-        .call(() ->
-            ENDPOINT.connect(
-                Map.of("socketFactory", Pipe.Factory.class.getName(), "sslmode", "disable")));
+    Connection connection =
+        ScopedValue.where(Pipe.Factory.ACCEPTOR, acceptor)
+            .call(() ->
+                ENDPOINT.connect(
+                    Map.of("socketFactory", Pipe.Factory.class.getName(), "sslmode", "disable")));
     connections.add(connection);
     return connection;
   }

@@ -14,6 +14,7 @@ record Answer(String text, TransactionState state, String message) {
   static final String UNSUPPORTED = "0A000";
   static final String LOCK_NOT_AVAILABLE = "55P03";
   static final String ALREADY_FAILED = "25P02";
+  static final String CHECK_VIOLATION = "23514";
   static final String CANCELLED = "57014";
 
   boolean isError() {

@@ -83,9 +83,13 @@ final class Campaign {
           for (int session = 1; session <= Script.SESSIONS; session++) {
             least = lesser(stage, least, least.script().withoutSession(session));
           }
-          for (int step = least.script().steps().size() - 1; step >= 0; step--) {
-            least = lesser(stage, least, least.script().without(step));
-          }
+          int before;
+          do {
+            before = least.script().steps().size();
+            for (int step = before - 1; step >= 0; step--) {
+              least = lesser(stage, least, least.script().without(step));
+            }
+          } while (least.script().steps().size() < before);
           shrunk.add(least);
         });
     return List.copyOf(shrunk);

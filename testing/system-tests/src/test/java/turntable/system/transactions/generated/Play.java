@@ -32,6 +32,7 @@ final class Play {
   /** A statement that has neither answered nor been listed by now is taken to be waiting. */
   private static final Duration UNLISTED = Duration.ofSeconds(5);
 
+  private static final Duration SEQUENCE_WAIT = Duration.ofMillis(100);
   private static final Duration BEFORE_ASKING_TURNTABLE = Duration.ofMillis(25);
   private static final Duration BEFORE_ASKING_POSTGRES = Duration.ofMillis(2);
 
@@ -189,7 +190,7 @@ final class Play {
     }
     Map<Session, Set<Session>> blockers = awaitPostgres();
     for (Session session : busy(each -> each.hasAskedOracle() && !blockers.containsKey(each))) {
-      if (!ends(session.actual(), NEVER)) {
+      if (!answers(session)) {
         throw referee.stillWaits(session);
       }
       referee.bothAnswered(session);
@@ -205,6 +206,19 @@ final class Play {
         referee.didNotWait(session, requireNonNull(blockers.get(session)));
       }
       return true;
+    }
+    return false;
+  }
+
+  /** For a statement that PostgreSQL has answered. Turntable may first have locks to pass on. */
+  private boolean answers(Session session) {
+    for (int seconds = 0; seconds < NEVER.toSeconds(); seconds++) {
+      if (ends(session.actual(), Duration.ofSeconds(1))) {
+        return true;
+      } else if (session.expected().join().isError()
+          && listedWaiters.getAsInt() >= busy(each -> !each.actual().isDone()).size()) {
+        referee.waitsRatherThanFail(session);
+      }
     }
     return false;
   }
@@ -242,11 +256,17 @@ final class Play {
     return reached.contains(session);
   }
 
+  /** Turntable does not list such a wait. */
+  private boolean waitsForSequence(Session session) {
+    return referee.meetsOpenRestart(session) && !ends(session.actual(), SEQUENCE_WAIT);
+  }
+
   /** Returns once each statement has answered or is listed as waiting. */
   private void awaitTurntable() {
     Deadline deadline = Deadline.after(UNLISTED);
     while (true) {
-      List<Session> running = busy(session -> !session.actual().isDone());
+      List<Session> running =
+          busy(session -> !session.actual().isDone() && !waitsForSequence(session));
       if (running.isEmpty()) {
         return;
       } else if (deadline.passed()) {

@@ -1,5 +1,6 @@
 package turntable.system.transactions.generated;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -20,6 +21,9 @@ final class Referee {
       this.verdict = verdict;
     }
   }
+
+  /** Turntable waits a little longer than this for an open ALTER SEQUENCE, and then refuses. */
+  private static final Duration LONGEST_SEQUENCE_WAIT = Duration.ofSeconds(7);
 
   private final List<Session> sessions;
   private final Tally tally;
@@ -108,6 +112,29 @@ final class Referee {
         : differs(session, expected.toString(), expected.isError());
   }
 
+  /** PostgreSQL has failed the statement, and Turntable lists it as waiting. */
+  void waitsRatherThanFail(Session session) {
+    if (session.statement().takesSeveralLocks() || failsCheckEarly(session)) {
+      throw stillWaits(session);
+    }
+  }
+
+  /** PostgreSQL tests a CHECK against the row at its snapshot before it asks for the row's lock. */
+  private static boolean failsCheckEarly(Session session) {
+    return session.hasAskedOracle()
+        && session.expected().isDone()
+        && session.expected().join().isError(Answer.CHECK_VIOLATION)
+        && session.statement().startsWith("UPDATE")
+        && (!session.actual().isDone() || session.actual().join().isError(Answer.DEADLOCK));
+  }
+
+  /** Whether its statement draws from a sequence that another transaction has altered. */
+  boolean meetsOpenRestart(Session session) {
+    return session.statement().targets().contains("orders")
+        && sessions.stream()
+            .anyMatch(other -> other != session && other.transaction.altersSequence());
+  }
+
   /** PostgreSQL has rolled this transaction back, to let the one that took its lock go on. */
   private void answeredAfterLosingLock(Session session, Answer actual) {
     Statement statement = session.statement();
@@ -161,11 +188,18 @@ final class Referee {
       return true;
     }
     boolean allowed =
-        actual.isError(Answer.REFUSED) && session.transaction.mayBeRefused(session.statement());
+        actual.isError(Answer.REFUSED)
+            && (session.transaction.mayBeRefused(session.statement())
+                || waitedLongForSequence(session));
     if (allowed) {
       tally.add("40001 where it is allowed");
     }
     return allowed;
+  }
+
+  private boolean waitedLongForSequence(Session session) {
+    return session.statement().targets().contains("orders")
+        && session.waited().compareTo(LONGEST_SEQUENCE_WAIT) >= 0;
   }
 
   /** Takes Turntable's answer as right. Both servers are now in the same state. */
@@ -196,6 +230,9 @@ final class Referee {
     Statement statement = session.statement();
     if (orderMayDecide && statement.takesSeveralLocks()) {
       return parted("rows were met in another order");
+    }
+    if (failsCheckEarly(session)) {
+      return parted("a write waited for a row before it tested a CHECK");
     }
     if (session.transaction.meetsNewDefinition(statement)) {
       return parted("a write met a table that was redefined after its snapshot");

@@ -2,6 +2,7 @@ package turntable.system.transactions.generated;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,7 @@ final class Session {
   final Link oracle;
   Transaction transaction = new Transaction();
 
+  private long sentAt;
   private @Nullable CompletableFuture<Answer> actual;
   private @Nullable CompletableFuture<Answer> expected;
 
@@ -21,6 +23,7 @@ final class Session {
 
   void send(Statement statement) {
     transaction.statements.add(statement);
+    sentAt = System.nanoTime();
     actual = tested.start(statement.sql());
   }
 
@@ -31,6 +34,10 @@ final class Session {
   void answered() {
     actual = null;
     expected = null;
+  }
+
+  Duration waited() {
+    return Duration.ofNanos(System.nanoTime() - sentAt);
   }
 
   boolean isBusy() {

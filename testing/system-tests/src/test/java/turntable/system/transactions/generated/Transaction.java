@@ -57,6 +57,10 @@ final class Transaction {
     return statements.stream().anyMatch(statement -> statement.targets().contains(table));
   }
 
+  boolean altersSequence() {
+    return statements.stream().anyMatch(statement -> statement.startsWith("ALTER SEQUENCE"));
+  }
+
   boolean locksWhole(String table) {
     return statements.stream()
         .anyMatch(statement -> statement.locksTable() && statement.targets().contains(table));
