@@ -59,7 +59,7 @@ public final class Run implements AutoCloseable {
     this.bound = bound;
     MemoryAccount account = inputs.resources.memory();
     WorkMemory given = parent != null ? parent.memory : WorkMemory.current();
-    if (given != null && given.drawsOn(account)) {
+    if (given != null && given.standsFor(account)) {
       this.memory = given;
       this.ownsMemory = false;
     } else {

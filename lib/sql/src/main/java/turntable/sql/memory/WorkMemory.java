@@ -33,6 +33,7 @@ public final class WorkMemory {
   private final MemoryAccount account;
   private final Charge charge;
   private final Runnable checkCancelled;
+  private final boolean confined;
 
   // Guarded by this.
   private long state;
@@ -60,9 +61,19 @@ public final class WorkMemory {
 
   /** {@code checkCancelled} is called during a wait, and throws to end it. */
   public WorkMemory(MemoryAccount account, Runnable checkCancelled) {
+    this(account, checkCancelled, false);
+  }
+
+  private WorkMemory(MemoryAccount account, Runnable checkCancelled, boolean confined) {
+    this.confined = confined;
     this.account = account;
     this.charge = account.open(PURPOSE);
     this.checkCancelled = checkCancelled;
+  }
+
+  /** For a check that should be tiny. It never waits for other work, and fails past this much. */
+  public static WorkMemory confinedTo(long bytes) {
+    return new WorkMemory(new MemoryAccount(bytes), () -> {}, true);
   }
 
   /** The memory of the statement that this thread works for. */
@@ -70,8 +81,9 @@ public final class WorkMemory {
     return CURRENT.isBound() ? CURRENT.get() : null;
   }
 
-  public boolean drawsOn(MemoryAccount other) {
-    return account.equals(other);
+  /** Whether a query that would draw on that account may use this instead. */
+  public boolean standsFor(MemoryAccount other) {
+    return confined || account.equals(other);
   }
 
   /** Makes this the current one, for the work. */

@@ -26,7 +26,7 @@ public record Answer(List<List<String>> rows, @Nullable SqlState error, boolean 
   public static final Answer STOPPED = new Answer(List.of(), null, false);
 
   /** Several answers travel in one message. */
-  private static final int MAX_CHARACTERS = 8 << 20;
+  private static final long CHARACTERS_PER_ROW = 80;
 
   private static final Set<String> FAULT_CLASSES = Set.of("08", "0A", "40", "53", "57", "72", "XX");
 
@@ -56,7 +56,7 @@ public record Answer(List<List<String>> rows, @Nullable SqlState error, boolean 
           texts.add(value == null ? NULL : Types.codec(columns.get(column)).toText(value, session));
           characters += texts.getLast().length();
         }
-        if (rows.size() == maxRows || characters > MAX_CHARACTERS) {
+        if (rows.size() == maxRows || characters > maxRows * CHARACTERS_PER_ROW) {
           return STOPPED;
         }
         rows.add(texts);

@@ -1,5 +1,6 @@
 package turntable.engineapi.witness;
 
+import turntable.sql.memory.WorkMemory;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -41,6 +42,7 @@ public record Trial(List<Round> rounds, String zone, long time) {
       Method.of("engine.build", Method.Nothing.class, Long.class);
 
   private static final int MAX_ROWS = 4_096;
+  private static final long MAX_BYTES = 8 << 20;
 
   /**
    * Witness tables are tiny, so only a query that makes its own rows comes near this many batches.
@@ -79,7 +81,7 @@ public record Trial(List<Round> rounds, String zone, long time) {
       ZoneId engineZone,
       int atOnce) {
     Function<Round, Answer> answer =
-        round -> run(query, columns, sources, round, new Sandbox(engineZone));
+        round -> WorkMemory.confinedTo(MAX_BYTES).computing(() -> run(query, columns, sources, round, new Sandbox(engineZone)));
     return (atOnce == 1
             ? rounds.stream().map(answer)
             : rounds.stream().gather(Gatherers.mapConcurrent(atOnce, answer)))
@@ -122,7 +124,7 @@ public record Trial(List<Round> rounds, String zone, long time) {
       if (e.state() == SqlState.BEYOND_ENGINE) {
         throw e;
       }
-      return e.state() == SqlState.QUERY_CANCELED ? Answer.STOPPED : Answer.failed(e.state());
+      return e.state() == SqlState.QUERY_CANCELED || e.state() == SqlState.OUT_OF_MEMORY ? Answer.STOPPED : Answer.failed(e.state());
     }
   }
 

@@ -1,5 +1,6 @@
 package turntable.proxy.drift;
 
+import turntable.kernel.vector.Vectors;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.time.ZoneId;
@@ -29,6 +30,8 @@ final class Shapes {
 
   /** Longer statements are bulk inserts, which do not come again. */
   static final int MAX_TEXT_LENGTH = 1 << 16;
+
+  private static final int MAX_PARAMETER_BYTES = 1 << 16;
 
   private final Cache<Long, Watch> watches =
       Caffeine.newBuilder().maximumSize(MAX_SHAPES).executor(Runnable::run).build();
@@ -63,7 +66,7 @@ final class Shapes {
                       key,
                       new Watch.Example(
                           statement,
-                          parameters == null ? null : new ArrayList<>(parameters),
+                          parameters == null || areLarge(parameters) ? null : new ArrayList<>(parameters),
                           zone)));
       fresh.offer(watch);
       changed.offer(watch);
@@ -73,6 +76,11 @@ final class Shapes {
     statement.notes().put(zone, watch);
     uses.offer(new ControlProtocol.Use(key, statement.tableIds()));
     return watch;
+  }
+
+  /** Such values are not kept beyond their statement, where nothing would account for them. */
+  static boolean areLarge(List<@Nullable Object> parameters) {
+    return parameters.stream().mapToLong(Vectors::valueBytes).sum() > MAX_PARAMETER_BYTES;
   }
 
   private Watch again(Watch watch) {

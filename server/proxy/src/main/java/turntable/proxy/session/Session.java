@@ -35,6 +35,8 @@ final class Session {
   /** PostgreSQL's track_activity_query_size. */
   private static final int MAX_SHOWN_QUERY_LENGTH = 1024;
 
+  private static final int MAX_KEPT_QUERY_LENGTH = 16 * MAX_SHOWN_QUERY_LENGTH;
+
   private static final long TIME_SLICE_NANOS = 2_000_000;
 
   private final Services services;
@@ -187,7 +189,7 @@ final class Session {
 
   /** Notes the arrival of a message that starts work on a statement. */
   void arrive(String text) {
-    query = text;
+    query = text.length() > MAX_KEPT_QUERY_LENGTH ? shown(text) : text;
     statementTime = now();
     transaction.touch(statementTime);
     boolean wasIdle = state == State.IDLE;

@@ -1,5 +1,6 @@
 package turntable.system.load;
 
+import java.util.concurrent.Semaphore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -41,6 +42,9 @@ final class HeavyWork {
   private static final int MAX_VALUE_BYTES = 30 << 20;
   private static final int MAX_WRITTEN_ROWS = 100_000;
   private static final int ROWS_PER_STATEMENT = 2_000;
+
+  /** Bounds the large values that the clients themselves hold, in bytes. */
+  private static final Semaphore ROOM = new Semaphore(400 << 20);
 
   private final Connection connection;
   private final SplittableRandom random;
@@ -119,7 +123,7 @@ final class HeavyWork {
         assertThat(drain("SELECT repeat(t, " + copies + ") FROM facts_@ WHERE id = 1"))
             .isEqualTo(32L * copies);
       }
-      case LARGE_TEXT_IN -> store("t", "?", "x".repeat(upTo(MAX_VALUE_BYTES)));
+      case LARGE_TEXT_IN -> store("t", "?", "", "x", "");
       case LARGE_JSON_IN ->
           store(
               "j", "?::jsonb", "[" + "{\"a\": [1, 2]}, ".repeat(upTo(MAX_VALUE_BYTES / 15)) + "0]");
@@ -137,6 +141,17 @@ final class HeavyWork {
   /** Each order of magnitude, down to a thousandth of the most, is as likely as the next. */
   private int upTo(int most) {
     return (int) (most / Math.pow(1_000, random.nextDouble()));
+  }
+
+  private void store(String column, String parameter, String start, String repeated, String end)
+      throws SQLException {
+    int bytes = upTo(MAX_VALUE_BYTES);
+    ROOM.acquireUninterruptibly(bytes);
+    try {
+      store(column, parameter, start + repeated.repeat(bytes / repeated.length()) + end);
+    } finally {
+      ROOM.release(bytes);
+    }
   }
 
   private void store(String column, String parameter, String value) throws SQLException {
