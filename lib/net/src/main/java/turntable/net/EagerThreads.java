@@ -105,6 +105,13 @@ public final class EagerThreads {
     }
   }
 
+  /** For a thread that serves one request after another, once the long one has ended. */
+  public static void returnFromLongWork() {
+    if (OWN.isBound()) {
+      OWN.get().pool = POOL;
+    }
+  }
+
   private static Executor pool(String name, int wanted) {
     int threads = Math.max(2, wanted);
     ThreadPoolExecutor pool =

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.net.Deadline;
+import turntable.net.EagerThreads;
 import turntable.sql.memory.MemoryAccount.Patience;
 
 /**
@@ -23,6 +24,11 @@ public final class WorkMemory {
 
   /** The batches in flight, as a part of a turn. An open cursor keeps this much. */
   private static final int TURNS_PER_WORKING_SET = 16;
+
+  /**
+   * Parsing or sorting this much has no pause in it, so short statements must not wait behind it.
+   */
+  private static final long LONG_STEP_BYTES = 2 << 20;
 
   /** With the wait at the proxy, this stays within a statement's ten seconds. */
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(6);
@@ -43,6 +49,7 @@ public final class WorkMemory {
   private @Nullable Habit habit;
   private boolean hadTurn;
   private boolean resting;
+  private boolean apart;
   private volatile boolean heavy;
 
   /** One expression on one helper thread, or on the statement's own. It has one batch at a time. */
@@ -197,6 +204,7 @@ public final class WorkMemory {
     habit = null;
     hadTurn = false;
     heavy = false;
+    apart = false;
     rest();
   }
 
@@ -236,6 +244,11 @@ public final class WorkMemory {
       return 0;
     }
     becomeHeavy();
+    if (!apart && inUse() + more > LONG_STEP_BYTES) {
+      apart = true;
+      EagerThreads.leaveForLongWork();
+      EagerThreads.giveWay();
+    }
     return inUse() + more - charge.bytes();
   }
 

@@ -1,6 +1,5 @@
 package turntable.engineapi.witness;
 
-import turntable.sql.memory.WorkMemory;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -18,6 +17,7 @@ import turntable.kernel.vector.BatchStream;
 import turntable.net.Method;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.memory.WorkMemory;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
 import turntable.sql.plan.Program;
@@ -81,7 +81,9 @@ public record Trial(List<Round> rounds, String zone, long time) {
       ZoneId engineZone,
       int atOnce) {
     Function<Round, Answer> answer =
-        round -> WorkMemory.confinedTo(MAX_BYTES).computing(() -> run(query, columns, sources, round, new Sandbox(engineZone)));
+        round ->
+            WorkMemory.confinedTo(MAX_BYTES)
+                .computing(() -> run(query, columns, sources, round, new Sandbox(engineZone)));
     return (atOnce == 1
             ? rounds.stream().map(answer)
             : rounds.stream().gather(Gatherers.mapConcurrent(atOnce, answer)))
@@ -124,7 +126,9 @@ public record Trial(List<Round> rounds, String zone, long time) {
       if (e.state() == SqlState.BEYOND_ENGINE) {
         throw e;
       }
-      return e.state() == SqlState.QUERY_CANCELED || e.state() == SqlState.OUT_OF_MEMORY ? Answer.STOPPED : Answer.failed(e.state());
+      return e.state() == SqlState.QUERY_CANCELED || e.state() == SqlState.OUT_OF_MEMORY
+          ? Answer.STOPPED
+          : Answer.failed(e.state());
     }
   }
 

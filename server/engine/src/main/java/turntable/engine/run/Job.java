@@ -34,7 +34,7 @@ public final class Job {
   /** The first slice is mostly on a network thread, where it holds up every request. */
   private static final long FIRST_SLICE_NANOS = 200_000;
 
-  private static final long LONG_WORK_NANOS = 50_000_000;
+  private static final long LONG_WORK_NANOS = 10_000_000;
 
   /** Longer than healthy storage takes. */
   private static final long STALL_NANOS = 200_000_000;

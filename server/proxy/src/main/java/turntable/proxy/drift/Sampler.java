@@ -78,7 +78,8 @@ final class Sampler {
         && watch.known.verdict() == KnownShape.Verdict.PASSED
         && offers.size() < MAX_OFFERS) {
       watch.offeredAt = now;
-      if (Shadow.repeatable(statement, invocation, point) && !Shapes.areLarge(invocation.parameters())) {
+      if (Shadow.repeatable(statement, invocation, point)
+          && !Shapes.areLarge(invocation.parameters())) {
         offers.put(watch, new Offer(watch, statement, invocation, point, now, micros));
       }
     }

@@ -1,6 +1,5 @@
 package turntable.proxy.drift;
 
-import turntable.kernel.vector.Vectors;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.time.ZoneId;
@@ -15,6 +14,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import turntable.controlapi.ControlProtocol;
 import turntable.controlapi.KnownShape;
+import turntable.kernel.vector.Vectors;
 import turntable.proxy.dispatch.Statement;
 import turntable.sql.function.ScalarFunction;
 
@@ -66,7 +66,9 @@ final class Shapes {
                       key,
                       new Watch.Example(
                           statement,
-                          parameters == null || areLarge(parameters) ? null : new ArrayList<>(parameters),
+                          parameters == null || areLarge(parameters)
+                              ? null
+                              : new ArrayList<>(parameters),
                           zone)));
       fresh.offer(watch);
       changed.offer(watch);

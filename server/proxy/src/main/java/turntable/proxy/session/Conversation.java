@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.net.Deadline;
+import turntable.net.EagerThreads;
 import turntable.proxy.dispatch.Cancellation;
 import turntable.proxy.wire.Connection;
 import turntable.proxy.wire.ConnectionEnded;
@@ -130,6 +131,7 @@ final class Conversation {
     if (finishedStatement) {
       connection.release();
       memory.finish();
+      EagerThreads.returnFromLongWork();
     } else {
       memory.rest();
     }

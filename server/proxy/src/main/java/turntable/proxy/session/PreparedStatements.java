@@ -7,13 +7,22 @@ import org.jspecify.annotations.Nullable;
 import turntable.proxy.spi.SessionInfo;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.memory.Charge;
+import turntable.sql.memory.MemoryAccount;
 
 /** A session's statements by name. The empty name is replaced freely. */
 final class PreparedStatements {
   /** Enough for a client to prepare a statement for each of its tables. */
   private static final int MAX_STATEMENTS = 100_000;
 
+  /** A shorter text's plan is shared through the cache, which has its own bound. */
+  private static final int MAX_UNCOUNTED_LENGTH = 16 << 10;
+
+  /** The text, its literals and its plan. */
+  private static final int BYTES_PER_CHARACTER = 3;
+
   private final Map<String, Prepared> byName = new HashMap<>();
+  private final Charge memory = MemoryAccount.ofHeap().open("this session's prepared statements");
 
   void put(String name, Prepared statement) {
     if (!name.isEmpty() && byName.containsKey(name)) {
@@ -26,7 +35,16 @@ final class PreparedStatements {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a session can hold at most " + MAX_STATEMENTS + " prepared statements");
     }
+    close(name);
+    if (bytesOf(statement) > 0) {
+      memory.add(bytesOf(statement));
+    }
     byName.put(name, statement);
+  }
+
+  private static long bytesOf(Prepared statement) {
+    int length = statement.text().length();
+    return length > MAX_UNCOUNTED_LENGTH ? (long) BYTES_PER_CHARACTER * length : 0;
   }
 
   Prepared get(String name) {
@@ -57,10 +75,19 @@ final class PreparedStatements {
   }
 
   void close(String name) {
-    byName.remove(name);
+    Prepared closed = byName.remove(name);
+    if (closed != null) {
+      memory.remove(bytesOf(closed));
+    }
   }
 
   void closeAll() {
-    byName.keySet().removeIf(name -> !name.isEmpty());
+    byName.keySet().stream().filter(name -> !name.isEmpty()).toList().forEach(this::close);
+  }
+
+  /** For the end of the session. */
+  void discard() {
+    byName.clear();
+    memory.close();
   }
 }

@@ -361,6 +361,7 @@ final class Session {
     stopRunning();
     transaction.rollback();
     portals.closeAll();
+    statements.discard();
     temporary.discard();
   }
 

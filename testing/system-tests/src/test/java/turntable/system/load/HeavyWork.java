@@ -1,6 +1,5 @@
 package turntable.system.load;
 
-import java.util.concurrent.Semaphore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.SplittableRandom;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import org.postgresql.PGConnection;
 
@@ -124,9 +124,7 @@ final class HeavyWork {
             .isEqualTo(32L * copies);
       }
       case LARGE_TEXT_IN -> store("t", "?", "", "x", "");
-      case LARGE_JSON_IN ->
-          store(
-              "j", "?::jsonb", "[" + "{\"a\": [1, 2]}, ".repeat(upTo(MAX_VALUE_BYTES / 15)) + "0]");
+      case LARGE_JSON_IN -> store("j", "?::jsonb", "[", "{\"a\": [1, 2]}, ", "0]");
       case LARGE_TRANSACTION -> inBatches(upTo(MAX_WRITTEN_ROWS));
       case LARGE_RETURNING -> {
         int rows = upTo(MAX_WRITTEN_ROWS);
