@@ -43,7 +43,7 @@ class GeneratedInterleavingsTest {
       failures.subList(shrunk, failures.size()).forEach(System.out::println);
 
       assertThat(failures.stream().map(failure -> failure.wrong().kind())).isEmpty();
-      assertThat(tally.of("scripts compared to the end")).isGreaterThanOrEqualTo(count * 8L / 10);
+      assertThat(tally.of("scripts compared to the end")).isGreaterThanOrEqualTo(count * 9L / 10);
     }
   }
 

@@ -72,7 +72,7 @@ final class Referee {
   void didNotWait(Session session, Set<Session> blockers) {
     Answer actual = session.actual().join();
     Statement statement = session.statement();
-    if (isAllowedRefusal(session, actual)) {
+    if (isAllowedRefusal(session, actual) || isDuplicateEitherWay(statement, actual, blockers)) {
       session.cancelOnOracle();
       accept(session);
       return;
@@ -80,6 +80,8 @@ final class Referee {
     for (Session blocker : blockers) {
       if (involvesReader(statement, blocker.transaction)) {
         throw parted("readers take no lock");
+      } else if (statement.startsWith("ALTER SEQUENCE") && !blocker.transaction.altersSequence()) {
+        throw parted("a sequence was restarted without waiting for those that had drawn");
       } else if (!blocker.transaction.mayHaveLostLocks()) {
         throw differs(session, "waits", actual.isError());
       } else if (blocker.isBusy()) {
@@ -96,6 +98,19 @@ final class Referee {
               : actual.hasRows() && !statement.contains("DO NOTHING", "_seq"));
       blocker.oracle.run("ROLLBACK");
     }
+  }
+
+  /**
+   * PostgreSQL waits for whoever has updated the row with that key. The key is taken whether or not
+   * the update commits.
+   */
+  private static boolean isDuplicateEitherWay(
+      Statement statement, Answer actual, Set<Session> blockers) {
+    return actual.isError(Answer.UNIQUE_VIOLATION)
+        && blockers.stream()
+            .flatMap(blocker -> blocker.transaction.statements.stream())
+            .filter(theirs -> theirs.targets().equals(statement.targets()))
+            .noneMatch(Statement::mayMoveKeys);
   }
 
   private static boolean involvesReader(Statement statement, Transaction blocker) {

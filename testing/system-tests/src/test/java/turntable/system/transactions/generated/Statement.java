@@ -53,6 +53,10 @@ record Statement(int session, String sql) implements Step {
     return !onlyReads() && contains(" FOR ", "ON CONFLICT");
   }
 
+  boolean mayMoveKeys() {
+    return locksTable() || contains("INSERT", "DELETE", "SET id", "SET u");
+  }
+
   boolean neverWaitsForRows() {
     return contains("NOWAIT", "SKIP LOCKED");
   }
