@@ -10,3 +10,6 @@ SELECT id, value + 1, value * 0, -value, abs(value), round(value), value::numeri
 SELECT sum(value), min(value), max(value), avg(value), sum(value * id), sum(whole), max(tiny) FROM readings
 SELECT id, sum(value) OVER (ORDER BY id ROWS 1 PRECEDING), whole + tiny, id::numeric(2,1), tiny::numeric(2,4) FROM readings
 SELECT value::int FROM readings
+
+-- Spark tests the cast on every row. The kernel tests it only on those that the key finds.
+SELECT a.id FROM payments a WHERE a.amount > ALL (SELECT x.amount FROM payments x WHERE 3 = x.risk::int AND a.status || 'z' = x.status)

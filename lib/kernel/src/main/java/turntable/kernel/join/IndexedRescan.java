@@ -21,9 +21,16 @@ import turntable.sql.type.SqlType;
  *
  * @param input runs just inside the run that owns the slot
  * @param slot where the table is kept, at the depth where the input stays the same
+ * @param probesAtOnce whether even the first run must give only the rows that match, because the
+ *     filter above may fail on others
  */
 public record IndexedRescan(
-    Operator input, int inputSlots, List<SqlType> types, List<Evaluator> keys, Slot slot)
+    Operator input,
+    int inputSlots,
+    List<SqlType> types,
+    List<Evaluator> keys,
+    Slot slot,
+    boolean probesAtOnce)
     implements Operator {
   private record Index(AtomicBoolean used, Lazy<Optional<JoinTable>> table) {}
 
@@ -31,7 +38,8 @@ public record IndexedRescan(
   public List<RowStream> open(Run run, List<KeyHint> hints, int maxStreams) {
     Index index =
         run.once(slot, owner -> new Index(new AtomicBoolean(), new Lazy<>(() -> build(owner))));
-    JoinTable table = index.used.getAndSet(true) ? index.table.get().orElse(null) : null;
+    JoinTable table =
+        probesAtOnce || index.used.getAndSet(true) ? index.table.get().orElse(null) : null;
     Rows wanted = table == null ? null : wanted(run);
     if (table == null || wanted == null) {
       return input.open(inputRun(run), hints, maxStreams);

@@ -76,7 +76,15 @@ final class RescanPlanner {
         planner.compiler(List.of()).compile(keys.stream().map(Expr.Compare::right).toList());
     Operator probed =
         new IndexedRescan(
-            all.operator(), once.scope().slots(), all.types(), values, scope.at(depth).newSlot());
+            all.operator(),
+            once.scope().slots(),
+            all.types(),
+            values,
+            scope.at(depth).newSlot(),
+            correlated.stream()
+                .anyMatch(term ->
+                    Terms.mayFail(term)
+                        && Terms.across(term, Comparison.EQUAL, own, outer) == null));
     return planner.filter(
         all.over(probed).with(all.traits().withoutSeek()), correlated, needed, true);
   }

@@ -42,32 +42,23 @@ final class ConstantColumns {
                   return input.plan();
                 }));
     switch (node) {
-      case Plan.Project project -> {
-        if (inputsMerge[0] && !isVolatile(project)) {
+      case Plan.Project project when inputsMerge[0] && !isVolatile(project) ->
           project.assignments().forEach(it -> learn(it.column(), it.value()));
-        } else {
-          forget(project);
-        }
-        return new Pruned(node, true);
-      }
       case Plan.Values(List<List<Expr>> rows, List<Column> output) when rows.size() == 1 -> {
         for (int i = 0; i < output.size(); i++) {
           learn(output.get(i), rows.getFirst().get(i));
         }
-        return new Pruned(node, true);
       }
-      case Plan.Filter _ -> {
-        return new Pruned(node, inputsMerge[0]);
-      }
-      case Plan.Window _ -> {
-        return new Pruned(node, false);
-      }
-      default -> {
-        forget(node);
-        return new Pruned(
-            node, !(node instanceof Plan.SameColumns || node instanceof Plan.Aggregate));
-      }
+      case Plan.Filter _, Plan.Window _ -> {}
+      default -> forget(node);
     }
+    boolean merges =
+        switch (node) {
+          case Plan.Filter _ -> inputsMerge[0];
+          case Plan.SameColumns _, Plan.Aggregate _, Plan.Window _ -> false;
+          default -> true;
+        };
+    return new Pruned(node, merges);
   }
 
   /** A side that may be replaced by NULLs has no constants above the join. */
