@@ -18,8 +18,7 @@ public record Access(long owner, List<Grant> grants) {
     TRUNCATE,
     REFERENCES,
     TRIGGER,
-    USAGE,
-    CREATE
+    USAGE, CREATE, CONNECT, TEMPORARY
   }
 
   public record Grant(long grantee, Privilege privilege) {}

@@ -1,5 +1,7 @@
 package turntable.proxy.ddl;
 
+import turntable.metadata.DatabaseRights;
+
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -153,7 +155,8 @@ public final class Editor {
     if (Scope.TEMP.equals(stated)
         || (temporary && stated == null)
         || (!path.isEmpty() && path.getFirst().startsWith(Scope.TEMP_PREFIX))) {
-      return workspace.temporarySchema(this);
+      DatabaseRights.require(rights(), Privilege.TEMPORARY, workspace.session().database());
+return workspace.temporarySchema(this);
     }
     if (temporary) {
       throw new SqlException(

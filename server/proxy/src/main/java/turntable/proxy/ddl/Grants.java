@@ -1,5 +1,7 @@
 package turntable.proxy.ddl;
 
+import turntable.metadata.DatabaseRights;
+
 import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,8 +24,7 @@ import turntable.sql.syntax.QualifiedName;
  * plan and result.
  */
 final class Grants {
-  /** The entry that holds the rights on the database itself. It is made by the first such grant. */
-  private static final Entry.Name DATABASE = new Entry.Name(Entry.Space.SETTING, 0, "database");
+  
 
   private static final Set<Privilege> ON_TABLES =
       EnumSet.range(Privilege.SELECT, Privilege.TRIGGER);
@@ -38,13 +39,7 @@ final class Grants {
   }
 
   static void requireCreateOnDatabase(Editor editor) {
-    Item database = editor.entries().byName(DATABASE);
-    if (!editor.rights().administrator()
-        && (database == null || !editor.rights().allows(database, Privilege.CREATE))) {
-      throw Rights.denied(
-          "permission denied for database " + editor.workspace().session().database());
-    }
-  }
+    DatabaseRights.require(editor.rights(), Privilege.CREATE, editor.workspace().session().database()); }
 
   static void setAccess(Item item, Access access, Editor editor) {
     editor.replace(
@@ -76,7 +71,7 @@ final class Grants {
             throw SqlException.unsupported("revoking a right from an object's owner");
           }
           if (grant.revoke()) {
-            grants.remove(new Access.Grant(grantee, privilege));
+            grants.remove(new Access.Grant(grantee, privilege)); if (grantee == Access.PUBLIC && DatabaseRights.isPublicAtFirst(privilege)) { grants.add(DatabaseRights.revokedFromPublic(privilege)); }
           } else {
             grants.add(new Access.Grant(grantee, privilege));
           }
@@ -118,11 +113,10 @@ final class Grants {
           SqlState.INVALID_CATALOG_NAME, "database \"" + name + "\" does not exist");
     }
     editor.rights().requireAdministrator("change rights on the database");
-    Item database = editor.entries().byName(DATABASE);
+    Item database = editor.entries().byName(DatabaseRights.ENTRY);
     return database != null
         ? database
-        : editor.create(
-            DATABASE,
+        : editor.create(DatabaseRights.ENTRY,
             Entry.Kind.SETTING,
             new StoredObject.Schema(Access.ownedBy(Access.NO_ROLE), null));
   }
@@ -131,24 +125,19 @@ final class Grants {
     boolean database = grant.scope() == AccessChange.Scope.DATABASE;
     Set<Privilege> possible =
         database
-            ? Set.of(Privilege.CREATE)
+            ? EnumSet.range(Privilege.CREATE, Privilege.TEMPORARY)
             : item.kind() == Entry.Kind.SCHEMA
                 ? ON_SCHEMAS
                 : item.kind() == Entry.Kind.SEQUENCE ? ON_SEQUENCES : ON_TABLES;
     Set<Privilege> named = EnumSet.noneOf(Privilege.class);
     for (String word : grant.privileges()) {
-      if (database
-          && Set.of("all", "connect", "temp", "temporary").contains(word)
-          && grant.revoke()
-          && grant.grantees().contains("public")) {
-        throw SqlException.unsupported("revoking CONNECT or TEMPORARY from PUBLIC");
-      }
+      
       if (word.equals("all")) {
         named.addAll(possible);
-      } else if (!database || !Set.of("connect", "temp", "temporary").contains(word)) {
+      } else {
         named.add(
             possible.stream()
-                .filter(privilege -> privilege.name().equalsIgnoreCase(word))
+                .filter(privilege -> privilege.name().equalsIgnoreCase(word.equals("temp") ? "temporary" : word))
                 .findFirst()
                 .orElseThrow(() ->
                     new SqlException(

@@ -1,5 +1,10 @@
 package turntable.proxy.session;
 
+import turntable.sql.schema.Access;
+import turntable.metadata.DatabaseRights;
+import turntable.metadata.Entries;
+import turntable.metadata.Rights;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -119,7 +124,8 @@ public final class Login {
     if (user == null || user.isEmpty()) {
       throw refused("no PostgreSQL user name specified in startup packet");
     }
-    Item role = services.mirror().confirmed(Services.deadline()).role(user);
+    Entries entries = services.mirror().confirmed(Services.deadline());
+Item role = entries.role(user);
     authenticator.authenticate(connection, user, role, deadline);
     if (!requireNonNull(role).role().login()) {
       throw refused("role \"" + user + "\" is not permitted to log in");
@@ -130,7 +136,8 @@ public final class Login {
       throw new SqlException(
           SqlState.INVALID_CATALOG_NAME, "database \"" + database + "\" does not exist");
     }
-    return role;
+    DatabaseRights.require(new Rights(entries, role.id()), Access.Privilege.CONNECT, database);
+return role;
   }
 
   private void converse(Connection connection, Item role, Map<String, String> startup) {

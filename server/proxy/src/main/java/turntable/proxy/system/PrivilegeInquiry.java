@@ -1,5 +1,7 @@
 package turntable.proxy.system;
 
+import turntable.metadata.DatabaseRights;
+
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -88,7 +90,7 @@ record PrivilegeInquiry(Directory directory, Arguments arguments, int objectArgu
     }
     return wanted("CONNECT TEMP TEMPORARY CREATE").stream()
         .anyMatch(word ->
-            rights().administrator() || (!word.equals("CREATE") && !word.endsWith(GRANT_OPTION)));
+            word.endsWith(GRANT_OPTION) ? rights().administrator() : DatabaseRights.allow(rights(), word.equals("TEMP") ? Privilege.TEMPORARY : Privilege.valueOf(word)));
   }
 
   boolean onRole() {

@@ -69,6 +69,20 @@ final class LoginTest {
   }
 
   @Test
+  void connectingAndTemporaryTablesCanBeRevoked() throws SQLException {
+    int port = start(null).sqlPort();
+    Connection admin = connect(port, "admin", "secret");
+    String database = run(admin, "SELECT current_database()");
+    run(admin, "CREATE USER ann PASSWORD 'a'; REVOKE ALL ON DATABASE " + database + " FROM PUBLIC");
+    assertThat(refusal(() -> connect(port, "ann", "a"))).isEqualTo("42501");
+    run(admin, "GRANT CONNECT ON DATABASE " + database + " TO ann");
+    Connection ann = connect(port, "ann", "a");
+    assertThat(TwoProxiesTest.stateAfter(ann, "CREATE TEMP TABLE t (a int)")).isEqualTo("42501");
+    run(admin, "GRANT TEMP ON DATABASE " + database + " TO PUBLIC");
+    assertThat(run(ann, "SELECT has_database_privilege(current_database(), 'TEMP')")).isEqualTo("t");
+  }
+
+  @Test
   void passwordsStayOutOfTheActivityView() throws SQLException {
     int port = start(null).sqlPort();
     run(connect(port, "admin", "secret"), "CREATE USER ann PASSWORD 'hunter2'");
