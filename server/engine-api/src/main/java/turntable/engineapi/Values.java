@@ -44,8 +44,13 @@ public final class Values {
   }
 
   public static List<@Nullable Object[]> decodeRows(byte[] bytes) {
+    return decodeRows(ByteBuffer.wrap(bytes), Integer.MAX_VALUE);
+  }
+
+  /** Takes the next rows from {@code in}. */
+  public static List<@Nullable Object[]> decodeRows(ByteBuffer in, int maxRows) {
     List<@Nullable Object[]> rows = new ArrayList<>();
-    for (ByteBuffer in = ByteBuffer.wrap(bytes); in.hasRemaining(); ) {
+    while (in.hasRemaining() && rows.size() < maxRows) {
       rows.add(readRow(in));
     }
     return rows;

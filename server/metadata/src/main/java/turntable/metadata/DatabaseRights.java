@@ -1,7 +1,6 @@
 package turntable.metadata;
 
 import turntable.catalog.api.Entry;
-
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Access.Privilege;
 
@@ -27,12 +26,15 @@ public final class DatabaseRights {
     Item database = rights.entries().byName(ENTRY);
     return rights.administrator()
         || (database != null && rights.allows(database, privilege))
-        || (isPublicAtFirst(privilege) && (database == null || !database.access().grants().contains(revokedFromPublic(privilege))));
+        || (isPublicAtFirst(privilege)
+            && (database == null
+                || !database.access().grants().contains(revokedFromPublic(privilege))));
   }
 
   public static void require(Rights rights, Privilege privilege, String database) {
     if (!allow(rights, privilege)) {
-      throw Rights.denied("permission denied for database " + database).with('D', "User does not have " + privilege + " privilege.");
+      throw Rights.denied("permission denied for database " + database)
+          .with('D', "User does not have " + privilege + " privilege.");
     }
   }
 }

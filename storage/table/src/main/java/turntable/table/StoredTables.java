@@ -1,5 +1,6 @@
 package turntable.table;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import turntable.blob.BlobStore;
@@ -16,6 +17,7 @@ import turntable.table.cache.RecentVersions;
 import turntable.table.cache.SharedCache;
 import turntable.table.cache.VersionCache;
 import turntable.table.format.Checkpoint;
+import turntable.table.format.Edit;
 import turntable.table.format.Edits;
 import turntable.table.format.Schema;
 import turntable.table.format.Schemas;
@@ -32,6 +34,7 @@ import turntable.table.read.LayeredSnapshot;
 import turntable.table.read.Projection;
 import turntable.table.upkeep.Background;
 import turntable.table.upkeep.Upkeep;
+import turntable.table.write.RunMerger;
 import turntable.table.write.SortingWriter;
 
 /** Tables kept in the catalog's log and the blob store. */
@@ -182,6 +185,35 @@ public final class StoredTables implements Tables, AutoCloseable {
   @Override
   public Change decode(byte[] change, Definition.Table definition) {
     return Edits.fromBytes(change).toChange(schemas.of(definition));
+  }
+
+  @Override
+  public Change merge(
+      long tableId, long position, List<Change> changes, Definition.Table definition) {
+    Schema schema = schemas.of(definition);
+    Edits edits = Edits.of(new Change.Several(changes), schema);
+    Contents contents = Contents.EMPTY.with(edits);
+    List<Layer> layers = contents.layers();
+    int count = RunMerger.countToMerge(layers);
+    List<Layer> runs = new ArrayList<>(layers.subList(count, layers.size()));
+    if (count > 0) {
+      runs.addAll(
+          0,
+          Failures.translate(() ->
+              new RunMerger(store, tableId, position, schema)
+                  .merge(layers.subList(0, count), false)));
+    }
+    // A merged run may take over files as they are.
+    long oldest = position;
+    for (Edit step : edits.steps()) {
+      oldest = step instanceof Edit.Add add ? Math.min(oldest, add.oldestFilePosition()) : oldest;
+    }
+    List<Edit> steps =
+        new ArrayList<>(contents.truncated() ? List.of(new Edit.Clear()) : List.of());
+    for (Layer run : runs.reversed()) {
+      steps.add(new Edit.Add((Run) run, oldest));
+    }
+    return new Edits(steps).toChange(schema);
   }
 
   @Override

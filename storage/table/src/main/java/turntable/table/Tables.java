@@ -56,6 +56,12 @@ public interface Tables {
    */
   boolean overlap(Change first, Change second, Definition.Table definition);
 
+  /**
+   * One change with the effect of these in order, as a few runs of files. Merging the result with
+   * further changes, again and again, rewrites each row only a logarithmic number of times.
+   */
+  Change merge(long tableId, long position, List<Change> changes, Definition.Table definition);
+
   /** A change's rows in key order as a snapshot's fields, then a boolean that marks deletes. */
   BatchStream read(Change change, Definition.Table definition);
 

@@ -18,7 +18,10 @@ public record Access(long owner, List<Grant> grants) {
     TRUNCATE,
     REFERENCES,
     TRIGGER,
-    USAGE, CREATE, CONNECT, TEMPORARY
+    USAGE,
+    CREATE,
+    CONNECT,
+    TEMPORARY
   }
 
   public record Grant(long grantee, Privilege privilege) {}

@@ -2,6 +2,7 @@ package turntable.engine.write;
 
 import static java.util.Objects.requireNonNull;
 
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -32,7 +33,7 @@ final class SuppliedRows implements DataSource, BatchStream {
   private final Job job;
   private final List<SqlType> types;
   private @Nullable CompletableFuture<EngineProtocol.Supply> coming;
-  private List<@Nullable Object[]> rows = List.of();
+  private ByteBuffer rows = ByteBuffer.allocate(0);
   private int @Nullable [] fields;
 
   SuppliedRows(Transport transport, Job job, List<SqlType> types, EngineProtocol.Supply first) {
@@ -58,7 +59,7 @@ final class SuppliedRows implements DataSource, BatchStream {
 
   @Override
   public @Nullable Batch next() {
-    while (rows.isEmpty()) {
+    while (!rows.hasRemaining()) {
       if (coming == null) {
         return null;
       }
@@ -74,11 +75,9 @@ final class SuppliedRows implements DataSource, BatchStream {
                   new EngineProtocol.Id(job.id()),
                   Deadline.after(MAX_WAIT))
               : null;
-      rows = Values.decodeRows(supply.rows());
+      rows = ByteBuffer.wrap(supply.rows());
     }
-    int count = Math.min(rows.size(), Batches.ROWS);
-    Batch batch = Batches.of(types, rows.subList(0, count));
-    rows = rows.subList(count, rows.size());
+    Batch batch = Batches.of(types, Values.decodeRows(rows, Batches.ROWS));
     return Batches.select(batch, requireNonNull(fields));
   }
 }

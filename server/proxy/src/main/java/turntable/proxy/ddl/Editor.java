@@ -1,7 +1,5 @@
 package turntable.proxy.ddl;
 
-import turntable.metadata.DatabaseRights;
-
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -11,6 +9,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryChange;
+import turntable.metadata.DatabaseRights;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.Rights;
@@ -156,7 +155,7 @@ public final class Editor {
         || (temporary && stated == null)
         || (!path.isEmpty() && path.getFirst().startsWith(Scope.TEMP_PREFIX))) {
       DatabaseRights.require(rights(), Privilege.TEMPORARY, workspace.session().database());
-return workspace.temporarySchema(this);
+      return workspace.temporarySchema(this);
     }
     if (temporary) {
       throw new SqlException(

@@ -1,7 +1,5 @@
 package turntable.proxy.ddl;
 
-import turntable.metadata.DatabaseRights;
-
 import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -9,6 +7,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Stream;
 import turntable.catalog.api.Entry;
+import turntable.metadata.DatabaseRights;
 import turntable.metadata.Item;
 import turntable.metadata.Rights;
 import turntable.sql.SqlException;
@@ -24,7 +23,6 @@ import turntable.sql.syntax.QualifiedName;
  * plan and result.
  */
 final class Grants {
-  
 
   private static final Set<Privilege> ON_TABLES =
       EnumSet.range(Privilege.SELECT, Privilege.TRIGGER);
@@ -39,7 +37,9 @@ final class Grants {
   }
 
   static void requireCreateOnDatabase(Editor editor) {
-    DatabaseRights.require(editor.rights(), Privilege.CREATE, editor.workspace().session().database()); }
+    DatabaseRights.require(
+        editor.rights(), Privilege.CREATE, editor.workspace().session().database());
+  }
 
   static void setAccess(Item item, Access access, Editor editor) {
     editor.replace(
@@ -71,7 +71,10 @@ final class Grants {
             throw SqlException.unsupported("revoking a right from an object's owner");
           }
           if (grant.revoke()) {
-            grants.remove(new Access.Grant(grantee, privilege)); if (grantee == Access.PUBLIC && DatabaseRights.isPublicAtFirst(privilege)) { grants.add(DatabaseRights.revokedFromPublic(privilege)); }
+            grants.remove(new Access.Grant(grantee, privilege));
+            if (grantee == Access.PUBLIC && DatabaseRights.isPublicAtFirst(privilege)) {
+              grants.add(DatabaseRights.revokedFromPublic(privilege));
+            }
           } else {
             grants.add(new Access.Grant(grantee, privilege));
           }
@@ -116,7 +119,8 @@ final class Grants {
     Item database = editor.entries().byName(DatabaseRights.ENTRY);
     return database != null
         ? database
-        : editor.create(DatabaseRights.ENTRY,
+        : editor.create(
+            DatabaseRights.ENTRY,
             Entry.Kind.SETTING,
             new StoredObject.Schema(Access.ownedBy(Access.NO_ROLE), null));
   }
@@ -131,13 +135,14 @@ final class Grants {
                 : item.kind() == Entry.Kind.SEQUENCE ? ON_SEQUENCES : ON_TABLES;
     Set<Privilege> named = EnumSet.noneOf(Privilege.class);
     for (String word : grant.privileges()) {
-      
+
       if (word.equals("all")) {
         named.addAll(possible);
       } else {
         named.add(
             possible.stream()
-                .filter(privilege -> privilege.name().equalsIgnoreCase(word.equals("temp") ? "temporary" : word))
+                .filter(privilege ->
+                    privilege.name().equalsIgnoreCase(word.equals("temp") ? "temporary" : word))
                 .findFirst()
                 .orElseThrow(() ->
                     new SqlException(

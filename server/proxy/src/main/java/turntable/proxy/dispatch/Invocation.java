@@ -1,7 +1,6 @@
 package turntable.proxy.dispatch;
 
 import java.time.ZoneId;
-import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
@@ -24,7 +23,7 @@ public record Invocation(
     long statementTime,
     @Nullable Engine forced,
     Cancellation cancellation,
-    @Nullable Iterator<@Nullable Object[]> supplied,
+    @Nullable Supplies supplied,
     Draws draws) {
   /** A run that belongs to no session. */
   public Invocation(
@@ -35,7 +34,7 @@ public record Invocation(
       long statementTime,
       @Nullable Engine forced,
       Cancellation cancellation,
-      @Nullable Iterator<@Nullable Object[]> supplied) {
+      @Nullable Supplies supplied) {
     this(
         parameters,
         binary,

@@ -7,8 +7,11 @@ import turntable.engineapi.Values;
 import turntable.net.RpcException;
 
 /** The rows that a client streams into one statement. Only the first chunk can be sent twice. */
-final class Supplies {
-  private static final int CHUNK_BYTES = 1 << 20;
+public final class Supplies {
+  private static final int FIRST_CHUNK_BYTES = 1 << 20;
+
+  /** Small, as a proxy and an engine hold a few for each load. */
+  private static final int CHUNK_BYTES = 256 << 10;
 
   private final Iterator<@Nullable Object[]> rows;
   private final EngineProtocol.Supply first;
@@ -16,13 +19,14 @@ final class Supplies {
   private boolean stopped;
   private @Nullable RuntimeException failure;
 
-  Supplies(Iterator<@Nullable Object[]> rows) {
+  /** Waits for the first chunk, for as long as the client takes. */
+  public Supplies(Iterator<@Nullable Object[]> rows) {
     this.rows = rows;
-    this.first = read();
+    this.first = read(FIRST_CHUNK_BYTES);
   }
 
-  private EngineProtocol.Supply read() {
-    return new EngineProtocol.Supply(Values.encodeRows(rows, CHUNK_BYTES), rows.hasNext());
+  private EngineProtocol.Supply read(int bytes) {
+    return new EngineProtocol.Supply(Values.encodeRows(rows, bytes), rows.hasNext());
   }
 
   synchronized EngineProtocol.Supply first() {
@@ -39,7 +43,7 @@ final class Supplies {
     }
     pastFirst = true;
     try {
-      return read();
+      return read(CHUNK_BYTES);
     } catch (RuntimeException badInput) {
       failure = badInput;
       // Its message may quote the client's data, which must stay out of the logs.

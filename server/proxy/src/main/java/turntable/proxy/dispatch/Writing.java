@@ -50,7 +50,7 @@ final class Writing {
     this.scope = scope;
     this.mode = mode;
     this.table = requireNonNull(statement.target());
-    this.supplies = invocation.supplied() == null ? null : new Supplies(invocation.supplied());
+    this.supplies = invocation.supplied();
     this.budget = budget;
   }
 

@@ -1,10 +1,5 @@
 package turntable.proxy.session;
 
-import turntable.sql.schema.Access;
-import turntable.metadata.DatabaseRights;
-import turntable.metadata.Entries;
-import turntable.metadata.Rights;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -16,8 +11,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
+import turntable.metadata.DatabaseRights;
+import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.Numbers;
+import turntable.metadata.Rights;
 import turntable.net.Deadline;
 import turntable.proxy.ProxySettings;
 import turntable.proxy.auth.Authenticator;
@@ -27,6 +25,7 @@ import turntable.proxy.wire.Message;
 import turntable.proxy.wire.Replies;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.schema.Access;
 
 /** Takes a new connection through its start-up, then serves it to its end. */
 public final class Login {
@@ -125,7 +124,7 @@ public final class Login {
       throw refused("no PostgreSQL user name specified in startup packet");
     }
     Entries entries = services.mirror().confirmed(Services.deadline());
-Item role = entries.role(user);
+    Item role = entries.role(user);
     authenticator.authenticate(connection, user, role, deadline);
     if (!requireNonNull(role).role().login()) {
       throw refused("role \"" + user + "\" is not permitted to log in");
@@ -137,7 +136,7 @@ Item role = entries.role(user);
           SqlState.INVALID_CATALOG_NAME, "database \"" + database + "\" does not exist");
     }
     DatabaseRights.require(new Rights(entries, role.id()), Access.Privilege.CONNECT, database);
-return role;
+    return role;
   }
 
   private void converse(Connection connection, Item role, Map<String, String> startup) {

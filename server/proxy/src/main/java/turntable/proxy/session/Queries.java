@@ -11,6 +11,7 @@ import turntable.proxy.dispatch.Invocation;
 import turntable.proxy.dispatch.Result;
 import turntable.proxy.dispatch.StalePlanException;
 import turntable.proxy.dispatch.Statement;
+import turntable.proxy.dispatch.Supplies;
 import turntable.proxy.dispatch.Transaction;
 import turntable.proxy.plan.CachedPlan;
 import turntable.proxy.plan.ResultCache;
@@ -65,8 +66,14 @@ final class Queries {
       boolean replacing) {
     Confirmed confirmed = authorize(statement, call.last());
     requireWritable(confirmed.plan());
+    Supplies supplies = supplied == null ? null : new Supplies(supplied);
+    if (supplies != null) {
+      // The client may have taken any time over its first rows.
+      planning.forgetReadPoint();
+      confirmed = authorize(statement, call.last());
+    }
     Invocation invocation =
-        invocation(arguments(statement, confirmed, call.parameters()), List.of(), supplied);
+        invocation(arguments(statement, confirmed, call.parameters()), List.of(), supplies);
     ReadPoint point = requireNonNull(confirmed.point());
     if (replacing) {
       return session.transaction().work().rewrite(confirmed.plan().statement(), invocation, point);
@@ -102,9 +109,7 @@ final class Queries {
   }
 
   Invocation invocation(
-      List<@Nullable Object> arguments,
-      List<Boolean> binary,
-      @Nullable Iterator<@Nullable Object[]> supplied) {
+      List<@Nullable Object> arguments, List<Boolean> binary, @Nullable Supplies supplied) {
     Values values = session.settings().values();
     return new Invocation(
         arguments,

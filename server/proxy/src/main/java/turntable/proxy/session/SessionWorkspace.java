@@ -1,5 +1,7 @@
 package turntable.proxy.session;
 
+import turntable.proxy.dispatch.StalePlanException;
+
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -130,6 +132,11 @@ final class SessionWorkspace implements Workspace {
   }
 
   @Override
+ public void requireUnchanged(Item item) {
+ long definedAt = item.entry().definedAt();
+ if (definedAt != 0 && !(session.services().mirror().confirmed(Services.deadline()).byId(item.id()) instanceof Item now && now.entry().definedAt() == definedAt)) { throw new StalePlanException(); } }
+
+ @Override
   public void truncate(Item table) {
     transaction.requireWritable("TRUNCATE TABLE");
     transaction

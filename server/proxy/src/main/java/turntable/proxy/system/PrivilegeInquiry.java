@@ -1,11 +1,14 @@
 package turntable.proxy.system;
 
+import turntable.sql.plan.WindowCall.Bound;
+
 import turntable.metadata.DatabaseRights;
 
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import turntable.metadata.DatabaseRights;
 import turntable.metadata.Item;
 import turntable.metadata.Rights;
 import turntable.sql.SqlException;

@@ -64,6 +64,18 @@ public final class RunWriter {
     pendingBytes += bytes;
   }
 
+  long pendingBytes() {
+    return pendingBytes;
+  }
+
+  /** Ends the file here, and returns once no rows are left in memory. */
+  void flush() {
+    startFile(Runnable::run);
+    files
+        .subList(Math.max(0, files.size() - MAX_FILES_UNDER_WAY), files.size())
+        .forEach(Transport::await);
+  }
+
   /** Adds a data file that is already stored. */
   public void reuse(Segment file) {
     startFile(Thread::startVirtualThread);

@@ -17,6 +17,8 @@ import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.Batches;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.memory.Charge;
+import turntable.sql.memory.MemoryAccount;
 import turntable.sql.schema.Definition;
 import turntable.sql.type.Environment;
 import turntable.sql.type.Types;
@@ -37,11 +39,19 @@ import turntable.table.read.Projection;
 
 /**
  * Sorts a file's worth of rows at a time. While each lot follows the last, they go straight into
- * one run; otherwise the runs are merged at the end, and clean-up takes the leftovers.
+ * one run; otherwise the runs are merged at the end, and clean-up takes the leftovers. When the
+ * node is short of memory, lots and files are smaller.
  */
 public final class SortingWriter implements ChangeWriter {
-  /** Each run being merged holds a few megabytes. */
   private static final int MAX_MERGE_WIDTH = 32;
+  private static final int MIN_MERGE_WIDTH = 4;
+  private static final long BYTES_PER_MERGED_RUN = 2 << 20;
+
+  /** A lot may always grow to this size. */
+  private static final long MIN_LOT_BYTES = 512 << 10;
+
+  /** A lot being filled, one waiting, and two being copied and encoded. */
+  private static final int LOTS_AT_ONCE = 6;
 
   private final FileStore store;
   private final long tableId;
@@ -50,6 +60,7 @@ public final class SortingWriter implements ChangeWriter {
   private final KeyOrder order;
   private final StoredTables.Settings settings;
   private final Deque<Run> finished = new ArrayDeque<>();
+  private final Charge lots = MemoryAccount.ofHeap().open("the rows being written");
   private ChunkBuilder buffer;
   private long bufferBytes;
   private long duplicateId;
@@ -90,10 +101,28 @@ public final class SortingWriter implements ChangeWriter {
       }
       buffer.endRows(part.size(), deleted);
       bufferBytes += bytes;
+      if (!hasRoomFor(bufferBytes)) {
+        spill();
+        buffer = new ChunkBuilder(projection, 0);
+        giveUpMemory();
+      }
     }
   }
 
+  private boolean hasRoomFor(long lotBytes) {
+    long more = LOTS_AT_ONCE * lotBytes - lots.bytes();
+    return more <= 0 || lots.addOrSpill(more) || lotBytes < MIN_LOT_BYTES;
+  }
+
+  private void giveUpMemory() {
+    run.flush();
+    lots.close();
+  }
+
   private void spill() {
+    if (buffer.size() == 0) {
+      return;
+    }
     Chunk chunk = sorted(buffer.build());
     bufferBytes = 0;
     if (lastKey != null && order.compare(lastKey, order.key(chunk, 0)) >= 0) {
@@ -167,10 +196,9 @@ public final class SortingWriter implements ChangeWriter {
 
   @Override
   public Change finish() {
-    if (buffer.size() == 0
-        || (lastKey == null
-            && buffer.size() <= settings.inlineRows()
-            && bufferBytes <= settings.inlineBytes())) {
+    if (lastKey == null
+        && buffer.size() <= settings.inlineRows()
+        && bufferBytes <= settings.inlineBytes()) {
       Chunk chunk = sorted(buffer.build());
       return new Change.Rows(
           IntStream.range(0, chunk.size()).mapToObj(row -> projection.row(chunk, row)).toList());
@@ -181,22 +209,39 @@ public final class SortingWriter implements ChangeWriter {
   private Change finishFiles() {
     spill();
     endRun();
-    LayerReader reader = new LayerReader(store, projection, false);
+    buffer = new ChunkBuilder(projection, 0);
     while (finished.size() > 1) {
-      List<Cursor> cursors = new ArrayList<>();
-      while (cursors.size() < MAX_MERGE_WIDTH && !finished.isEmpty()) {
-        cursors.add(reader.merge(List.of(finished.remove()), KeyRange.all(order)));
-      }
-      reader.overlay(cursors, this::secondWins).forEach(run::add);
-      endRun();
+      mergeOldestRuns();
     }
     Run whole = finished.remove();
     return new Change.Files(Run.STORED.wrap(whole), position, whole.rows());
   }
 
+  private void mergeOldestRuns() {
+    LayerReader reader = new LayerReader(store, projection, false);
+    try (Charge pages = MemoryAccount.ofHeap().open("the runs being merged")) {
+      List<Cursor> cursors = new ArrayList<>();
+      while (cursors.size() < MAX_MERGE_WIDTH
+          && !finished.isEmpty()
+          && (pages.addOrSpill(BYTES_PER_MERGED_RUN) || cursors.size() < MIN_MERGE_WIDTH)) {
+        cursors.add(reader.merge(List.of(finished.remove()), KeyRange.all(order)));
+      }
+      reader
+          .overlay(cursors, this::secondWins)
+          .forEach(chunk -> {
+            run.add(chunk);
+            if (!hasRoomFor(run.pendingBytes())) {
+              giveUpMemory();
+            }
+          });
+      endRun();
+    }
+  }
+
   /** Writers never delete: what an unfinished change stored is left to clean-up. */
   @Override
   public void close() {
+    lots.close();
     buffer = new ChunkBuilder(projection, 0);
   }
 }

@@ -79,7 +79,8 @@ final class LoginTest {
     Connection ann = connect(port, "ann", "a");
     assertThat(TwoProxiesTest.stateAfter(ann, "CREATE TEMP TABLE t (a int)")).isEqualTo("42501");
     run(admin, "GRANT TEMP ON DATABASE " + database + " TO PUBLIC");
-    assertThat(run(ann, "SELECT has_database_privilege(current_database(), 'TEMP')")).isEqualTo("t");
+    assertThat(run(ann, "SELECT has_database_privilege(current_database(), 'TEMP')"))
+        .isEqualTo("t");
   }
 
   @Test
