@@ -172,7 +172,7 @@ public final class StoredSequences {
   private void alter(Item item, Sequence options, @Nullable Long restart) {
     SequenceRef sequence = ((Sequence) item.rel().definition()).ref(item.id(), item.name());
     long value = editor.workspace().session().sequences().alter(sequence, options, restart).last();
-editor.workspace().requireUnchanged(item);
+    editor.workspace().requireUnchanged(item);
     if (value < options.min() || value > options.max()) {
       throw invalid(
           "RESTART value ("

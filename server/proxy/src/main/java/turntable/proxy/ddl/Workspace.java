@@ -43,8 +43,8 @@ public interface Workspace {
 
   void truncate(Item table);
 
-/** After a wait. Throws StalePlanException if another session has changed the entry. */
-void requireUnchanged(Item item);
+  /** After a wait. Throws StalePlanException if another session has changed the entry. */
+  void requireUnchanged(Item item);
 
   /** Takes effect at once, or at the commit for a table that is new in this transaction. */
   void flip(Item table, Engine to, boolean force);

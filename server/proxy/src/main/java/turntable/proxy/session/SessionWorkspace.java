@@ -1,7 +1,5 @@
 package turntable.proxy.session;
 
-import turntable.proxy.dispatch.StalePlanException;
-
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -16,6 +14,7 @@ import turntable.proxy.ddl.Editor;
 import turntable.proxy.ddl.Workspace;
 import turntable.proxy.dispatch.Dispatcher;
 import turntable.proxy.dispatch.Result.Chunk;
+import turntable.proxy.dispatch.StalePlanException;
 import turntable.proxy.plan.Names;
 import turntable.proxy.plan.Scope;
 import turntable.proxy.rows.RowFormat;
@@ -132,11 +131,17 @@ final class SessionWorkspace implements Workspace {
   }
 
   @Override
- public void requireUnchanged(Item item) {
- long definedAt = item.entry().definedAt();
- if (definedAt != 0 && !(session.services().mirror().confirmed(Services.deadline()).byId(item.id()) instanceof Item now && now.entry().definedAt() == definedAt)) { throw new StalePlanException(); } }
+  public void requireUnchanged(Item item) {
+    long definedAt = item.entry().definedAt();
+    if (definedAt != 0
+        && !(session.services().mirror().confirmed(Services.deadline()).byId(item.id())
+                instanceof Item now
+            && now.entry().definedAt() == definedAt)) {
+      throw new StalePlanException();
+    }
+  }
 
- @Override
+  @Override
   public void truncate(Item table) {
     transaction.requireWritable("TRUNCATE TABLE");
     transaction

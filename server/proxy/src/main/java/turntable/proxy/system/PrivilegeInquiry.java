@@ -1,9 +1,5 @@
 package turntable.proxy.system;
 
-import turntable.sql.plan.WindowCall.Bound;
-
-import turntable.metadata.DatabaseRights;
-
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -93,7 +89,10 @@ record PrivilegeInquiry(Directory directory, Arguments arguments, int objectArgu
     }
     return wanted("CONNECT TEMP TEMPORARY CREATE").stream()
         .anyMatch(word ->
-            word.endsWith(GRANT_OPTION) ? rights().administrator() : DatabaseRights.allow(rights(), word.equals("TEMP") ? Privilege.TEMPORARY : Privilege.valueOf(word)));
+            word.endsWith(GRANT_OPTION)
+                ? rights().administrator()
+                : DatabaseRights.allow(
+                    rights(), word.equals("TEMP") ? Privilege.TEMPORARY : Privilege.valueOf(word)));
   }
 
   boolean onRole() {

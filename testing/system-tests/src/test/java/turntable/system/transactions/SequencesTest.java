@@ -50,17 +50,18 @@ class SequencesTest extends TwoClients {
   }
 
   @Test
- void aSecondAlterationBuildsOnTheFirst() {
- one.must("BEGIN", "ALTER SEQUENCE t_id_seq INCREMENT 5");
- other.must("BEGIN");
- CompletableFuture<String> restart = other.start("ALTER SEQUENCE t_id_seq RESTART 20");
- assertThatThrownBy(() -> restart.get(150, TimeUnit.MILLISECONDS)).isInstanceOf(TimeoutException.class);
- one.must("COMMIT");
- restart.join();
- assertThat(other.must("COMMIT", ON_PROXY)).isEqualTo("20, 25");
- }
+  void aSecondAlterationBuildsOnTheFirst() {
+    one.must("BEGIN", "ALTER SEQUENCE t_id_seq INCREMENT 5");
+    other.must("BEGIN");
+    CompletableFuture<String> restart = other.start("ALTER SEQUENCE t_id_seq RESTART 20");
+    assertThatThrownBy(() -> restart.get(150, TimeUnit.MILLISECONDS))
+        .isInstanceOf(TimeoutException.class);
+    one.must("COMMIT");
+    restart.join();
+    assertThat(other.must("COMMIT", ON_PROXY)).isEqualTo("20, 25");
+  }
 
- @Test
+  @Test
   void theWaitEndsAtTheLockTimeoutOrWithTheClient() throws SQLException {
     one.must("BEGIN", "ALTER SEQUENCE t_id_seq RESTART");
     other.must("SET lock_timeout = 20");

@@ -1,0 +1,88 @@
+package turntable.catalog.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import turntable.catalog.api.Commit;
+import turntable.catalog.api.CommitId;
+import turntable.catalog.api.EntryChange;
+import turntable.catalog.api.Outcome;
+import turntable.catalog.api.SequenceReply;
+import turntable.catalog.api.SequenceRequest;
+import turntable.catalog.api.SequenceState;
+import turntable.net.Address;
+import turntable.net.Codec;
+
+/** Each command is applied to a state that has just been through a snapshot. */
+class SequencesTest {
+  private static final long ID = 20_000;
+  private static final Codec<StateChunk> CHUNK = Codec.of(StateChunk.class);
+  private static final SequenceRequest.Holder HOLDER =
+      new SequenceRequest.Holder(77, new Address("proxy", 1));
+
+  private CatalogState state = new CatalogState(Limits.DEFAULT);
+
+  private Command.Result apply(Command command) {
+    state =
+        new CatalogState(
+            Limits.DEFAULT,
+            state.snapshot().stream().map(CHUNK::toBytes).map(CHUNK::fromBytes).toList());
+    return state.apply(command, 0);
+  }
+
+  private SequenceReply use(long alteration, SequenceRequest.Action action) {
+    SequenceRequest request =
+        new SequenceRequest(ID, new SequenceState(100, false, 10, 1, 1000), alteration, action);
+    return ((Command.Result.OfSequence) apply(new Command.UseSequence(request))).reply();
+  }
+
+  private long next(long alteration) {
+    return ((SequenceReply.Done) use(alteration, new SequenceRequest.Draw(1))).state().last();
+  }
+
+  private Outcome keep() {
+    Commit commit =
+        new Commit(
+            new CommitId(state.position(), 5),
+            List.of(),
+            List.of(new EntryChange.KeepSequence(ID, HOLDER.alteration())));
+    return ((Command.Result.Ended) apply(new Command.Write(commit))).outcome();
+  }
+
+  @Test
+  void itGoesOnFromACounterOfSteps() {
+    apply(new Command.Reserve(ID, 3));
+    assertThat(List.of(next(0), next(0))).containsExactly(130L, 140L);
+  }
+
+  @Test
+  void aValueThatIsSetTwiceIsSetOnce() {
+    SequenceRequest.SetValue set = new SequenceRequest.SetValue(new CommitId(0, 1), 500, true);
+    use(0, set);
+    assertThat(next(0)).isEqualTo(510);
+    use(0, set);
+    assertThat(next(0)).isEqualTo(520);
+  }
+
+  @Test
+  void anAlterationThatIsSentTwiceCommitsWhatItDrew() {
+    SequenceRequest.Alter restart = new SequenceRequest.Alter(HOLDER, 1, 1, 1000, 7L);
+    use(0, restart);
+    assertThat(next(HOLDER.alteration())).isEqualTo(7);
+    use(0, restart);
+    assertThat(use(0, new SequenceRequest.Draw(1))).isEqualTo(new SequenceReply.Held(HOLDER));
+    assertThat(keep()).isInstanceOf(Outcome.Committed.class);
+    use(0, new SequenceRequest.Release(HOLDER.alteration()));
+    assertThat(next(0)).isEqualTo(8);
+  }
+
+  @Test
+  void aReleasedAlterationCannotCommit() {
+    use(0, new SequenceRequest.Alter(HOLDER, 1, 1, 1000, 100L));
+    use(0, new SequenceRequest.Release(HOLDER.alteration()));
+    assertThat(next(0)).isEqualTo(100);
+    assertThat(keep()).isInstanceOf(Outcome.Rejected.class);
+    assertThat(next(0)).isEqualTo(110);
+  }
+}
