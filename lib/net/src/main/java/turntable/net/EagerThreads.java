@@ -34,16 +34,19 @@ public final class EagerThreads {
   private static final long LONG_TURN_NANOS = 2_000_000;
   private static final ThreadMXBean CLOCKS = ManagementFactory.getThreadMXBean();
   private static final Duration LENT = Duration.ofNanos(250_000);
-  private static final int PROCESSORS = Runtime.getRuntime().availableProcessors();
+
+  /** Nodes that share a machine are told their part of it. */
+  private static final int OWN_PROCESSORS =
+      Integer.getInteger(
+          "jdk.virtualThreadScheduler.parallelism", Runtime.getRuntime().availableProcessors());
 
   /**
    * Strictly in order of arrival. The JDK's own pool takes a thread that gave way straight back.
    */
-  private static final Executor POOL =
-      pool("work-", Integer.getInteger("jdk.virtualThreadScheduler.parallelism", PROCESSORS));
+  private static final Executor POOL = pool("work-", OWN_PROCESSORS);
 
   /** Not at a low priority, since a long write ends by holding locks that short ones wait for. */
-  private static final Executor LONG_WORK = pool("long-work-", PROCESSORS);
+  private static final Executor LONG_WORK = pool("long-work-", OWN_PROCESSORS);
 
   private static final ScopedValue<Scheduler> OWN = ScopedValue.newInstance();
   private static final Constructor<?> BUILDER;

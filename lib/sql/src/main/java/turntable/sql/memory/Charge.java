@@ -94,8 +94,12 @@ public final class Charge implements AutoCloseable {
     }
   }
 
+  void addTurnFirst(long bytes, Patience patience) {
+    settle(bytes, account.awaitMore(held.get() + 1, bytes, account.turnLimit(), patience));
+  }
+
   void addMore(long bytes, Patience patience) {
-    settle(bytes, account.awaitMore(held.get(), bytes, patience));
+    settle(bytes, account.awaitMore(held.get(), bytes, account.largestCharge(), patience));
   }
 
   private void settle(long bytes, boolean taken) {

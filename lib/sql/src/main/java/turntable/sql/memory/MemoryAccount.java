@@ -137,12 +137,12 @@ public final class MemoryAccount {
   }
 
   /** Gives up at once if only other waiters could make room, since they would wait for ever. */
-  boolean awaitMore(long held, long bytes, Patience patience) {
+  boolean awaitMore(long held, long bytes, long limit, Patience patience) {
     try {
-      if (heldByWaiters.addAndGet(held) + bytes > largestCharge()) {
+      if (heldByWaiters.addAndGet(held) + bytes > limit) {
         return false;
       }
-      while (!take(bytes, largestCharge())) {
+      while (!take(bytes, limit)) {
         if (!patience.pause(2 * RETRY_NANOS)) {
           return false;
         }

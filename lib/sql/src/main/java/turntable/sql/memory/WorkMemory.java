@@ -50,7 +50,17 @@ public final class WorkMemory {
   private boolean hadTurn;
   private boolean resting;
   private boolean apart;
+  private Standing standing = Standing.NEW;
   private volatile boolean heavy;
+
+  /** How much would be lost by refusing the work. */
+  public enum Standing {
+    NEW,
+    /** It continues a transaction or a long write, so it goes before new work. */
+    UNDER_WAY,
+    /** It only tells the client of a commit, so it is counted but never refused. */
+    COMMITTED
+  }
 
   /** One expression on one helper thread, or on the statement's own. It has one batch at a time. */
   private record Maker(Object expression, @Nullable Thread helper) {
@@ -130,6 +140,10 @@ public final class WorkMemory {
     if (memory != null) {
       memory.raiseValues(new Maker(expression, thread.isVirtual() ? null : thread), bytes);
     }
+  }
+
+  public synchronized void setStanding(Standing standing) {
+    this.standing = standing;
   }
 
   /** Before a query starts. If it is usually heavy it waits now, while it holds nothing. */
@@ -228,6 +242,10 @@ public final class WorkMemory {
   }
 
   private void require(long more) {
+    if (standing == Standing.COMMITTED) {
+      charge.overdraw(Math.max(0, missingFor(more)));
+      return;
+    }
     charge.requireThatItCouldFit(inUse() + more);
     long missing = missingFor(more);
     if (missing > 0 && !charge.tryAdd(missing)) {
@@ -258,7 +276,11 @@ public final class WorkMemory {
 
   private void takeTurn(boolean halted) {
     if (!hadTurn) {
-      charge.addTurn(turnBytes(), halted, patience());
+      switch (standing) {
+        case NEW -> charge.addTurn(turnBytes(), halted, patience());
+        case UNDER_WAY -> charge.addTurnFirst(turnBytes(), patience());
+        case COMMITTED -> charge.overdraw(turnBytes());
+      }
       hadTurn = true;
       resting = false;
     }

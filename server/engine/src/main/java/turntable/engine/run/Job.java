@@ -19,6 +19,7 @@ import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.memory.MemoryAccount;
 import turntable.sql.memory.WorkMemory;
+import turntable.sql.memory.WorkMemory.Standing;
 
 /** A request from its arrival until its last row has been fetched. */
 public final class Job {
@@ -73,6 +74,11 @@ public final class Job {
     this.caller = request.caller();
     this.terms = request.terms();
     this.reads = request.work() instanceof Request.Read;
+    if (request.work() instanceof Request.Recall) {
+      memory.setStanding(Standing.COMMITTED);
+    } else if (!reads && !(request.work() instanceof Request.Write write && write.step() <= 1)) {
+      memory.setStanding(Standing.UNDER_WAY);
+    }
   }
 
   public long id() {
@@ -217,8 +223,10 @@ public final class Job {
     if (rows == null) {
       throw AgainException.overtaken();
     }
-    // A write may have committed by now, so its rows must not be refused for want of memory.
-    return reads ? memory.computing(() -> answer(rows)) : answer(rows);
+    if (!reads) {
+      memory.setStanding(Standing.COMMITTED);
+    }
+    return memory.computing(() -> answer(rows));
   }
 
   synchronized void noteDraw(long sequenceId, long value) {

@@ -123,6 +123,9 @@ final class Writing {
       }
       case Reply.Drafted drafted -> {
         draft = drafted.draft();
+        if (draft instanceof Draft.Proposals proposals) {
+          WorkMemory.expect(2L * proposals.rows().length);
+        }
         budget.renew();
         refresh();
       }
