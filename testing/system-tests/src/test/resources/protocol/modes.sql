@@ -38,3 +38,9 @@ ROLLBACK;
 DROP INDEX CONCURRENTLY i CASCADE;
 DROP INDEX CONCURRENTLY i;
 VACUUM t;
+
+-- A read-only transaction draws from no sequence.
+BEGIN READ ONLY;
+SELECT nextval('t_id_seq') FROM t;
+ROLLBACK;
+SELECT nextval('t_id_seq');

@@ -95,9 +95,8 @@ public final class Zones {
 
   /** Whether the name gives no offset without a date. */
   static boolean needsDate(String lowerCase) {
-    return abbreviation(lowerCase) == null
-        && named(lowerCase) instanceof ZoneId zone
-        && !zone.getRules().isFixedOffset();
+    ZoneId zone = abbreviation(lowerCase) == null ? named(lowerCase) : null;
+    return zone != null && !zone.getRules().isFixedOffset();
   }
 
   static @Nullable ZoneId find(String lowerCase) {

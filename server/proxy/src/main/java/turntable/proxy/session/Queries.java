@@ -21,9 +21,13 @@ import turntable.proxy.session.Planning.Confirmed;
 import turntable.proxy.settings.Values;
 import turntable.proxy.wire.Replies.Field;
 import turntable.sql.SqlException;
+import turntable.sql.function.Functions;
+import turntable.sql.plan.Expr;
 import turntable.sql.plan.Plan;
+import turntable.sql.plan.Plans;
 import turntable.sql.plan.Program;
 import turntable.sql.plan.SessionValues;
+import turntable.sql.schema.Definition;
 
 /**
  * Runs queries and writes: on an engine, or here if they read no stored table or need the session.
@@ -183,6 +187,9 @@ final class Queries {
   }
 
   private void requireWritable(CachedPlan plan) {
+    if (session.transaction().readOnly() && drawsFromLastingSequence(plan)) {
+      session.transaction().requireWritable("nextval()");
+    }
     if (plan.bound().program() instanceof Program.Write<Plan> write) {
       if (plan.readsSystemView()) {
         throw SqlException.unsupported("reading a system view in a write");
@@ -194,6 +201,21 @@ final class Queries {
                 write.command().locksOnly() ? "SELECT FOR UPDATE" : write.command().name());
       }
     }
+  }
+
+  /** An engine does not know the transaction's mode, so it must not get to draw. */
+  private static boolean drawsFromLastingSequence(CachedPlan plan) {
+    return plan.bound().dependencies().stream()
+            .anyMatch(relation ->
+                relation.definition() instanceof Definition.Sequence
+                    && !relation.schema().startsWith(Scope.TEMP))
+        && plan.bound().program().queries().stream()
+            .anyMatch(query ->
+                Plans.anyExpression(
+                    query,
+                    expr ->
+                        expr instanceof Expr.Call call
+                            && call.function().equals(Functions.nextValue())));
   }
 
   /** The command tag without its count. */
