@@ -93,6 +93,18 @@ class BinderTest {
   }
 
   @Test
+  void aSecondWriteInWithIsRefusedEvenIfTheFirstReadsIt() {
+    assertThat(
+            describe(
+                "WITH RECURSIVE a AS (DELETE FROM u WHERE id IN (TABLE b)), b AS (DELETE FROM t RETURNING id) SELECT 1"))
+        .isEqualTo("0A000");
+    assertThat(
+            describe(
+                "WITH RECURSIVE a AS (DELETE FROM u WHERE id IN (TABLE b)), b AS (SELECT id FROM t) SELECT 1"))
+        .isEqualTo("() | ?column? integer");
+  }
+
+  @Test
   void errorsPointAtACharacter() {
     assertThatThrownBy(() -> tables.bind("SELECT '😀', nope FROM t"))
         .isInstanceOfSatisfying(
