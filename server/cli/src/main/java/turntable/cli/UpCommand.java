@@ -55,6 +55,8 @@ final class UpCommand implements Callable<Integer> {
               description == null
                   ? size.describe(port == null ? DEFAULT_PORT : port)
                   : ClusterDirectory.readDescription(description).withS3(size.bucket())));
+      size.shortfall(where.cluster().description())
+          .ifPresent(notice -> System.err.println("turntable: " + notice));
     }
     LocalCluster cluster = where.cluster();
     int actual = cluster.description().endpointPort();

@@ -4,6 +4,7 @@ import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -75,6 +76,17 @@ public final class LocalSize {
       }
     }
     return even;
+  }
+
+  /** What to tell the user if nodes this many cannot keep to the memory that was asked for. */
+  public Optional<String> shortfall(ClusterDescription cluster) {
+    long neededMb =
+        (long) (cluster.nodes().stream().mapToLong(NodeDescription::memoryMb).sum() / HEAP_SHARE);
+    return memoryMb == 0 || neededMb <= memoryMb
+        ? Optional.empty()
+        : Optional.of(
+            "these nodes may use %d MB, which is their least; for less, start fewer of them"
+                .formatted(neededMb));
   }
 
   /** Null unless the options ask for S3. */

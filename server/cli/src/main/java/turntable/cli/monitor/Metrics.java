@@ -20,6 +20,7 @@ import turntable.net.Transport;
 import turntable.proxy.ProxyNode;
 import turntable.proxy.ProxySettings;
 import turntable.proxy.session.Tally;
+import turntable.sql.memory.MemoryAccount;
 
 /** What each part of a node reports. */
 public final class Metrics {
@@ -45,6 +46,9 @@ public final class Metrics {
         "Heap in use, with garbage.",
         runtime.totalMemory() - runtime.freeMemory());
     page.value("heap_limit_bytes", "The most heap that the node may use.", runtime.maxMemory());
+    MemoryAccount account = MemoryAccount.ofHeap();
+    page.value("work_memory_bytes", "What clients' work is charged for.", account.used());
+    page.value("work_memory_limit_bytes", "The most that it may hold.", account.capacity());
     page.value(
         "disk_free_bytes",
         "Free space where the node keeps its data.",

@@ -1,0 +1,83 @@
+package turntable.sql.memory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.api.Test;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.type.Json;
+import turntable.sql.type.Texts;
+import turntable.sql.type.TypeKind;
+
+class WorkMemoryTest {
+  private static final long MB = 1 << 20;
+
+  private final MemoryAccount account = new MemoryAccount(128 * MB);
+
+  /** A statement that is cancelled as soon as it has to wait. */
+  private WorkMemory impatient() {
+    return new WorkMemory(
+        account,
+        () -> {
+          throw new SqlException(SqlState.QUERY_CANCELED, "it waited");
+        });
+  }
+
+  @Test
+  void lightStatementsPassWhileHeavyOnesWait() {
+    account.open("other work").add(100 * MB);
+    impatient().hold(100_000);
+    assertThatThrownBy(() -> impatient().hold(MB)).hasMessage("it waited");
+    assertThat(account.used()).isEqualTo(100 * MB);
+    assertThat(account.hasWaiters()).isFalse();
+  }
+
+  @Test
+  void aQueryThatIsAlwaysHeavyWaitsBeforeItStarts() {
+    Habit habit = new Habit();
+    for (int run = 0; run < 10; run++) {
+      WorkMemory memory = impatient();
+      memory.start(habit);
+      memory.becomeHeavy();
+      memory.finish();
+    }
+    assertThat(account.used()).isZero();
+    account.open("other work").add(100 * MB);
+    assertThatThrownBy(() -> impatient().start(habit)).hasMessage("it waited");
+    habit.noteLight();
+    impatient().start(habit);
+  }
+
+  @Test
+  void anOpenCursorKeepsOnlyWhatItUses() {
+    WorkMemory memory = impatient();
+    memory.hold(MB);
+    assertThat(account.used()).isEqualTo(8 * MB);
+    memory.finish();
+    assertThat(account.used()).isEqualTo(MB);
+    memory.release(MB);
+    assertThat(account.used()).isZero();
+  }
+
+  @Test
+  void valuesThatCouldNeverFitFailBeforeTheyAreMade() {
+    WorkMemory memory = WorkMemory.confinedTo(16 * MB);
+    assertThatThrownBy(() -> memory.during(() -> Texts.checkLength(4 * MB)))
+        .hasMessage("out of memory");
+    String numbers = "[" + "1e99999,".repeat(10_000) + "0]";
+    assertThatThrownBy(() -> memory.during(() -> Json.parse(numbers, TypeKind.JSONB)))
+        .hasMessage("out of memory");
+  }
+
+  @Test
+  void theAnswerToACommitIsNeverRefused() {
+    account.open("other work").add(112 * MB);
+    WorkMemory memory = impatient();
+    memory.setStanding(WorkMemory.Standing.COMMITTED);
+    memory.during(() -> WorkMemory.expect(200 * MB));
+    assertThat(account.used()).isGreaterThan(312 * MB);
+    memory.finish();
+    assertThat(account.used()).isEqualTo(112 * MB);
+  }
+}
