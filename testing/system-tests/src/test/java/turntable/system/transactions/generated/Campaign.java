@@ -42,7 +42,7 @@ final class Campaign {
     this.atOnce = atOnce;
   }
 
-  /** Returns one failure of each kind, the commonest first. */
+  /** Prints the first failure of each kind as it comes, and returns them, the commonest first. */
   List<Failure> run(LongStream seeds, LongFunction<Script> scripts, Tally tally) {
     Map<String, Failure> failures = new ConcurrentHashMap<>();
     List<Long> crashing = new ArrayList<>();
@@ -59,7 +59,10 @@ final class Campaign {
             case Verdict.Wrong wrong -> {
               tally.add("scripts WRONG");
               tally.add("wrong: " + wrong.kind());
-              failures.putIfAbsent(wrong.kind(), new Failure(seed, script, wrong));
+              Failure failure = new Failure(seed, script, wrong);
+              if (failures.putIfAbsent(wrong.kind(), failure) == null) {
+                System.out.println(failure);
+              }
             }
           }
           if (tally.add("scripts") % PROGRESS_EVERY == 0) {
@@ -72,9 +75,8 @@ final class Campaign {
         .toList();
   }
 
-  /** Takes sessions and steps out of each script for as long as it fails in the same way. */
-  List<Failure> shrink(List<Failure> failures) {
-    Queue<Failure> shrunk = new ConcurrentLinkedQueue<>();
+  /** Prints each script without the sessions and steps that it fails just as well without. */
+  void shrink(List<Failure> failures) {
     forEach(
         failures,
         (stage, failure) -> {
@@ -90,9 +92,8 @@ final class Campaign {
               least = lesser(stage, least, least.script().without(step));
             }
           } while (least.script().steps().size() < before);
-          shrunk.add(least);
+          System.out.println("# Shrunk:\n" + least);
         });
-    return List.copyOf(shrunk);
   }
 
   private static Failure lesser(Stage stage, Failure failure, Script candidate) {

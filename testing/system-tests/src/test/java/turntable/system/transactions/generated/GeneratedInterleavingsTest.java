@@ -38,9 +38,7 @@ class GeneratedInterleavingsTest {
       List<Campaign.Failure> failures =
           campaign.run(LongStream.range(first, first + count), scripts(), tally);
       System.out.println(tally);
-      int shrunk = Math.min(SHRUNK, failures.size());
-      campaign.shrink(failures.subList(0, shrunk)).forEach(System.out::println);
-      failures.subList(shrunk, failures.size()).forEach(System.out::println);
+      campaign.shrink(failures.stream().limit(SHRUNK).toList());
 
       assertThat(failures.stream().map(failure -> failure.wrong().kind())).isEmpty();
       assertThat(tally.of("scripts compared to the end")).isGreaterThanOrEqualTo(count * 9L / 10);
