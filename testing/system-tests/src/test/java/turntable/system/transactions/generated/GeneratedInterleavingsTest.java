@@ -25,9 +25,11 @@ class GeneratedInterleavingsTest {
     long first = Long.getLong("interleavings.first", 0);
     int count = Integer.getInteger("interleavings.count", 300);
     String cluster = System.getProperty("interleavings.cluster");
+    // The play ends deadlocks itself, and one that it abandons must end with its connections.
     try (Postgres oracle =
             new Postgres(
-                "-c deadlock_timeout=1h -c max_connections=" + 10 * AT_ONCE * Script.SESSIONS);
+                "-c deadlock_timeout=1h -c client_connection_check_interval=500 -c max_connections="
+                    + 10 * AT_ONCE * Script.SESSIONS);
         Subject subject =
             cluster == null
                 ? Subject.embedded(root)
