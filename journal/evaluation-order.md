@@ -35,6 +35,23 @@ aggregate had become a join, a condition on it ran for groups that no outer row 
 Along the way, batches of 100,000 statements had up to 5 such differences. **Wrong guess:** we expected most of the 309 to be
 differences between the engines. Nearly all were PostgreSQL against both. What is left is in [the manual](../docs/sql.md).
 
+**The last differences.** A million statements (seeds 11 to 14) still had 14 on which the engines parted, nine of them a `FULL JOIN`
+with a subquery in `ON`. They are too rare to steer by, so we ran a grammar of only such joins and recursive `UNION`s: 40,000
+statements had 10 differences after the first remedy below, 6 after the second, and 1 after the third.
+
+| Where the plans parted | Remedy |
+| --- | --- |
+| B spelled that join as a `UNION ALL`, whose branches test the condition on rows that match no key | A subquery that reads one side is a column of that side, and the planner moves it back |
+| Moving it back also moved the side's own values | The side computes them first, as on A |
+| B's `LATERAL` puts a left join's condition inside the padded side | A plans such a condition there too |
+| B's text has more nodes, so a value crossed the size up to which it is computed where it is used | The size went from 32 nodes to 256 |
+| B's row numbers for a `LIMIT`, and its arrays for a recursive `UNION`, were estimated differently | The same estimates. An unsorted limit, an offset and ties now stop the rows early on B too. |
+| A correlated subquery read every row on its first run, and only the matches later | With a term that may fail, it reads only the matches |
+
+We did not refuse these rewrites: nearly all such statements never fail, and each would have kept engine A running. Nor does the proxy
+retry B's errors on A, since a write would have to move its table back. `ConstantColumns` removed the one wrong error of that million,
+by folding the constant columns of a subquery as PostgreSQL does.
+
 **Speed.** In a profile of the run, the cluster and its witness check of each new statement took most of the time. Most reads
 now run in process, through the same binder, rewriter and kernel. On a shared machine, 159,000 sqllogictest records took 151 s of
 CPU in the test's process, warm-up included.
