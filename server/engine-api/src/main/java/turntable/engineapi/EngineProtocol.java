@@ -3,7 +3,9 @@ package turntable.engineapi;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.TableLog;
+import turntable.net.Address;
 import turntable.net.Method;
 import turntable.net.Method.Nothing;
 import turntable.sql.SqlException;
@@ -27,6 +29,15 @@ public final class EngineProtocol {
       Method.of("engine.release", Release.class, Nothing.class);
   public static final Method<Finish, Nothing> FINISH =
       Method.of("engine.finish", Finish.class, Nothing.class);
+
+  /** Asks a table's last writer for its locks, after a flip. It grants no more. */
+  public static final Method<Successor, HandOver> HAND_OVER =
+      Method.of("engine.handOver", Successor.class, HandOver.class);
+
+  /** Passes a proxy's word on to the writer that the locks were handed over to. */
+  public static final Method<Forwarded, Nothing> FORWARD =
+      Method.of("engine.forward", Forwarded.class, Nothing.class);
+
   public static final Method<Warm, Nothing> WARM =
       Method.of("engine.warm", Warm.class, Nothing.class);
   public static final Method<Nothing, Long> STATEMENTS =
@@ -57,14 +68,41 @@ public final class EngineProtocol {
     public static final Progress UNKNOWN = new Progress(false, true, 0);
   }
 
+  /** Frees locks. */
+  public sealed interface Freeing {
+    long transaction();
+  }
+
   /** Frees the locks that a transaction took in steps {@code first} to {@code last}. */
-  public record Release(long transaction, int first, int last) {}
+  public record Release(long transaction, int first, int last) implements Freeing {}
 
   /**
    * Ends a transaction. {@code versions} has, by table, what the commit with this unique id made at
-   * {@code position}.
+   * {@code position}, which is 0 if there was none.
    */
-  public record Finish(long transaction, long commit, long position, Map<Long, Long> versions) {}
+  public record Finish(long transaction, long commit, long position, Map<Long, Long> versions)
+      implements Freeing {
+    /** The position of a commit that may have applied, or may yet. */
+    public static final long IN_DOUBT = -1;
+  }
+
+  /** The writer of a table in a new epoch. */
+  public record Successor(long tableId, long epoch, Address address) {}
+
+  /**
+   * What a node knows of a table's locks.
+   *
+   * @param newestEpoch if it is past the asker's, the locks are for a later writer
+   * @param locks null if the node was not the writer, or has handed them over already
+   */
+  public record HandOver(long newestEpoch, @Nullable TableLocks locks) {}
+
+  /** All the locks that statements have kept under one writer. */
+  public record TableLocks(long epoch, long definedAt, long tenure, List<Holding> holdings) {}
+
+  public record Holding(long transaction, Address caller, List<StagedPart> parts) {}
+
+  public record Forwarded(Successor to, Freeing freeing) {}
 
   public record Warm(long position, List<Relation> tables) {}
 

@@ -21,6 +21,7 @@ import turntable.sql.function.TableFunction;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
+import turntable.sql.plan.Program;
 import turntable.sql.plan.Rewritten;
 import turntable.sql.type.SqlType;
 
@@ -57,6 +58,8 @@ public record PlanHash(long high, long low) {
       case Column column -> write(column.type(), out.writeByte(1).writeInt(column.id()));
       case SqlType type ->
           write(type.kind(), out.writeByte(2).writeInt(type.typmod()).writeBoolean(type.array()));
+      // Stored quarantines name shapes by hashes that have no strength in them.
+      case Program.Strength strength when strength == Program.Strength.UPDATE -> {}
       case Enum<?> constant -> write(constant.name(), out);
       case String text -> {
         int start = out.writeByte(3).writeInt(0).writerIndex();

@@ -26,6 +26,9 @@ public sealed interface Reply {
 
   record Sealed(Part part) implements Reply {}
 
+  /** The locks are held under this tenure, and were kept through this position and version. */
+  record Reclaimed(long tenure, long position, long version) implements Reply {}
+
   /** The request had no effect, and may be sent again. */
   record Again(Why why) implements Reply {}
 
@@ -48,6 +51,7 @@ public sealed interface Reply {
       case InDoubt _ -> "commit in doubt";
       case Drafted _ -> "drafted";
       case Sealed _ -> "sealed";
+      case Reclaimed _ -> "reclaimed";
       case Drew drew -> drew.reply().summary();
       case Again again -> "send again: " + again.why();
       case Failed failed -> "error " + failed.state().code();
@@ -67,11 +71,20 @@ public sealed interface Reply {
     NOT_CACHED,
     /** The route, the definition or the rows have changed. */
     OVERTAKEN,
-    /**
-     * To a seal: the table changed writers, and another transaction then wrote a row that this one
-     * had locked.
-     */
+    /** The transaction lost a lock, and another has it or has committed with it. */
     LOCK_LOST,
+
+    /** To a seal: the writer's tenure is another, so the locks must be reclaimed first. */
+    TENURE_ENDED,
+
+    /** To a request for a table with NOWAIT: another is in the way. */
+    WOULD_WAIT,
+
+    /**
+     * To a write: a transaction that had locked the table committed after the read point. The write
+     * keeps its lock on the table, so that this does not happen again.
+     */
+    TABLE_WAS_LOCKED,
     /** To a write: it can run only if the transaction first locks the whole table. */
     TOO_MANY_LOCKS,
     /** The catalog or the blob store did not answer. */

@@ -3,6 +3,7 @@ package turntable.engineapi;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.CommitId;
+import turntable.catalog.api.LockTrace;
 import turntable.catalog.api.TableHead;
 import turntable.engineapi.witness.Sample;
 import turntable.net.Address;
@@ -34,6 +35,7 @@ public record Request(long id, long owner, Address caller, Work work, Terms term
                   + write.target().head().route().epoch();
           case Recall _ -> "recall an answer";
           case LockTable _ -> "lock a table";
+          case Reclaim _ -> "reclaim locks";
           case Seal seal -> "seal in epoch " + seal.target().head().route().epoch();
         };
   }
@@ -80,19 +82,36 @@ public record Request(long id, long owner, Address caller, Work work, Terms term
   /** Rebuilds the lost answer of a write that committed as {@code version} at {@code position}. */
   public record Recall(Call call, long version, long position) implements Work {}
 
-  public record LockTable(Target target, Definition.Table definition, int step) implements Work {}
+  public record LockTable(
+      Target target, Definition.Table definition, int step, LockMode mode, boolean nowait)
+      implements Work {}
+
+  /**
+   * Grants the locks of these parts again, and shows that no conflicting holder has committed.
+   *
+   * @param held how they were last known to be held
+   * @param version the table's version at {@code held.since}
+   */
+  public record Reclaim(
+      Target target,
+      Definition.Table definition,
+      LockTrace held,
+      long version,
+      List<StagedPart> parts)
+      implements Work {}
 
   /**
    * Validates a transaction's parts for one table and makes one part of them.
    *
    * @param before the table's committed definition
    * @param after its definition once the transaction commits
+   * @param tenure that the transaction's locks are held under
    */
   public record Seal(
       Target target,
       Definition.Table before,
       Definition.Table after,
-      int step,
+      long tenure,
       CommitId commitId,
       List<StagedPart> parts)
       implements Work {}

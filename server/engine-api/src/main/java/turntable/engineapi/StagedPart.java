@@ -1,5 +1,7 @@
 package turntable.engineapi;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * What one statement of an open transaction did to a table. The proxy holds it, and any writer can
  * validate it.
@@ -9,6 +11,7 @@ package turntable.engineapi;
  *     basePosition}
  * @param change in the table format; empty for none
  * @param expectations each key that it lists, with the stamp that it found there
+ * @param grant null if it took no locks, as the transaction had the table to itself
  */
 public record StagedPart(
     long id,
@@ -20,24 +23,69 @@ public record StagedPart(
     byte[] expectations,
     long rowDelta,
     String operation,
-    long shape) {
-  /** What must still hold at the commit. */
+    long shape,
+    @Nullable Grant grant) {
+  /** The operation of a statement that only locks. */
+  public static final String LOCK = "lock";
+
+  private static final byte[] NO_BYTES = {};
+
   public enum Kind {
-    /** Its expectations. */
+    /** Its expectations list the keys that it writes. */
     ROWS,
-    /** Its expectations, and that no commit after its base wrote a key that it writes. */
+
+    /** It writes too many keys to list. */
     BULK,
-    /** That no commit after its base wrote anything. */
-    TABLE_LOCK,
-    /** Nothing: it was made under a table lock, or in a new table. */
+
+    /** It changes nothing. */
+    LOCKS,
+
+    /** It was made under a table lock, or in a new table. */
     ALONE,
-    /** Nothing, and the table is emptied before its change applies. */
+
+    /** As ALONE, and the table is emptied before its change applies. */
     REPLACE
   }
 
   /** The part that empties a locked table. */
   public static StagedPart truncation(long id, long epoch) {
     return new StagedPart(
-        id, Kind.REPLACE, epoch, 0, 0, new byte[0], new byte[0], 0, "truncate", 0);
+        id, Kind.REPLACE, epoch, 0, 0, NO_BYTES, NO_BYTES, 0, "truncate", 0, null);
+  }
+
+  public static StagedPart ofLocks(long id, long epoch, long baseVersion, long basePosition) {
+    return new StagedPart(
+        id, Kind.LOCKS, epoch, baseVersion, basePosition, NO_BYTES, NO_BYTES, 0, LOCK, 0, null);
+  }
+
+  public StagedPart with(Grant locks) {
+    return new StagedPart(
+        id,
+        kind,
+        epoch,
+        baseVersion,
+        basePosition,
+        change,
+        expectations,
+        rowDelta,
+        operation,
+        shape,
+        locks);
+  }
+
+  /** Leaves out all that is not needed to grant its locks again. */
+  public StagedPart locksOnly() {
+    return new StagedPart(
+        id,
+        kind,
+        epoch,
+        baseVersion,
+        basePosition,
+        kind == Kind.BULK ? change : NO_BYTES,
+        NO_BYTES,
+        rowDelta,
+        operation,
+        shape,
+        grant);
   }
 }

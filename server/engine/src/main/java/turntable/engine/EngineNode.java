@@ -16,6 +16,7 @@ import turntable.engine.run.QueryEngine;
 import turntable.engine.run.Services;
 import turntable.engine.run.StagedViews;
 import turntable.engine.write.Preview;
+import turntable.engine.write.Transactions;
 import turntable.engine.write.Writer;
 import turntable.engineapi.Call;
 import turntable.engineapi.EngineProtocol;
@@ -75,8 +76,8 @@ public final class EngineNode implements AutoCloseable {
             new IdSource(catalog),
             new PlanCache(queries, settings.cacheBytes() / 2),
             new StagedViews(tables, settings.cacheBytes() / 2));
-    writer = new Writer(services);
-    sweeper = new Sweeper(transport, writer, jobs);
+    writer = new Writer(services, settings.self().address());
+    sweeper = new Sweeper(transport, writer.transactions(), jobs);
     serve(transport, tables);
     if (engine == Engine.B) {
       WitnessService.serve(transport, queries, costs);
@@ -97,13 +98,16 @@ public final class EngineNode implements AutoCloseable {
     transport.serve(
         EngineProtocol.LOCK_WAITS, _ -> CompletableFuture.completedFuture(writer.lockWaits()));
     transport.serveBlocking(EngineProtocol.CANCEL, silently(id -> jobs.cancel(id.request())));
-    transport.serveBlocking(EngineProtocol.RELEASE, silently(writer::release));
+    Transactions transactions = writer.transactions();
+    transport.serveBlocking(EngineProtocol.HAND_OVER, transactions::handOver);
+    transport.serveBlocking(EngineProtocol.FORWARD, silently(transactions::forwarded));
+    transport.serveBlocking(EngineProtocol.RELEASE, silently(transactions::release));
     transport.serve(
         EngineProtocol.FINISH,
         finish -> {
-          writer.expectFinish(finish.transaction());
+          transactions.expectFinish(finish.transaction());
           return CompletableFuture.supplyAsync(
-              () -> silently(writer::finish).apply(finish), Thread::startVirtualThread);
+              () -> silently(transactions::finish).apply(finish), Thread::startVirtualThread);
         });
     transport.serveBlocking(
         EngineProtocol.WARM,
@@ -134,7 +138,7 @@ public final class EngineNode implements AutoCloseable {
       case Request.Write write ->
           write.draft() != null || write.supply() != null || startsHeavily(write.call());
       case Request.Seal seal -> isLarge(seal.parts());
-      case Request.Recall _, Request.LockTable _ -> true;
+      case Request.Recall _, Request.LockTable _, Request.Reclaim _ -> true;
     };
   }
 
@@ -149,7 +153,8 @@ public final class EngineNode implements AutoCloseable {
     int bytes = 0;
     for (StagedPart part : parts) {
       bytes += part.change().length;
-      if (bytes > LIGHT_BYTES || part.kind() != StagedPart.Kind.ROWS) {
+      if (bytes > LIGHT_BYTES
+          || (part.kind() != StagedPart.Kind.ROWS && part.kind() != StagedPart.Kind.LOCKS)) {
         return true;
       }
     }
@@ -183,6 +188,8 @@ public final class EngineNode implements AutoCloseable {
           CompletableFuture.completedFuture(
               writer.recall(recall, new Execution(services, job, recall.call())));
       case Request.LockTable lock -> CompletableFuture.completedFuture(writer.lockTable(job, lock));
+      case Request.Reclaim reclaim ->
+          CompletableFuture.completedFuture(writer.reclaim(job, reclaim));
       case Request.Seal seal -> CompletableFuture.completedFuture(writer.seal(job, seal));
     };
   }

@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import turntable.engine.write.Writer;
+import turntable.engine.write.Transactions;
 import turntable.engineapi.EngineProtocol;
 import turntable.net.Address;
 import turntable.net.Deadline;
@@ -24,7 +24,7 @@ final class Sweeper implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Sweeper.class);
   private static final Duration EVERY = Duration.ofMillis(200);
 
-  /** Others wait for locks. Losing them costs a slow proxy no more than a check at its commit. */
+  /** Others wait for locks. A slow proxy can reclaim those that no one has used meanwhile. */
   private static final Duration SILENCE_FOR_LOCKS = Duration.ofSeconds(1);
 
   /** Nobody waits for a running query, so it outlasts a long pause. */
@@ -34,16 +34,16 @@ final class Sweeper implements AutoCloseable {
   private static final Duration UNREACHABLE_FOR_JOBS = Duration.ofSeconds(5);
 
   private final Transport transport;
-  private final Writer writer;
+  private final Transactions transactions;
   private final Jobs jobs;
   private final Set<Address> beingAsked = ConcurrentHashMap.newKeySet();
   private final Map<Address, Deadline> silent = new ConcurrentHashMap<>();
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
 
-  Sweeper(Transport transport, Writer writer, Jobs jobs) {
+  Sweeper(Transport transport, Transactions transactions, Jobs jobs) {
     this.transport = transport;
-    this.writer = writer;
+    this.transactions = transactions;
     this.jobs = jobs;
     var _ =
         timer.scheduleWithFixedDelay(
@@ -51,11 +51,11 @@ final class Sweeper implements AutoCloseable {
   }
 
   private void sweep() {
-    writer.dropIdle();
+    transactions.dropIdleWriters();
     Map<Address, Set<Long>> owners = new HashMap<>();
     BiConsumer<Address, Long> note =
         (proxy, owner) -> owners.computeIfAbsent(proxy, _ -> new HashSet<>()).add(owner);
-    writer.forEachOpen(EVERY, note);
+    transactions.forEachOpen(EVERY, note);
     jobs.forEachOlderThan(EVERY, job -> note.accept(job.caller(), job.owner()));
     silent.keySet().retainAll(owners.keySet());
     owners.forEach((proxy, held) -> {
@@ -96,7 +96,7 @@ final class Sweeper implements AutoCloseable {
     if (abandonJobs) {
       jobs.abandonAllOf(owners);
     }
-    owners.forEach(owner -> Thread.startVirtualThread(() -> writer.abandon(owner)));
+    owners.forEach(owner -> Thread.startVirtualThread(() -> transactions.abandon(owner)));
   }
 
   @Override

@@ -1,10 +1,12 @@
 package turntable.catalog;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Commit;
 import turntable.catalog.api.CommitId;
 import turntable.catalog.api.Engine;
+import turntable.catalog.api.LockTrace;
 import turntable.catalog.api.Outcome;
 import turntable.catalog.api.SequenceReply;
 import turntable.catalog.api.SequenceRequest;
@@ -17,8 +19,11 @@ abstract class CommandCatalog implements Catalog {
   abstract CompletableFuture<Result> submit(Command command, Deadline deadline);
 
   @Override
-  public CompletableFuture<Outcome> commit(Commit commit, Deadline deadline) {
-    return outcomeOf(new Command.Write(commit), deadline);
+  public CompletableFuture<Outcome> commit(
+      Commit commit, List<LockTrace> locks, Deadline deadline) {
+    return outcomeOf(
+        locks.isEmpty() ? new Command.Write(commit) : new Command.WriteUnderLocks(commit, locks),
+        deadline);
   }
 
   @Override
@@ -29,7 +34,11 @@ abstract class CommandCatalog implements Catalog {
   @Override
   public CompletableFuture<Outcome> flip(
       CommitId id, long[] tableIds, Engine to, boolean distrust, Deadline deadline) {
-    return outcomeOf(new Command.Flip(id, tableIds, to, distrust), deadline);
+    return outcomeOf(
+        distrust
+            ? new Command.ForceFlip(id, tableIds, to)
+            : new Command.Flip(id, tableIds, to, false),
+        deadline);
   }
 
   @Override

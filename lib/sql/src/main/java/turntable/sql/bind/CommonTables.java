@@ -155,6 +155,7 @@ final class CommonTables {
         query,
         whole.saved(),
         whole.claim(),
+        whole.strength(),
         true);
   }
 

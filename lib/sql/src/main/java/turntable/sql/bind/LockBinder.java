@@ -1,5 +1,6 @@
 package turntable.sql.bind;
 
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -73,7 +74,15 @@ final class LockBinder {
             plan,
             Plans.passOn(
                 Stream.concat(output.stream().skip(results.size()), results.stream()).toList()));
-    return binding.write(target.finish(command(query), tables.around(reordered), null, changed));
+    return binding.write(
+        target.finish(command(query), strength(query), tables.around(reordered), null, changed));
+  }
+
+  static Program.Strength strength(Query query) {
+    return query.locking().stream()
+        .map(Query.Locking::strength)
+        .max(Comparator.naturalOrder())
+        .orElseThrow();
   }
 
   static Program.Command command(Query query) {

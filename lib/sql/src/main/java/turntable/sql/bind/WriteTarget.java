@@ -204,6 +204,15 @@ final class WriteTarget {
       Plan changes,
       Program.@Nullable OnConflict<Plan> onConflict,
       ChangedRows changed) {
+    return finish(command, Program.Strength.UPDATE, changes, onConflict, changed);
+  }
+
+  Program.Write<Plan> finish(
+      Program.Command command,
+      Program.Strength strength,
+      Plan changes,
+      Program.@Nullable OnConflict<Plan> onConflict,
+      ChangedRows changed) {
     boolean writesRows =
         command == Program.Command.INSERT
             || command == Program.Command.UPDATE
@@ -221,6 +230,7 @@ final class WriteTarget {
         changed.returning(),
         List.of(),
         claim == null ? null : LockBinder.command(claim.query()),
+        claim == null ? strength : LockBinder.strength(claim.query()),
         false);
   }
 }

@@ -295,29 +295,32 @@ final class QueryParser {
     return offset;
   }
 
-  /**
-   * Every strength of lock is taken as the strongest, which can only make a session wait longer.
-   */
   private static void locks(Tokens in, List<Locking> locking) {
     while (in.accept("for")) {
       if (in.accept("read", "only")) {
         continue;
       }
-      boolean shared = in.accept("key", "share") || in.accept("share");
-      if (!shared && !in.accept("no", "key", "update")) {
-        in.expect("update");
-      }
+      Program.Strength strength = strength(in);
       List<QualifiedName> tables = in.accept("of") ? in.list(Tokens::qualifiedName) : List.of();
-      if (shared) {
-        in.refuse("a shared row lock that does not wait", "nowait", "skip");
-      }
       Program.Command command =
           in.accept("nowait")
               ? Program.Command.LOCK_NOWAIT
               : in.accept("skip", "locked")
                   ? Program.Command.LOCK_SKIP_LOCKED
                   : Program.Command.LOCK;
-      locking.add(new Locking(command, tables));
+      locking.add(new Locking(command, strength, tables));
     }
+  }
+
+  private static Program.Strength strength(Tokens in) {
+    if (in.accept("key", "share")) {
+      return Program.Strength.KEY_SHARE;
+    }
+    if (in.accept("share")) {
+      return Program.Strength.SHARE;
+    }
+    boolean keepsKey = in.accept("no", "key");
+    in.expect("update");
+    return keepsKey ? Program.Strength.NO_KEY_UPDATE : Program.Strength.UPDATE;
   }
 }

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import java.util.StringJoiner;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.Sourced;
@@ -84,13 +83,23 @@ final class StatementParser {
   private static Statement lock(Tokens in) {
     in.accept("table");
     List<QualifiedName> tables = in.list(FromParser::relation);
-    StringJoiner mode = new StringJoiner(" ").setEmptyValue("access exclusive");
-    if (in.accept("in")) {
-      do {
-        mode.add(in.expectAny("access", "row", "share", "update", "exclusive"));
-      } while (!in.accept("mode"));
-    }
-    return new Statement.LockTable(tables, mode.toString(), in.accept("nowait"));
+    String mode = in.accept("in") ? lockMode(in) : "access exclusive";
+    return new Statement.LockTable(tables, mode, in.accept("nowait"));
+  }
+
+  private static String lockMode(Tokens in) {
+    String first = in.expectAny("access", "row", "share", "exclusive");
+    String rest =
+        switch (first) {
+          case "access", "row" -> " " + in.expectAny("share", "exclusive");
+          case "share" ->
+              in.accept("update", "exclusive")
+                  ? " update exclusive"
+                  : in.accept("row", "exclusive") ? " row exclusive" : "";
+          default -> "";
+        };
+    in.expect("mode");
+    return first + rest;
   }
 
   private static Explain explain(Tokens in) {

@@ -30,6 +30,7 @@ public sealed interface Program<Q> {
               var returning,
               var saved,
               var claim,
+              var strength,
               var enclosed) ->
           new Write<R>(
               command,
@@ -43,6 +44,7 @@ public sealed interface Program<Q> {
               mapIfPresent(returning, convert),
               saved.stream().map(convert).toList(),
               claim,
+              strength,
               enclosed);
     };
   }
@@ -59,6 +61,14 @@ public sealed interface Program<Q> {
     UPDATE,
     DELETE,
     LOCK
+  }
+
+  /** How strongly a locking clause locks its rows, weakest first. */
+  enum Strength {
+    KEY_SHARE,
+    SHARE,
+    NO_KEY_UPDATE,
+    UPDATE
   }
 
   enum Command {
@@ -86,6 +96,7 @@ public sealed interface Program<Q> {
    * @param returning over CHANGED: what the client gets
    * @param saved the queries that fill the SAVED slots, which are the last ones
    * @param claim for an UPDATE or DELETE whose rows a locking subquery picks, the kind of that lock
+   * @param strength of the locking clause, if there is one
    * @param enclosed whether the write is in the WITH clause of a query, which is then {@code
    *     returning} and runs even if no row changed
    */
@@ -98,6 +109,7 @@ public sealed interface Program<Q> {
       @Nullable Q returning,
       List<Q> saved,
       @Nullable Command claim,
+      Strength strength,
       boolean enclosed)
       implements Program<Q> {}
 

@@ -43,6 +43,7 @@ public final class SavedSources {
             write.returning(),
             List.copyOf(splitter.saved),
             write.claim(),
+            write.strength(),
             write.enclosed()),
         List.copyOf(splitter.sources),
         List.copyOf(relations),

@@ -51,7 +51,8 @@ public record Query(
       String name, List<String> columns, Statement.Plannable query, int position) {}
 
   /** FOR UPDATE or one of its weaker forms; {@code tables} is empty for all of them. */
-  public record Locking(Program.Command command, List<QualifiedName> tables) {}
+  public record Locking(
+      Program.Command command, Program.Strength strength, List<QualifiedName> tables) {}
 
   /** One element of GROUP BY. */
   public sealed interface Grouping {}

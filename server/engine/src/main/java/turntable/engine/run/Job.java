@@ -133,15 +133,6 @@ public final class Job {
     }
   }
 
-  private void throwIfCancelled() {
-    if (cancelled) {
-      if (abandoned) {
-        throw new AgainException(Reply.Why.UNAVAILABLE);
-      }
-      throw new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request");
-    }
-  }
-
   /** Virtual threads are not pre-empted, so this is also where long work gives way. */
   public void checkCancelled() {
     throwIfCancelled();
@@ -152,6 +143,16 @@ public final class Job {
       }
       EagerThreads.giveWay();
       sliceStart = System.nanoTime();
+    }
+  }
+
+  /** As {@link #checkCancelled}, for another thread than the job's. */
+  public void throwIfCancelled() {
+    if (cancelled) {
+      if (abandoned) {
+        throw new AgainException(Reply.Why.UNAVAILABLE);
+      }
+      throw new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request");
     }
   }
 
@@ -192,6 +193,7 @@ public final class Job {
     if (idle) {
       memory.rest();
     }
+    sliceStart = System.nanoTime();
   }
 
   /** Takes the next chunk of {@code rows}, and keeps what is left for {@link #fetch}. */

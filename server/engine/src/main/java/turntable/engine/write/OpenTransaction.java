@@ -6,8 +6,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.CommitId;
 import turntable.engine.run.AgainException;
-import turntable.engine.write.lock.Locks;
-import turntable.engineapi.StagedPart;
+import turntable.engine.write.lock.Holder;
 import turntable.net.Address;
 import turntable.table.Change;
 
@@ -18,12 +17,12 @@ public final class OpenTransaction {
   private final long id;
   private final Address caller;
   private final long since = System.nanoTime();
-  private final Map<TableWriter, Locks.Holder> holders = new HashMap<>(2);
+  private final Map<TableWriter, Holder> holders = new HashMap<>(2);
   private final Map<TableWriter, Change> sealedChanges = new HashMap<>(0);
-  private final Map<Long, Long> checkedVersions = new HashMap<>(0);
+
   private @Nullable CommitId sealedAs;
   private boolean ended;
-  private boolean mayRedefine;
+  private boolean finished;
 
   OpenTransaction(long id, Address caller) {
     this.id = id;
@@ -46,13 +45,19 @@ public final class OpenTransaction {
     return sealedAs;
   }
 
-  synchronized Map<TableWriter, Locks.Holder> holders() {
+  synchronized Map<TableWriter, Holder> holders() {
     return Map.copyOf(holders);
   }
 
-  synchronized Locks.Holder holderIn(TableWriter writer) {
+  synchronized Holder holderIn(TableWriter writer) {
     requireOpen();
-    return holders.computeIfAbsent(writer, _ -> new Locks.Holder(id));
+    Holder holder = holders.get(writer);
+    if (holder == null) {
+      holder = new Holder(id, caller);
+      writer.locks().join(holder);
+      holders.put(writer, holder);
+    }
+    return holder;
   }
 
   public synchronized void sealed(CommitId commit, TableWriter writer, @Nullable Change change) {
@@ -74,46 +79,21 @@ public final class OpenTransaction {
     return sealedAs != null && sealedAs.unique() == commit ? sealedChanges.get(writer) : null;
   }
 
-  /** Only a transaction that has locked a whole table can change its definition. */
-  synchronized void noteTableLock() {
-    mayRedefine = true;
-  }
-
-  synchronized boolean mayRedefine() {
-    return mayRedefine;
-  }
-
-  /** The version through which no other commit is known to conflict with a part. */
-  public synchronized long checkedThrough(StagedPart part) {
-    return Math.max(part.baseVersion(), checkedVersions.getOrDefault(part.id(), 0L));
-  }
-
-  public synchronized void noteChecked(StagedPart part, long version) {
-    checkedVersions.merge(part.id(), version, Math::max);
-  }
-
   private void requireOpen() {
     if (ended) {
       throw AgainException.overtaken();
     }
   }
 
-  public void release(int first, int last) {
-    holders()
-        .forEach((writer, holder) -> {
-          writer.locks().release(holder, first, last);
-          writer.gate().leave(id);
-        });
+  /** From now on it gets no more holders. Returns those that it has. */
+  synchronized Map<TableWriter, Holder> end(boolean atOwnWord) {
+    finished |= atOwnWord;
+    ended = true;
+    return holders;
   }
 
-  void end() {
-    synchronized (this) {
-      ended = true;
-    }
-    holders()
-        .forEach((writer, holder) -> {
-          writer.locks().end(holder);
-          writer.gate().leave(id);
-        });
+  /** Whether its proxy has said that it is over. */
+  synchronized boolean finished() {
+    return finished;
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.write.lock.RowKey;
 import turntable.sql.plan.Program;
@@ -47,6 +48,17 @@ public record Proposal(
 
   public boolean inserts() {
     return action == Program.Action.INSERT;
+  }
+
+  /** Whether the new row has the old one's primary key. */
+  boolean keepsKey(Layout layout) {
+    int[] columns = layout.keyColumns(RowKey.PRIMARY);
+    for (int i = 0; i < columns.length; i++) {
+      if (!Objects.deepEquals(changed[columns[i]], oldKey().values().get(i))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   boolean makesNewRow() {

@@ -1,7 +1,5 @@
 package turntable.engine.write;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,6 +12,7 @@ import turntable.engine.run.AgainException;
 import turntable.engine.run.PlannedQuery;
 import turntable.engine.write.lock.LockedRows;
 import turntable.engine.write.lock.RowKey;
+import turntable.engineapi.LockMode;
 import turntable.engineapi.Request;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -44,11 +43,19 @@ public final class RowWrite {
    */
   public List<@Nullable Object[]> apply(List<Proposal> atReadPoint) {
     boolean merges = run.program().command() == Program.Command.MERGE;
+    // PostgreSQL checks a new row before it waits for the old one, unless a subquery locks that
+    // first.
+    boolean checksFirst = run.program().claim() == null;
+    if (checksFirst) {
+      Constraints.check(run, atReadPoint);
+    }
     List<Proposal> proposals =
         run.locksOnly() || merges || run.program().claim() != null
             ? lockWhole(atReadPoint)
             : lockEach(atReadPoint);
-    Constraints.check(run, proposals);
+    if (!checksFirst || !proposals.equals(atReadPoint)) {
+      Constraints.check(run, proposals);
+    }
     Set<Long> done = new HashSet<>();
     for (Proposal proposal : proposals) {
       run.job().checkCancelled();
@@ -75,10 +82,16 @@ public final class RowWrite {
     Set<Long> missing = new HashSet<>();
     List<Row> newest = new ArrayList<>();
     for (Proposal proposal : proposals) {
-      Row row = proposal.inserts() ? null : rows.take(proposal.oldKey()).row();
-      if (!proposal.inserts() && !isAsRead(row, proposal) && stale.add(proposal.id())) {
+      if (proposal.inserts()) {
+        continue;
+      }
+      LockMode mode = modeFor(proposal);
+      LockedRows.Slot slot = rows.take(proposal.oldKey(), mode);
+      Row row = slot.row();
+      if (!isAsRead(row, proposal) && stale.add(proposal.id())) {
         run.noteConcurrentChange();
         if (row != null && row.id() == proposal.id()) {
+          slot.keep(withoutChange(mode));
           newest.add(row);
         } else {
           missing.add(proposal.id());
@@ -88,7 +101,7 @@ public final class RowWrite {
     if (stale.isEmpty()) {
       return proposals;
     }
-    newest.addAll(rows.takeMoved(missing));
+    newest.addAll(rows.takeMoved(missing, movedMode()));
     Map<Long, Proposal> revised = new HashMap<>();
     if (!newest.isEmpty()) {
       run.recheck(run.changes().only(newest)).forEach(each -> revised.putIfAbsent(each.id(), each));
@@ -97,6 +110,35 @@ public final class RowWrite {
         .map(each -> stale.contains(each.id()) ? revised.get(each.id()) : each)
         .filter(Objects::nonNull)
         .toList();
+  }
+
+  private LockMode modeFor(Proposal proposal) {
+    LockMode mode =
+        switch (proposal.action()) {
+          case LOCK -> run.strength();
+          case INSERT, DELETE -> LockMode.CHANGE_KEY;
+          case UPDATE -> proposal.keepsKey(layout) ? LockMode.CHANGE : LockMode.CHANGE_KEY;
+        };
+    return run.program().claim() == null ? mode : mode.and(run.strength());
+  }
+
+  private LockMode movedMode() {
+    return run.locksOnly() ? run.strength() : LockMode.FOR_NO_KEY_UPDATE;
+  }
+
+  /** The lock that stays on a row which was tested again and then left as it is. */
+  private static LockMode withoutChange(LockMode mode) {
+    return mode == LockMode.CHANGE
+        ? LockMode.FOR_NO_KEY_UPDATE
+        : mode == LockMode.CHANGE_KEY ? LockMode.FOR_UPDATE : mode;
+  }
+
+  /** FOR KEY SHARE does not mind a change that left the row's keys alone. */
+  private boolean sharesKeys(@Nullable Row row, Proposal proposal, LockMode mode) {
+    return mode == LockMode.FOR_KEY_SHARE
+        && row != null
+        && row.id() == proposal.id()
+        && layout.keys(row).equals(layout.keys(proposal.toRow(row.id(), 0, layout)));
   }
 
   private static boolean isAsRead(@Nullable Row row, Proposal proposal) {
@@ -114,16 +156,19 @@ public final class RowWrite {
         command != Program.Command.LOCK_NOWAIT && command != Program.Command.LOCK_SKIP_LOCKED;
     Snapshot table = run.view().own();
     List<Proposal> proposals = atReadPoint;
+    boolean skips = command == Program.Command.LOCK_SKIP_LOCKED;
+
     while (true) {
       List<Row> corrections = new ArrayList<>();
       Set<RowKey> hidden = new HashSet<>();
       Set<Long> missing = new HashSet<>();
-      boolean skipped = false;
+
       for (Proposal proposal : proposals) {
         if (proposal.inserts()) {
           continue;
         }
-        LockedRows.Slot slot = rows.take(proposal.oldKey(), patient);
+        LockMode mode = modeFor(proposal);
+        LockedRows.Slot slot = rows.take(proposal.oldKey(), mode, patient);
         if (slot == null && command == Program.Command.LOCK_NOWAIT) {
           throw new SqlException(
               SqlState.LOCK_NOT_AVAILABLE,
@@ -132,10 +177,14 @@ public final class RowWrite {
         Row row = slot == null ? null : slot.row();
         if (slot == null) {
           hidden.add(proposal.oldKey());
-          skipped = true;
-        } else if (!isAsRead(row, proposal)) {
+
+        } else if (!isAsRead(row, proposal) && !sharesKeys(row, proposal, mode)) {
           run.noteConcurrentChange();
+
           if (row != null && row.id() == proposal.id()) {
+            if (!skips) {
+              slot.keep(withoutChange(mode));
+            }
             corrections.add(row);
           } else {
             hidden.add(proposal.oldKey());
@@ -144,13 +193,18 @@ public final class RowWrite {
         }
       }
       if (hidden.isEmpty() && corrections.isEmpty()) {
+        if (skips && proposals.size() < atReadPoint.size() && rows.fellBehind()) {
+          // Other workers used up the rows of this snapshot. A newer one may have more.
+          throw AgainException.overtaken();
+        }
         return proposals;
       }
-      if (skipped) {
-        // Hiding all that are locked saves one round for each worker on a queue.
-        rows.lockedByOthers().stream().filter(RowKey::primary).forEach(hidden::add);
+      if (skips) {
+        // Each was locked at some time during this statement, and so may be skipped. Meeting them a
+        // few at a time, it would never catch up with the other workers on a queue.
+        hidden.addAll(rows.busyKeys(run.strength()));
       }
-      corrections.addAll(rows.takeMoved(missing));
+      corrections.addAll(rows.takeMoved(missing, movedMode()));
       table =
           table.with(new Change.Rows(deletions(hidden, table))).with(new Change.Rows(corrections));
       proposals = run.recheck(table);
@@ -166,9 +220,12 @@ public final class RowWrite {
   }
 
   private void modify(Proposal proposal) {
+    if (proposal.action() == Program.Action.LOCK || run.program().claim() != null) {
+      rows.take(proposal.oldKey(), run.strength()).keep(run.strength());
+    }
     if (proposal.action() == Program.Action.DELETE) {
       rows.delete(proposal.oldKey());
-    } else {
+    } else if (proposal.action() == Program.Action.UPDATE) {
       rows.update(proposal.oldKey(), proposal.toRow(proposal.id(), run.stamp(), layout));
     }
     changed.add(proposal.changed());
@@ -177,38 +234,54 @@ public final class RowWrite {
   private void insert(Proposal proposal) {
     Row row = proposal.toRow(run.services().ids().next(), run.stamp(), layout);
     Program.OnConflict<PlannedQuery> onConflict = run.program().onConflict();
-    RowKey taken = onConflict == null ? null : conflict(row, onConflict.arbiter());
-    if (onConflict == null || taken == null) {
+    if (onConflict == null || !resolvesConflict(onConflict, row, proposal)) {
       rows.insert(row);
       changed.add(proposal.changed());
-      return;
-    }
-    LockedRows.Slot slot = rows.take(taken);
-    Row holder = requireNonNull(slot.row());
-    if (holder.stamp() != run.stamp()
-        && run.request().mode() == Request.Mode.REPEATABLE_READ
-        && RowKey.stampOf(taken.findIn(run.view().own())) != holder.stamp()) {
-      run.noteConcurrentChange();
-    }
-    if (onConflict.update() != null) {
-      updateOnConflict(onConflict.update(), layout.primaryKey(holder), proposal);
     }
   }
 
-  private @Nullable RowKey conflict(Row row, @Nullable List<Integer> arbiter) {
-    for (RowKey key : layout.arbiters(row, arbiter)) {
-      if (rows.take(key).row() != null) {
-        return key;
+  private boolean resolvesConflict(
+      Program.OnConflict<PlannedQuery> onConflict, Row row, Proposal proposal) {
+    PlannedQuery update = onConflict.update();
+    for (RowKey key : layout.arbiters(row, onConflict.arbiter())) {
+      Row stored = update == null ? rows.occupant(key) : lockOccupant(key);
+      if (stored != null) {
+        if (stored.stamp() != run.stamp()
+            && run.request().mode() == Request.Mode.REPEATABLE_READ
+            && RowKey.stampOf(key.findIn(run.view().own())) != stored.stamp()) {
+          run.noteConcurrentChange();
+        }
+        if (update != null) {
+          updateOnConflict(update, stored, proposal);
+        }
+        return true;
       }
     }
-    return null;
+    return false;
   }
 
-  private void updateOnConflict(PlannedQuery query, RowKey key, Proposal proposed) {
-    Row stored = rows.take(key).row();
-    if (stored == null) {
+  /** The row with this key, which stays locked whether or not it is then updated. */
+  private @Nullable Row lockOccupant(RowKey key) {
+    if (!key.primary()) {
+      // Whoever has the row may want its unique key next, so the row is locked first.
+      Row hint = rows.peek(key);
+      if (hint != null) {
+        rows.take(layout.primaryKey(hint), LockMode.CHANGE);
+      }
+    }
+    Row occupant = rows.take(key, LockMode.CHANGE).row();
+    if (occupant == null) {
+      return null;
+    }
+    LockedRows.Slot slot = rows.take(layout.primaryKey(occupant), LockMode.CHANGE);
+    slot.keep(LockMode.FOR_NO_KEY_UPDATE);
+    if (slot.row() == null) {
       throw AgainException.overtaken();
     }
+    return slot.row();
+  }
+
+  private void updateOnConflict(PlannedQuery query, Row stored, Proposal proposed) {
     if (stored.stamp() == run.stamp()) {
       throw affectedTwice(
           "ON CONFLICT DO UPDATE",

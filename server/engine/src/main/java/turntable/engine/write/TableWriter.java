@@ -1,6 +1,7 @@
 package turntable.engine.write;
 
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableHead;
@@ -10,30 +11,29 @@ import turntable.engine.write.chain.Head;
 import turntable.engine.write.chain.Version;
 import turntable.engine.write.lock.Locks;
 import turntable.engine.write.seal.Expectations;
+import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Request;
 import turntable.sql.schema.Definition;
 import turntable.table.Snapshot;
 
-/**
- * All that a node keeps for writing one table under one route and definition. A request with an
- * older route gets a writer of its own, and the catalog's fence turns its commit away.
- */
+/** All that a node keeps for writing one table under one route and definition. */
 public final class TableWriter {
-  record Key(long tableId, long epoch, long definedAt) {
-    static Key of(TableHead head) {
-      return new Key(head.id(), head.route().epoch(), head.definedAt());
-    }
-  }
 
   private static final long IDLE_NANOS = Duration.ofSeconds(10).toNanos();
 
   private final long tableId;
+  private final long epoch;
   private final long definedAt;
   private final Layout layout;
   private final Changes changes;
   private final Head head;
-  private final Locks locks = new Locks();
+  private final Locks locks;
   private final Gate gate = new Gate();
+
+  /** Completes once it has the locks of the writer before it. */
+  private final CompletableFuture<Void> ready = new CompletableFuture<>();
+
+  private volatile EngineProtocol.@Nullable Successor successor;
   private volatile long lastUsed = System.nanoTime();
 
   TableWriter(Services services, Request.Target target, Definition.Table definition) {
@@ -41,11 +41,40 @@ public final class TableWriter {
     this.definedAt = target.head().definedAt();
     this.layout = new Layout(definition);
     this.changes = new Changes(services.tables(), tableId, layout);
-    this.head = new Head(services, layout, changes, Version.of(target));
+    this.epoch = target.head().route().epoch();
+    this.locks = new Locks(services.ids()::next);
+    this.head = new Head(services, layout, changes, Version.of(target), locks::endTenure);
   }
 
   long tableId() {
     return tableId;
+  }
+
+  long epoch() {
+    return epoch;
+  }
+
+  long definedAt() {
+    return definedAt;
+  }
+
+  boolean serves(TableHead table) {
+    return epoch == table.route().epoch() && definedAt == table.definedAt();
+  }
+
+  CompletableFuture<Void> ready() {
+    return ready;
+  }
+
+  /** The writer that has taken over its locks, if any has. */
+  EngineProtocol.@Nullable Successor successor() {
+    return successor;
+  }
+
+  EngineProtocol.@Nullable TableLocks handOver(EngineProtocol.Successor to) {
+    ready.join();
+    successor = to;
+    return locks.handOver(epoch, definedAt);
   }
 
   public Layout layout() {
@@ -82,8 +111,11 @@ public final class TableWriter {
     lastUsed = System.nanoTime();
   }
 
-  boolean idle() {
-    return System.nanoTime() - lastUsed > IDLE_NANOS && locks.isEmpty() && head.quiet();
+  boolean retireIfIdle() {
+    return System.nanoTime() - lastUsed > IDLE_NANOS
+        && ready.isDone()
+        && head.quiet()
+        && locks.retireIfUnused();
   }
 
   /**

@@ -5,10 +5,13 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.CommitId;
+import turntable.catalog.api.LockTrace;
 import turntable.catalog.api.Outcome;
 import turntable.catalog.api.Part;
 import turntable.catalog.api.TableHead;
@@ -20,9 +23,11 @@ import turntable.engine.write.chain.Head;
 import turntable.engine.write.chain.Version;
 import turntable.engine.write.lock.LockedRows;
 import turntable.engine.write.lock.Locking;
+import turntable.engine.write.lock.RowKey;
 import turntable.engine.write.seal.Expectations;
 import turntable.engineapi.Draft;
 import turntable.engineapi.EngineProtocol;
+import turntable.engineapi.LockMode;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.StagedPart;
@@ -188,33 +193,43 @@ final class WriteRequest {
     if (small && !effect.rows().isEmpty() && commitId != null && run.job().startCommit()) {
       return commit(locking, commitId, rows.sight(), change, effect, answer);
     }
-    locking
-        .writer()
-        .locks()
-        .releaseExcept(locking.holder(), run.request().step(), effect.byKey().keySet());
-    rows.sight().awaitCommitted();
+    if (commitId != null && effect.rows().isEmpty()) {
+      rows.sight().awaitCommitted();
+      return now(answer);
+    }
+    // A count that was the same at the read point tells nothing of later commits.
+    boolean telling =
+        changed.size() != proposals.size()
+            || run.program().returning() != null
+            || run.program().onConflict() != null;
     return now(
-        effect.rows().isEmpty()
-            ? answer
-            : new Reply.Written(
-                changed.size(), returned, stage(locking.writer(), change, effect, small)));
+        new Reply.Written(
+            changed.size(),
+            returned,
+            stage(locking, rows, change, effect, telling && rows.sawNewer())));
   }
 
-  private StagedPart stage(
-      TableWriter writer, Change change, LockedRows.Effect effect, boolean small) {
-    if (small) {
-      return run.stage(
-          StagedPart.Kind.ROWS,
-          Version.of(run.request().target()),
-          change,
-          effect.expectations(),
-          effect.rowDelta());
+  /** Null if the statement leaves the transaction as it was. */
+  private @Nullable StagedPart stage(
+      Locking held, LockedRows rows, Change change, LockedRows.Effect effect, boolean sawNewer) {
+    held.keepOnly(effect.locks());
+    Version base = rows.confirm();
+    Map<RowKey, LockMode> listed = effect.locks();
+    StagedPart part;
+    if (effect.rows().isEmpty()) {
+      if (listed.isEmpty() && !sawNewer && held.hadTable()) {
+        return null;
+      }
+      part = StagedPart.ofLocks(run.stamp(), run.epoch(), base.number(), base.position());
+    } else if (Changes.isSmall(effect.rows())) {
+      part =
+          run.stage(StagedPart.Kind.ROWS, base, change, effect.expectations(), effect.rowDelta());
+    } else {
+      part = run.stage(StagedPart.Kind.BULK, base, change, new Expectations(), effect.rowDelta());
+      listed = new LinkedHashMap<>(listed);
+      listed.keySet().removeAll(effect.byKey().keySet());
     }
-    Version base = writer.confirm(effect.expectations());
-    if (base == null) {
-      throw AgainException.overtaken();
-    }
-    return run.stage(StagedPart.Kind.BULK, base, change, new Expectations(), effect.rowDelta());
+    return held.keep(part, listed, effect.beyondRows(), sawNewer);
   }
 
   private CompletableFuture<Reply> commit(
@@ -230,6 +245,14 @@ final class WriteRequest {
     String operation = run.operation();
     Head head = held.writer().head();
     held.writer().gate().enter(run.job().owner());
+    LockTrace trace =
+        new LockTrace(
+            table.id(),
+            table.definedAt(),
+            run.epoch(),
+            held.writer().locks().tenureOf(held.holder()),
+            LockTrace.UNCHECKED,
+            effect.beyondRows());
     CompletableFuture<Outcome> outcome =
         head.append(
             new Head.Append(
@@ -239,6 +262,7 @@ final class WriteRequest {
                 effect.byKey(),
                 effect.expectations(),
                 sight,
+                trace,
                 (base, chain, link) ->
                     new Part(
                         table.id(),

@@ -14,6 +14,7 @@ import turntable.engine.run.Services;
 import turntable.engine.write.chain.Version;
 import turntable.engine.write.seal.Expectations;
 import turntable.engineapi.EngineProtocol;
+import turntable.engineapi.LockMode;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.StagedPart;
@@ -67,8 +68,18 @@ public record WriteRun(
     return program.command().locksOnly();
   }
 
+  /** How its locking clause locks a row. */
+  LockMode strength() {
+    return switch (program.strength()) {
+      case KEY_SHARE -> LockMode.FOR_KEY_SHARE;
+      case SHARE -> LockMode.FOR_SHARE;
+      case NO_KEY_UPDATE -> LockMode.FOR_NO_KEY_UPDATE;
+      case UPDATE -> LockMode.FOR_UPDATE;
+    };
+  }
+
   String operation() {
-    return locksOnly() ? Writer.LOCK : program.command().name().toLowerCase(Locale.ROOT);
+    return locksOnly() ? StagedPart.LOCK : program.command().name().toLowerCase(Locale.ROOT);
   }
 
   /** Runs the {@code changes} query at the read point. */
@@ -174,7 +185,8 @@ public record WriteRun(
         expectations.toBytes(),
         rowDelta,
         operation(),
-        request.call().shape());
+        request.call().shape(),
+        null);
   }
 
   /** Stages a change to a table that the transaction has to itself. */

@@ -1,32 +1,25 @@
 package turntable.engine.write;
 
-import static java.util.Objects.requireNonNullElse;
-
-import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BiConsumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import turntable.catalog.api.CommitId;
-import turntable.catalog.api.Outcome;
 import turntable.catalog.api.ReadPoint;
+import turntable.catalog.api.TableHead;
+import turntable.engine.run.AgainException;
 import turntable.engine.run.Execution;
 import turntable.engine.run.Job;
 import turntable.engine.run.PlannedQuery;
 import turntable.engine.run.Services;
+import turntable.engine.write.chain.Head;
 import turntable.engine.write.chain.Version;
+import turntable.engine.write.lock.Holder;
 import turntable.engine.write.lock.Locking;
-import turntable.engine.write.lock.Locks;
-import turntable.engine.write.lock.RowKey;
-import turntable.engine.write.lock.Waiting;
+import turntable.engine.write.lock.Regrant;
 import turntable.engine.write.lock.Waits;
 import turntable.engine.write.seal.Sealing;
 import turntable.engineapi.EngineProtocol;
+import turntable.engineapi.LockMode;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.StagedPart;
@@ -41,37 +34,24 @@ import turntable.sql.plan.Source;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
 import turntable.sql.type.SqlType;
-import turntable.table.Change;
 import turntable.table.Row;
 import turntable.table.Snapshot;
 
 /** The writer of every table that proxies send to this node. Its calls block. */
 public final class Writer {
-  public static final String LOCK = "lock";
-  private static final Logger LOG = LoggerFactory.getLogger(Writer.class);
-
-  private static final Locks.Region WHOLE_TABLE =
-      new Locks.Region() {
-        @Override
-        public boolean covers(RowKey key) {
-          return true;
-        }
-
-        @Override
-        public boolean overlaps(Locks.Region other) {
-          return true;
-        }
-      };
-
   private final Services services;
   private final Waits waits;
   private final RowMemory memory = new RowMemory(Runtime.getRuntime().maxMemory() / 3);
-  private final Map<TableWriter.Key, TableWriter> tables = new ConcurrentHashMap<>();
-  private final Map<Long, OpenTransaction> transactions = new ConcurrentHashMap<>();
+  private final Transactions transactions;
 
-  public Writer(Services services) {
+  public Writer(Services services, Address self) {
     this.services = services;
-    this.waits = new Waits(services);
+    this.waits = new Waits(services, self);
+    this.transactions = new Transactions(services, self);
+  }
+
+  public Transactions transactions() {
+    return transactions;
   }
 
   public CompletableFuture<Reply> write(Job job, Request.Write request, Execution execution) {
@@ -81,20 +61,35 @@ public final class Writer {
       Changes changes = new Changes(services.tables(), table.id(), new Layout(definition));
       return new WriteRequest(start(job, request, execution, changes), null, memory).reply();
     }
-    Locking locking = locking(job, request.step(), request.target(), definition);
+    LockMode tableMode =
+        programOf(execution).command().locksOnly() ? LockMode.ROW_SHARE : LockMode.ROW_EXCLUSIVE;
+    Locking locking = locking(job, request.step(), tableMode, request.target(), definition);
     boolean keepLocks = false;
     try {
+      locking.lockTable(true);
+      if (missesLockedWork(request, locking)) {
+        keepLocks = true;
+        throw new AgainException(Reply.Why.TABLE_WAS_LOCKED);
+      }
       WriteRun run = start(job, request, execution, locking.writer().changes());
       CompletableFuture<Reply> reply = new WriteRequest(run, locking, memory).reply();
       keepLocks = reply.getNow(null) instanceof Reply.Written written && written.staged() != null;
       return reply;
     } finally {
       if (!keepLocks && request.commitId() != null) {
-        end(locking.transaction());
+        transactions.end(locking.transaction(), 0);
       } else if (!keepLocks) {
         locking.releaseStep();
       }
     }
+  }
+
+  /** In PostgreSQL a statement takes its snapshot once it has its table. */
+  private static boolean missesLockedWork(Request.Write request, Locking locking) {
+    return request.call().position() < locking.writer().locks().lockedUntil()
+        && request.mode() == Request.Mode.READ_COMMITTED
+        && request.draft() == null
+        && request.supply() == null;
   }
 
   private WriteRun start(Job job, Request.Write request, Execution execution, Changes changes) {
@@ -126,28 +121,52 @@ public final class Writer {
   }
 
   public Reply lockTable(Job job, Request.LockTable request) {
-    Locking locking = locking(job, request.step(), request.target(), request.definition());
+    Locking locking =
+        locking(job, request.step(), request.mode(), request.target(), request.definition());
     try {
-      locking.transaction().noteTableLock();
-      Version base = locking.claim(WHOLE_TABLE);
+      if (!locking.lockTable(!request.nowait())) {
+        return new Reply.Again(Reply.Why.WOULD_WAIT);
+      }
+      Head head = locking.writer().head();
+      head.drain();
+      Version base = head.version();
+      StagedPart part =
+          StagedPart.ofLocks(
+              services.ids().next(), locking.writer().epoch(), base.number(), base.position());
       return new Reply.Written(
           0,
           Reply.Rows.NONE,
-          new StagedPart(
-              services.ids().next(),
-              StagedPart.Kind.TABLE_LOCK,
-              request.target().head().route().epoch(),
-              base.number(),
-              base.position(),
-              new byte[0],
-              new byte[0],
-              0,
-              LOCK,
-              0));
+          locking.keep(part, Map.of(), !LockMode.ROW_EXCLUSIVE.covers(request.mode()), false));
     } catch (RuntimeException failure) {
       locking.releaseStep();
       throw failure;
     }
+  }
+
+  public Reply reclaim(Job job, Request.Reclaim request) {
+    TableWriter writer = transactions.writers().of(request.target(), request.definition());
+    Holder holder = transactions.of(job.owner(), job.caller()).holderIn(writer);
+    Regrant regrant = new Regrant(writer, holder, request.parts());
+    if (!regrant.grant(waits.of(job, writer.tableId()))) {
+      return new Reply.Again(Reply.Why.LOCK_LOST);
+    }
+    // A lone write frees its locks before it commits.
+    writer.head().drain();
+    ReadPoint point =
+        Transport.await(
+            services
+                .catalog()
+                .readPoint(
+                    new long[] {ReadPoint.withLocks(writer.tableId())},
+                    Services.catalogDeadline()));
+    TableHead table = point.tables().get(writer.tableId());
+    if (table == null
+        || table.definedAt() != writer.definedAt()
+        || regrant.metRival(request.held(), request.version(), point)) {
+      return new Reply.Again(Reply.Why.LOCK_LOST);
+    }
+    writer.follow(point);
+    return new Reply.Reclaimed(writer.locks().tenureOf(holder), point.position(), table.version());
   }
 
   public Reply seal(Job job, Request.Seal request) {
@@ -155,11 +174,15 @@ public final class Writer {
     if (request.target().head().definedAt() == 0) {
       return new Reply.Sealed(sealing.sealNew());
     }
-    Locking locking = locking(job, request.step(), request.target(), request.before());
+    TableWriter writer = transactions.writers().of(request.target(), request.before());
+    OpenTransaction transaction = transactions.of(job.owner(), job.caller());
+    if (writer.locks().tenureOf(transaction.holderIn(writer)) != request.tenure()) {
+      return new Reply.Again(Reply.Why.TENURE_ENDED);
+    }
     try {
-      return new Reply.Sealed(sealing.seal(locking));
+      return new Reply.Sealed(sealing.seal(transaction, writer));
     } catch (RuntimeException failure) {
-      locking.writer().gate().leave(job.owner());
+      writer.gate().leave(job.owner());
       throw failure;
     }
   }
@@ -202,124 +225,20 @@ public final class Writer {
         null);
   }
 
-  private Locking locking(Job job, int step, Request.Target target, Definition.Table definition) {
-    TableWriter.Key key = TableWriter.Key.of(target.head());
-    TableWriter writer = tables.get(key);
-    if (writer == null) {
-      TableWriter made = new TableWriter(services, target, definition);
-      writer = requireNonNullElse(tables.putIfAbsent(key, made), made);
-    }
-    writer.touch();
-    writer.head().catchUp(Version.of(target));
-    OpenTransaction transaction =
-        transactions.computeIfAbsent(job.owner(), id -> new OpenTransaction(id, job.caller()));
-    Locks.Holder holder = transaction.holderIn(writer);
+  private Locking locking(
+      Job job, int step, LockMode tableMode, Request.Target target, Definition.Table definition) {
+    TableWriter writer = transactions.writers().of(target, definition);
+    OpenTransaction transaction = transactions.of(job.owner(), job.caller());
     return new Locking(
-        transaction, writer, holder, new Waiting(job, step, holder, writer.tableId(), waits));
+        transaction,
+        writer,
+        transaction.holderIn(writer),
+        step,
+        tableMode,
+        waits.of(job, writer.tableId()));
   }
 
-  public void release(EngineProtocol.Release release) {
-    OpenTransaction transaction = transactions.get(release.transaction());
-    if (transaction != null) {
-      transaction.release(release.first(), release.last());
-    }
-  }
-
-  /** Says at once, without blocking, that {@link #finish} is about to be called. */
-  public void expectFinish(long owner) {
-    OpenTransaction transaction = transactions.get(owner);
-    if (transaction != null) {
-      transaction.holders().values().forEach(Locks.Holder::leave);
-    }
-  }
-
-  /**
-   * Locks are freed only once the head shows what they guarded, so that the next holder builds on
-   * it.
-   */
-  public void finish(EngineProtocol.Finish finish) {
-    OpenTransaction transaction = transactions.get(finish.transaction());
-    if (transaction == null) {
-      return;
-    }
-    try {
-      if (transaction.mayRedefine() && finish.position() != 0) {
-        followCatalog(transaction);
-        return;
-      }
-      for (TableWriter writer : transaction.holders().keySet()) {
-        Long number = finish.versions().get(writer.tableId());
-        if (number != null && !writer.locks().retired()) {
-          Version version = new Version(number, finish.position());
-          Change change = transaction.sealedChange(finish.commit(), writer);
-          writer.head().settle();
-          if (change != null) {
-            writer.changes().committed(version, change);
-          }
-          writer.head().catchUp(version);
-        }
-      }
-    } finally {
-      end(transaction);
-    }
-  }
-
-  /**
-   * Ends a transaction whose proxy has gone, first making sure that its commit is no longer on its
-   * way.
-   */
-  public void abandon(long owner) {
-    OpenTransaction transaction = transactions.get(owner);
-    if (transaction == null) {
-      return;
-    }
-    try {
-      CommitId commit = transaction.sealedAs();
-      if (commit != null
-          && services.catalog().resolve(commit, Services.catalogDeadline()).join()
-              instanceof Outcome.Committed) {
-        followCatalog(transaction);
-      }
-    } catch (RuntimeException failure) {
-      LOG.debug("Freeing the locks of {} without knowing its outcome", owner, failure);
-    } finally {
-      end(transaction);
-    }
-  }
-
-  private void followCatalog(OpenTransaction transaction) {
-    Set<TableWriter> writers = transaction.holders().keySet();
-    ReadPoint point =
-        Transport.await(
-            services
-                .catalog()
-                .readPoint(
-                    writers.stream().mapToLong(TableWriter::tableId).toArray(),
-                    Services.catalogDeadline()));
-    writers.forEach(writer -> writer.follow(point));
-  }
-
-  private void end(OpenTransaction transaction) {
-    transactions.remove(transaction.id(), transaction);
-    transaction.end();
-  }
-
-  /** Tells of each transaction older than {@code age}, with its proxy. */
-  public void forEachOpen(Duration age, BiConsumer<Address, Long> visitor) {
-    for (OpenTransaction transaction : transactions.values()) {
-      if (transaction.olderThan(age)) {
-        visitor.accept(transaction.caller(), transaction.id());
-      }
-    }
-  }
-
-  /** The waits that have lasted more than a moment. */
   public EngineProtocol.LockWaits lockWaits() {
-    return new EngineProtocol.LockWaits(List.copyOf(waits.byRequest().values()));
-  }
-
-  public void dropIdle() {
-    tables.values().removeIf(TableWriter::idle);
-    waits.deadlocks().dropExpired();
+    return waits.list();
   }
 }

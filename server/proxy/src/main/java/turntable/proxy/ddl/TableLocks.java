@@ -1,30 +1,36 @@
 package turntable.proxy.ddl;
 
+import java.util.List;
+import java.util.Locale;
+import turntable.engineapi.LockMode;
 import turntable.metadata.Item;
-import turntable.sql.SqlException;
 import turntable.sql.schema.Access.Privilege;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.Statement;
 
-/** LOCK TABLE. Readers have snapshots and never wait, so a lock only keeps writers off. */
+/** LOCK TABLE. Plain reads have snapshots and take no lock, so no mode keeps them off. */
 public final class TableLocks {
   private TableLocks() {}
 
   public static void lock(Statement.LockTable lock, Editor editor) {
+    LockMode mode = LockMode.valueOf(lock.mode().toUpperCase(Locale.ROOT).replace(' ', '_'));
     for (QualifiedName name : lock.tables()) {
       Item table = editor.table(name);
-      switch (lock.mode()) {
-        // pg_dump takes this one. A reader whose table is dropped gets an error, never other rows.
-        case "access share" -> editor.rights().require(table, Privilege.SELECT);
-        case "share row exclusive", "exclusive", "access exclusive" -> {
-          if (lock.nowait()) {
-            throw SqlException.unsupported("LOCK TABLE with NOWAIT");
-          }
-          editor.rights().require(table, Privilege.UPDATE);
-          editor.workspace().lock(table);
-        }
-        default -> throw SqlException.unsupported("LOCK TABLE in " + lock.mode() + " mode");
+      List<Privilege> enough = privilegesFor(mode);
+      if (enough.stream().noneMatch(privilege -> editor.rights().allows(table, privilege))) {
+        editor.rights().require(table, enough.getFirst());
       }
+      editor.workspace().lock(table, mode, lock.nowait());
     }
+  }
+
+  /** Any one of these will do. */
+  private static List<Privilege> privilegesFor(LockMode mode) {
+    if (mode == LockMode.ACCESS_SHARE) {
+      return List.of(Privilege.SELECT);
+    }
+    return mode == LockMode.ROW_EXCLUSIVE
+        ? List.of(Privilege.INSERT, Privilege.UPDATE, Privilege.DELETE, Privilege.TRUNCATE)
+        : List.of(Privilege.UPDATE, Privilege.DELETE, Privilege.TRUNCATE);
   }
 }

@@ -3,6 +3,7 @@ package turntable.proxy.ddl;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.EntryChange;
+import turntable.engineapi.LockMode;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.proxy.plan.Names;
@@ -38,8 +39,10 @@ public interface Workspace {
 
   void dropAtCommit(Item table);
 
-  /** Keeps writers off a table until the transaction ends. */
+  /** Keeps all other lockers off a table until the transaction ends. */
   void lock(Item table);
+
+  void lock(Item table, LockMode mode, boolean nowait);
 
   void truncate(Item table);
 

@@ -8,20 +8,19 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Commit;
 import turntable.catalog.api.CommitId;
+import turntable.catalog.api.LockTrace;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.Outcome;
 import turntable.catalog.api.Part;
-import turntable.catalog.api.ReadPoint;
-import turntable.catalog.api.TableHead;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.net.Deadline;
-import turntable.net.RpcException;
 import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 
 /**
- * Has each table's present writer seal a transaction's parts, and submits them as one entry. After
- * a flip that is the hand-over.
+ * Has each table's present writer seal a transaction's parts, and submits them as one entry, with a
+ * trace of its locks.
  */
 final class Committing {
   /** A commit id ages with the log, so it is made from a position no older than this. */
@@ -32,6 +31,7 @@ final class Committing {
   private final StagedWork work;
   private final RetryBudget budget;
   private final List<StagedTable> tables;
+  private final List<StagedTable> locked;
   private long position;
   private Deadline stale;
 
@@ -50,6 +50,7 @@ final class Committing {
     this.position = position;
     this.stale = stale;
     this.tables = work.written();
+    this.locked = work.locked();
   }
 
   static Deadline freshUntil() {
@@ -62,22 +63,25 @@ final class Committing {
 
   /** Returns the commit's position, having told the writers. */
   long commit() {
-    if (stale.passed()) {
+    if (stale.passed()
+        || !locked.stream().allMatch(table -> table.locks().areAt(links.writerOf(table)))) {
       refresh();
     }
     while (true) {
       CommitId id = new CommitId(position, links.newId());
       List<Part> parts = seal(id);
       if (parts != null && !stale.passed()) {
-        Commit commit = new Commit(id, parts, List.copyOf(work.changes()));
-        Outcome outcome =
-            links.submit(id, deadline -> links.catalog().commit(commit, deadline), budget);
+        Outcome outcome = submit(new Commit(id, parts, List.copyOf(work.changes())));
         if (outcome instanceof Outcome.Committed committed) {
           Map<Long, Long> versions = new HashMap<>();
           for (int i = 0; i < parts.size(); i++) {
             versions.put(parts.get(i).tableId(), committed.versions()[i]);
           }
-          owner.finish(id.unique(), committed.position(), versions);
+          owner.committed(
+              id.unique(),
+              committed.position(),
+              versions,
+              locked.stream().allMatch(table -> versions.containsKey(table.id())));
           return committed.position();
         }
         requireWorthRetrying((Outcome.Rejected) outcome);
@@ -87,9 +91,22 @@ final class Committing {
     }
   }
 
+  private Outcome submit(Commit commit) {
+    List<LockTrace> traces = locked.stream().map(StagedTable::trace).toList();
+    try {
+      return links.submit(
+          commit.id(), deadline -> links.catalog().commit(commit, traces, deadline), budget);
+    } catch (SqlException failure) {
+      if (failure.state() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
+        owner.inDoubt();
+      }
+      throw failure;
+    }
+  }
+
   private void requireWorthRetrying(Outcome.Rejected rejected) {
     switch (rejected.reason()) {
-      case FENCE, ROWS, FLOOR, ORDER, TAIL_FULL, CANCELLED -> {}
+      case FENCE, ROWS, FLOOR, ORDER, TAIL_FULL, LOCKS, CANCELLED -> {}
       case DISTRUSTED -> throw distrusted();
       case FILES ->
           throw RetryBudget.refusal("the transaction's files are older than clean-up allows");
@@ -105,63 +122,41 @@ final class Committing {
 
   /** Null if some writer could not be had. */
   private @Nullable List<Part> seal(CommitId id) {
-    if (tables.stream().anyMatch(StagedTable::distrusted)) {
-      throw distrusted();
-    }
-    int step = owner.nextStep();
     List<Exchange> exchanges = new ArrayList<>(tables.size());
     for (StagedTable table : tables) {
-      TableHead head = table.target().head();
-      Member node = links.nodes().writer(head.route().engine(), head.id());
-      if (node != null) {
-        exchanges.add(
-            owner.send(
-                node,
-                links.newId(),
-                new Request.Seal(
-                    table.target(),
-                    table.definition(),
-                    work.definitionAtCommit(table),
-                    step,
-                    id,
-                    List.copyOf(table.parts()))));
+      Member node = links.writerOf(table);
+      if (node == null) {
+        break;
       }
+      long tenure = table.hasLocks() ? table.locks().tenure() : 0;
+      exchanges.add(
+          owner.send(
+              node,
+              links.newId(),
+              new Request.Seal(
+                  table.target(),
+                  table.definition(),
+                  work.definitionAtCommit(table),
+                  tenure,
+                  id,
+                  List.copyOf(table.parts()))));
     }
+
     List<Part> parts = new ArrayList<>(tables.size());
-    for (Exchange exchange : exchanges) {
-      exchange.discountTimeSoFar();
-      Part part = sealed(exchange);
-      if (part != null) {
+    for (int i = 0; i < exchanges.size(); i++) {
+      exchanges.get(i).discountTimeSoFar();
+      Reply reply = LockOwner.answer(exchanges.get(i), new Cancellation(), budget);
+      if (reply instanceof Reply.Sealed(Part part)) {
         parts.add(part);
+      } else if (reply instanceof Reply.Again(Reply.Why why) && why == Reply.Why.TENURE_ENDED) {
+        tables.get(i).locks().doubt();
       }
     }
     return parts.size() == tables.size() ? parts : null;
   }
 
-  private @Nullable Part sealed(Exchange exchange) {
-    Cancellation never = new Cancellation();
-    try {
-      return switch (exchange.await(never, budget)) {
-        case Reply.Sealed(Part part) -> part;
-        case Reply.Again(Reply.Why why) when why == Reply.Why.LOCK_LOST ->
-            throw new LockLostException();
-        case Reply.Again _ -> null;
-        case Reply other -> throw Exchange.errorOf(other, never);
-      };
-    } catch (RpcException _) {
-      return null;
-    }
-  }
-
   private void refresh() {
-    List<StagedTable> committed =
-        tables.stream().filter(table -> table.target().head().definedAt() != 0).toList();
-    ReadPoint point =
-        links.readPoint(
-            committed.stream().mapToLong(table -> table.target().head().id()).toArray(), budget);
+    position = new LockCheck(links, owner, work).readPoint(new long[0], locked, budget).position();
     stale = freshUntil();
-    position = point.position();
-    committed.forEach(
-        table -> table.update(point.tables().get(table.target().head().id()), point.position()));
   }
 }

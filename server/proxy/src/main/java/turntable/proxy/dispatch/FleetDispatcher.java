@@ -63,44 +63,24 @@ public final class FleetDispatcher implements Dispatcher {
     Relation target = statement.target();
     return target == null
         ? new Reading(links, statement, invocation, Scope.of(point)).run()
-        : write(statement, invocation, point, target);
+        : write(statement, invocation, point);
   }
 
-  /**
-   * A short write is committed by its writer. A long one comes back staged, and is committed like a
-   * transaction.
-   */
-  private Result write(
-      Statement statement, Invocation invocation, ReadPoint point, Relation target) {
-    Writing writing =
-        new Writing(
-            links,
-            statement,
-            invocation,
-            Scope.of(point),
-            Request.Mode.READ_COMMITTED,
-            links.patienceLeft());
+  private Result write(Statement statement, Invocation invocation, ReadPoint point) {
     LockOwner owner = new LockOwner(links);
     try {
-      while (true) {
-        Writing.Done done = writing.run(owner, true);
-        if (done.staged() == null) {
-          return done.result();
-        }
-        StagedWork work = new StagedWork();
-        work.add(
-            owner.step(), done.target(), StagedTransaction.definitionOf(target), done.staged());
-        writing.budget().renew();
-        try {
-          new Committing(links, owner, work, writing.budget(), 0, Deadline.after(Duration.ZERO))
-              .commit();
-          return done.result();
-        } catch (LockLostException _) {
-          owner.releaseAfter(0);
-          writing.retry("the table kept changing writers");
-        }
-      }
+      return new Writing(
+              links,
+              statement,
+              invocation,
+              Scope.of(point),
+              Request.Mode.READ_COMMITTED,
+              owner,
+              links.patienceLeft())
+          .run()
+          .result();
     } catch (TooManyLocksException _) {
+      owner.abort();
       return writeUnderTableLock(statement, invocation, point);
     } finally {
       owner.abort();

@@ -24,7 +24,31 @@ public record Invocation(
     @Nullable Engine forced,
     Cancellation cancellation,
     @Nullable Supplies supplied,
-    Draws draws) {
+    Draws draws,
+    EngineGuard guard) {
+  public Invocation(
+      List<@Nullable Object> parameters,
+      List<Boolean> binary,
+      ZoneId zone,
+      long transactionTime,
+      long statementTime,
+      @Nullable Engine forced,
+      Cancellation cancellation,
+      @Nullable Supplies supplied,
+      Draws draws) {
+    this(
+        parameters,
+        binary,
+        zone,
+        transactionTime,
+        statementTime,
+        forced,
+        cancellation,
+        supplied,
+        draws,
+        EngineGuard.NONE);
+  }
+
   /** A run that belongs to no session. */
   public Invocation(
       List<@Nullable Object> parameters,
@@ -45,5 +69,19 @@ public record Invocation(
         cancellation,
         supplied,
         Draws.IGNORED);
+  }
+
+  public Invocation guardedBy(EngineGuard other, @Nullable Engine forcedTo) {
+    return new Invocation(
+        parameters,
+        binary,
+        zone,
+        transactionTime,
+        statementTime,
+        forcedTo,
+        cancellation,
+        supplied,
+        draws,
+        other);
   }
 }

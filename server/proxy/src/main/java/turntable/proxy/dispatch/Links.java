@@ -3,10 +3,12 @@ package turntable.proxy.dispatch;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.CommitId;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.IdSource;
+import turntable.catalog.api.Member;
 import turntable.catalog.api.Outcome;
 import turntable.catalog.api.ReadPoint;
 import turntable.net.Address;
@@ -32,6 +34,10 @@ record Links(
   /** For a statement that has its read point. */
   RetryBudget patienceLeft() {
     return new RetryBudget(delay.recentNanos());
+  }
+
+  @Nullable Member writerOf(StagedTable table) {
+    return nodes.writer(table.target().head().route().engine(), table.id());
   }
 
   long newId() {

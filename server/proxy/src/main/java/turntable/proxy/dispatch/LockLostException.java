@@ -3,8 +3,7 @@ package turntable.proxy.dispatch;
 import turntable.sql.SqlException;
 
 /**
- * A transaction's rows changed after it had lost its locks on them, to a flip or a writer's death.
- * It had no effect.
+ * A failure cost a transaction one of its locks, and another may have used it. It had no effect.
  */
 final class LockLostException extends RuntimeException {
   LockLostException() {
@@ -13,8 +12,6 @@ final class LockLostException extends RuntimeException {
 
   SqlException error() {
     return RetryBudget.refusal("could not serialize access due to concurrent update")
-        .with(
-            'D',
-            "The table changed writers, and another transaction then wrote a row that this one had locked.");
+        .with('D', "After a failure, another transaction took a lock that this one had held.");
   }
 }

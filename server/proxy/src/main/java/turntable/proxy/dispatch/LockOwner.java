@@ -7,9 +7,12 @@ import java.util.Set;
 import turntable.catalog.api.Member;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Futures;
+import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.Terms;
 import turntable.net.Deadline;
+import turntable.net.Method;
+import turntable.net.RpcException;
 
 /** One transaction, or one lone write, as the engines know it: an id that locks are held under. */
 final class LockOwner {
@@ -53,42 +56,76 @@ final class LockOwner {
     return Exchange.start(links, node, new Request(requestId, id, links.self(), work, terms));
   }
 
+  /** For work that no client can cancel. A node that fails counts as one that says to try again. */
+  Reply ask(Member node, Request.Work work, RetryBudget budget) {
+    return answer(send(node, links.newId(), work), new Cancellation(), budget);
+  }
+
+  /** Throws the reply if it is an error, or says that a lock is lost. */
+  static Reply answer(Exchange exchange, Cancellation cancellation, RetryBudget budget) {
+    try {
+      Reply reply = exchange.await(cancellation, budget);
+      if (reply instanceof Reply.Failed) {
+        throw Exchange.errorOf(reply, cancellation);
+      }
+      if (reply instanceof Reply.Again(Reply.Why why) && why == Reply.Why.LOCK_LOST) {
+        throw new LockLostException();
+      }
+      return reply;
+    } catch (RpcException _) {
+      return new Reply.Again(Reply.Why.UNAVAILABLE);
+    }
+  }
+
   /** For when a node has said that it holds nothing for a lone write. */
   void forget(Member node) {
     contacted.remove(node);
   }
 
-  /** Waits for the nodes, or a later step could find a lock still held and then lose it. */
   void releaseAfter(int kept) {
     if (kept < step) {
-      EngineProtocol.Release release = new EngineProtocol.Release(id, kept + 1, step);
-      Deadline deadline = Deadline.after(RELEASE_WAIT);
-      contacted.stream()
-          .map(node ->
-              links.transport().call(node.address(), EngineProtocol.RELEASE, release, deadline))
-          .toList()
-          .forEach(reply -> Futures.awaitFor(reply, deadline.remainingNanos()));
+      tellAndWait(EngineProtocol.RELEASE, new EngineProtocol.Release(id, kept + 1, step));
     }
   }
 
-  /** If a message is lost, the node finds out when it next asks what is still open. */
-  void finish(long commit, long position, Map<Long, Long> versions) {
-    if (terms.traced() && position != 0) {
+  /** Waits for the nodes, so that whoever the client tells next finds the locks free. */
+  private <Q> void tellAndWait(Method<Q, Method.Nothing> method, Q word) {
+    Deadline deadline = Deadline.after(RELEASE_WAIT);
+    contacted.stream()
+        .map(node -> links.transport().call(node.address(), method, word, deadline))
+        .toList()
+        .forEach(reply -> Futures.awaitFor(reply, deadline.remainingNanos()));
+  }
+
+  /**
+   * With {@code sealedEverywhere}, each of its locks is known to be on a node that it has
+   * contacted.
+   */
+  void committed(long commit, long position, Map<Long, Long> versions, boolean sealedEverywhere) {
+    if (terms.traced()) {
       terms.log("its transaction committed at position " + position);
     }
-    contacted.forEach(node ->
-        links
-            .transport()
-            .send(
-                node.address(),
-                EngineProtocol.FINISH,
-                new EngineProtocol.Finish(id, commit, position, versions)));
-    contacted.clear();
-    links.open().close(id);
-    id = 0;
+    finish(new EngineProtocol.Finish(id, commit, position, versions), !sealedEverywhere);
+  }
+
+  void inDoubt() {
+    finish(new EngineProtocol.Finish(id, 0, EngineProtocol.Finish.IN_DOUBT, Map.of()), false);
   }
 
   void abort() {
-    finish(0, 0, Map.of());
+    finish(new EngineProtocol.Finish(id, 0, 0, Map.of()), !contacted.isEmpty());
+  }
+
+  /** If a message is lost, the node finds out when it next asks what is still open. */
+  private void finish(EngineProtocol.Finish finish, boolean waits) {
+    if (waits) {
+      tellAndWait(EngineProtocol.FINISH, finish);
+    } else {
+      contacted.forEach(
+          node -> links.transport().send(node.address(), EngineProtocol.FINISH, finish));
+    }
+    contacted.clear();
+    links.open().close(id);
+    id = 0;
   }
 }

@@ -156,7 +156,9 @@ final class Reading {
             : links
                 .nodes()
                 .reader(engine, largest != null ? largest.id() : shipment.hash().low(), avoided);
-    if (shipment == null || node == null) {
+    if (shipment == null
+        || node == null
+        || (engine == Engine.B && !invocation.guard().admitsB(scope.point()))) {
       return false;
     }
     Request.Read read =

@@ -7,6 +7,11 @@ public interface Runner {
   /** A newly confirmed read point for these tables. Those that are not committed are left out. */
   ReadPoint readPoint(long[] tableIds);
 
+  /** Whether it holds locks, which each read point then confirms. */
+  default boolean holdsLocks() {
+    return false;
+  }
+
   /** Runs a statement whose names agree with {@code point}, which is from {@link #readPoint}. */
   Result run(Statement statement, Invocation invocation, ReadPoint point);
 }

@@ -1,18 +1,25 @@
 package turntable.proxy.dispatch;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.LockTrace;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.TableHead;
 import turntable.engineapi.Call;
+import turntable.engineapi.Grant;
+import turntable.engineapi.LockMode;
 import turntable.engineapi.Request;
 import turntable.engineapi.StagedPart;
 import turntable.sql.schema.Definition;
 
-/** A transaction's parts for one table. */
+/** A transaction's parts for one table, and its locks there. */
 final class StagedTable {
   private final Definition.Table definition;
   private final List<StagedPart> parts = new ArrayList<>();
@@ -23,12 +30,23 @@ final class StagedTable {
   private Request.Target target;
   private int firstVisible;
   private boolean emptied;
+
+  /** The part from which on it has the table to itself. */
   private @Nullable StagedPart lock;
+
+  /** Null for a table that the transaction creates. */
+  private @Nullable HeldLocks locks;
+
+  private long oldestEpoch = Long.MAX_VALUE;
 
   /** {@code definition} is the one that the table had when it was first written. */
   StagedTable(Request.Target target, Definition.Table definition) {
     this.target = target;
     this.definition = definition;
+  }
+
+  long id() {
+    return target.head().id();
   }
 
   Definition.Table definition() {
@@ -58,8 +76,57 @@ final class StagedTable {
     }
   }
 
-  boolean distrusted() {
-    return parts.stream().anyMatch(part -> part.epoch() < target.head().route().trustedSince());
+  void requireTrusted() {
+    if (oldestEpoch < target.head().route().trustedSince()) {
+      throw Committing.distrusted();
+    }
+  }
+
+  boolean hasLocks() {
+    return locks != null;
+  }
+
+  HeldLocks locks() {
+    return requireNonNull(locks);
+  }
+
+  private Stream<Grant> grants() {
+    return parts.stream().map(StagedPart::grant).filter(Objects::nonNull);
+  }
+
+  boolean holds(LockMode mode) {
+    return grants().anyMatch(grant -> grant.table().covers(mode));
+  }
+
+  List<StagedPart> lockingParts() {
+    return parts.stream().filter(part -> part.grant() != null).map(StagedPart::locksOnly).toList();
+  }
+
+  LockTrace trace() {
+    return new LockTrace(
+        id(),
+        target.head().definedAt(),
+        oldestEpoch,
+        locks().tenure(),
+        locks().since(),
+        grants().anyMatch(Grant::beyondRows));
+  }
+
+  boolean changesRows() {
+    return parts.stream().anyMatch(part -> part.kind() != StagedPart.Kind.LOCKS);
+  }
+
+  /** {@code asked} is the target of the request that the writer answered. */
+  void noteGrant(Grant grant, Member writer, Request.Target asked) {
+    if (locks == null) {
+      locks = new HeldLocks(grant, writer, asked);
+    } else {
+      locks.noteGrant(grant, writer);
+    }
+  }
+
+  private static boolean excludesOthers(StagedPart part) {
+    return part.grant() != null && part.grant().table().covers(LockMode.EXCLUSIVE);
   }
 
   void add(StagedPart part) {
@@ -67,16 +134,17 @@ final class StagedTable {
       firstVisible = parts.size();
       emptied = true;
       cached.clear();
-    } else if (part.kind() == StagedPart.Kind.TABLE_LOCK) {
+    } else if (lock == null && excludesOthers(part)) {
       lock = part;
     }
+    oldestEpoch = Math.min(oldestEpoch, part.epoch());
     parts.add(part);
   }
 
   void removeLast() {
     StagedPart part = parts.removeLast();
     cached.clear();
-    if (part.kind() == StagedPart.Kind.REPLACE || part.kind() == StagedPart.Kind.TABLE_LOCK) {
+    if (part.kind() == StagedPart.Kind.REPLACE || excludesOthers(part)) {
       List<StagedPart> kept = List.copyOf(parts);
       parts.clear();
       firstVisible = 0;

@@ -8,11 +8,14 @@ import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableHead;
+import turntable.engineapi.Grant;
+import turntable.engineapi.LockMode;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.StagedPart;
 import turntable.net.Deadline;
-import turntable.net.RpcException;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
 
@@ -42,10 +45,20 @@ final class StagedTransaction implements Transaction {
   }
 
   private ReadPoint readPoint(long[] tableIds, RetryBudget budget) {
-    ReadPoint point = links.readPoint(tableIds, budget);
+    ReadPoint point;
+    try {
+      point = new LockCheck(links, owner, work).readPoint(tableIds, budget);
+    } catch (LockLostException lost) {
+      throw lost.error();
+    }
     lastPosition = point.position();
     lastPositionStale = Committing.freshUntil();
     return point;
+  }
+
+  @Override
+  public boolean holdsLocks() {
+    return work.watchesLocks();
   }
 
   private Scope scopeAt(ReadPoint point) {
@@ -88,24 +101,46 @@ final class StagedTransaction implements Transaction {
 
   private Result write(
       Statement statement, Invocation invocation, ReadPoint point, Request.Mode mode) {
-    int before = owner.step();
+    Savepoint before = savepoint();
+    RetryBudget budget = links.patienceLeft();
     try {
       Writing.Done done =
-          new Writing(links, statement, invocation, scopeAt(point), mode, links.patienceLeft())
-              .run(owner, false);
+          new Writing(links, statement, invocation, scopeAt(point), mode, owner, budget).run();
       if (done.staged() != null) {
-        work.add(
-            owner.step(),
+        stage(
             done.target(),
-            definitionOf(requireNonNull(statement.target())),
-            done.staged());
+            requireNonNull(statement.target()),
+            done.staged(),
+            done.writer(),
+            budget);
       }
       return done.result();
     } catch (TooManyLocksException _) {
       return writeUnderTableLock(statement, invocation, point);
     } catch (RuntimeException failure) {
-      owner.releaseAfter(before);
-      throw failure;
+      rollbackTo(before);
+      if (failure instanceof SqlException error && tellsOfRows(error) && holdsLocks()) {
+        readPoint(new long[0], budget);
+      }
+      throw failure instanceof LockLostException lost ? lost.error() : failure;
+    }
+  }
+
+  /** Whether an error may come from rows that are newer than the statement's read point. */
+  private static boolean tellsOfRows(SqlException error) {
+    return error.state().code().startsWith("2");
+  }
+
+  /**
+   * An answer that tells of commits after its read point needs the locks to have lasted until then.
+   */
+  private void stage(
+      Request.Target target, Relation table, StagedPart part, Member writer, RetryBudget budget) {
+    boolean heldOthers = holdsLocks();
+    StagedTable staged = work.add(owner.step(), target, definitionOf(table), part, writer);
+    Grant grant = part.grant();
+    if (grant != null && (staged.locks().inDoubt() || (heldOthers && grant.sawNewer()))) {
+      readPoint(new long[] {table.id()}, budget);
     }
   }
 
@@ -114,7 +149,12 @@ final class StagedTransaction implements Transaction {
     Savepoint before = savepoint();
     try {
       Relation target = requireNonNull(statement.target());
-      lockTable(target, scopeAt(bound).head(target.id()).definedAt(), invocation.cancellation());
+      lockTable(
+          target,
+          scopeAt(bound).head(target.id()).definedAt(),
+          LockMode.EXCLUSIVE,
+          false,
+          invocation.cancellation());
       ReadPoint point = readPoint(statement.tableIds());
       if (!Scope.sameDefinitions(statement, bound, point)) {
         throw new StalePlanException();
@@ -141,18 +181,24 @@ final class StagedTransaction implements Transaction {
   }
 
   @Override
-  public void lockTable(Relation table, long definedAt, Cancellation cancellation) {
+  public void lockTable(
+      Relation table, long definedAt, LockMode mode, boolean nowait, Cancellation cancellation) {
     RetryBudget budget = new RetryBudget();
-    while (!work.hasAlone(table.id())) {
+    while (!work.holds(table.id(), mode)) {
       cancellation.throwIfCancelled();
-      if (!tryLockTable(table, definedAt, cancellation, budget)) {
+      if (!tryLockTable(table, definedAt, mode, nowait, cancellation, budget)) {
         budget.backOff("the table's writer is not available");
       }
     }
   }
 
   private boolean tryLockTable(
-      Relation table, long definedAt, Cancellation cancellation, RetryBudget budget) {
+      Relation table,
+      long definedAt,
+      LockMode mode,
+      boolean nowait,
+      Cancellation cancellation,
+      RetryBudget budget) {
     ReadPoint point = readPoint(new long[] {table.id()}, budget);
     TableHead head = point.tables().get(table.id());
     if ((head == null ? 0 : head.definedAt()) != definedAt) {
@@ -166,28 +212,23 @@ final class StagedTransaction implements Transaction {
     }
     owner.open(point.position());
     owner.accept(cancellation.terms());
-    int step = owner.nextStep();
-    try {
-      Reply reply =
-          owner
-              .send(node, links.newId(), new Request.LockTable(target, definitionOf(table), step))
-              .await(cancellation, budget);
-      if (reply instanceof Reply.Again) {
-        return false;
-      }
-      if (!(reply instanceof Reply.Written written)) {
-        throw Exchange.errorOf(reply, cancellation);
-      }
-      work.add(step, target, definitionOf(table), requireNonNull(written.staged()));
-      return true;
-    } catch (RpcException _) {
-      return false;
+    Request.LockTable request =
+        new Request.LockTable(target, definitionOf(table), owner.nextStep(), mode, nowait);
+    Reply reply = LockOwner.answer(owner.send(node, links.newId(), request), cancellation, budget);
+    if (reply instanceof Reply.Again(Reply.Why why) && why == Reply.Why.WOULD_WAIT) {
+      throw new SqlException(
+          SqlState.LOCK_NOT_AVAILABLE,
+          "could not obtain lock on relation \"" + table.name() + "\"");
     }
+    if (reply instanceof Reply.Written written) {
+      stage(target, table, requireNonNull(written.staged()), node, budget);
+    }
+    return reply instanceof Reply.Written;
   }
 
   @Override
   public void truncate(Relation table, long definedAt, Cancellation cancellation) {
-    lockTable(table, definedAt, cancellation);
+    lockTable(table, definedAt, LockMode.ACCESS_EXCLUSIVE, false, cancellation);
     StagedTable staged = work.table(table.id());
     if (staged != null) {
       work.add(

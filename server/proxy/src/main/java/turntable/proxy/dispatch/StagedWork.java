@@ -1,13 +1,20 @@
 package turntable.proxy.dispatch;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.EntryChange;
+import turntable.catalog.api.Member;
 import turntable.catalog.api.Route;
 import turntable.catalog.api.TableHead;
+import turntable.engineapi.Grant;
+import turntable.engineapi.LockMode;
 import turntable.engineapi.Request;
 import turntable.engineapi.StagedPart;
 import turntable.sql.schema.Definition;
@@ -29,6 +36,9 @@ final class StagedWork {
   /** By sequence, its latest alteration. */
   private final Map<Long, Long> alterations = new HashMap<>(0);
 
+  /** The tables that it has locked more strongly than by ACCESS SHARE, or once had. */
+  private final Set<Long> watched = new LinkedHashSet<>(4);
+
   private final List<Undo> undo = new ArrayList<>();
 
   boolean isEmpty() {
@@ -47,15 +57,72 @@ final class StagedWork {
     return tables.get(id);
   }
 
-  /** The tables with parts to commit. */
+  /** The tables whose commit has a part: those with changed rows, or a new definition. */
   List<StagedTable> written() {
     List<StagedTable> written = new ArrayList<>(tables.size());
     tables.forEach((id, table) -> {
-      if (!(latest.get(id) instanceof EntryChange.Drop)) {
+      EntryChange change = latest.get(id);
+      if (change == null ? table.changesRows() : !(change instanceof EntryChange.Drop)) {
         written.add(table);
       }
     });
     return written;
+  }
+
+  List<StagedTable> locked() {
+    return tables.values().stream().filter(StagedTable::hasLocks).toList();
+  }
+
+  boolean watchesLocks() {
+    return !watched.isEmpty();
+  }
+
+  /**
+   * The locked tables that a statement on these must check. ACCESS SHARE guards only the table's
+   * own definition, and pg_dump holds it on every table.
+   */
+  List<StagedTable> watched(long[] tableIds) {
+    if (tables.isEmpty()) {
+      return List.of();
+    }
+    List<StagedTable> locked = new ArrayList<>();
+    watched.forEach(id -> addIfLocked(id, locked));
+    for (long id : tableIds) {
+      if (!watched.contains(id)) {
+        addIfLocked(id, locked);
+      }
+    }
+    return locked;
+  }
+
+  private void addIfLocked(long id, List<StagedTable> locked) {
+    StagedTable table = tables.get(id);
+    if (table != null && table.hasLocks()) {
+      locked.add(table);
+    }
+  }
+
+  boolean holds(long id, LockMode mode) {
+    return created.containsKey(id) || (tables.containsKey(id) && tables.get(id).holds(mode));
+  }
+
+  /** Adds a part that this writer has just answered with. */
+  StagedTable add(
+      int step,
+      Request.Target target,
+      Definition.Table definition,
+      StagedPart part,
+      Member writer) {
+    add(step, target, definition, part);
+    StagedTable table = requireNonNull(tables.get(target.head().id()));
+    Grant grant = part.grant();
+    if (grant != null) {
+      table.noteGrant(grant, writer, target);
+      if (grant.table() != LockMode.ACCESS_SHARE) {
+        watched.add(table.id());
+      }
+    }
+    return table;
   }
 
   /** How a table that this transaction creates will start out; null for any other. */

@@ -2,6 +2,7 @@ package turntable.proxy.dispatch;
 
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.ReadPoint;
+import turntable.engineapi.LockMode;
 import turntable.sql.schema.Relation;
 
 /**
@@ -24,11 +25,12 @@ public interface Transaction extends Runner {
   void stage(EntryChange change);
 
   /**
-   * Keeps other writers off a table until the end; if any gets past, the commit fails. Call it,
-   * with the table as it was, before staging a Replace or Drop of a table or checking its rows.
-   * StalePlanException says that it is no longer as committed at {@code definedAt}.
+   * Locks a table until the end. Take ACCESS_EXCLUSIVE, with the table as it was, before staging a
+   * Replace or Drop of it or checking its rows. StalePlanException says that it is no longer as
+   * committed at {@code definedAt}.
    */
-  void lockTable(Relation table, long definedAt, Cancellation cancellation);
+  void lockTable(
+      Relation table, long definedAt, LockMode mode, boolean nowait, Cancellation cancellation);
 
   /** Locks the table and empties it. */
   void truncate(Relation table, long definedAt, Cancellation cancellation);

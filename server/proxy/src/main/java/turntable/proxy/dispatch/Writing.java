@@ -2,6 +2,7 @@ package turntable.proxy.dispatch;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ import turntable.engineapi.Draft;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.StagedPart;
+import turntable.net.Deadline;
 import turntable.net.RpcException;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -28,6 +30,7 @@ final class Writing {
   private final Invocation invocation;
   private final Relation table;
   private final Request.Mode mode;
+  private final LockOwner owner;
   private final RetryBudget budget;
   private final @Nullable Supplies supplies;
   private Scope scope;
@@ -35,7 +38,8 @@ final class Writing {
   private boolean resend;
 
   /** The write's answer, and its part if it is not committed yet. */
-  record Done(HeldResult result, Request.Target target, @Nullable StagedPart staged) {}
+  record Done(
+      HeldResult result, Request.Target target, Member writer, @Nullable StagedPart staged) {}
 
   Writing(
       Links links,
@@ -43,7 +47,9 @@ final class Writing {
       Invocation invocation,
       Scope scope,
       Request.Mode mode,
+      LockOwner owner,
       RetryBudget budget) {
+    this.owner = owner;
     this.links = links;
     this.statement = statement;
     this.invocation = invocation;
@@ -54,24 +60,39 @@ final class Writing {
     this.budget = budget;
   }
 
-  RetryBudget budget() {
-    return budget;
-  }
-
-  /** With {@code lone}, the writer may commit the change itself. */
-  Done run(LockOwner owner, boolean lone) {
+  /** A write outside a transaction is committed when this returns. */
+  Done run() {
     owner.open(scope.snapshot().position());
     owner.accept(invocation.cancellation().terms());
+    boolean lone = scope.work() == null;
     while (true) {
       invocation.cancellation().throwIfCancelled();
-      Done done = attempt(owner, lone);
-      if (done != null) {
+      Done done = attempt(lone);
+      if (done != null && (!lone || done.staged() == null || commit(done, done.staged()))) {
         return done;
       }
     }
   }
 
-  private @Nullable Done attempt(LockOwner owner, boolean lone) {
+  /**
+   * A short write is committed by its writer. A long one comes back staged, and is committed here.
+   */
+  private boolean commit(Done done, StagedPart part) {
+    StagedWork work = new StagedWork();
+    work.add(
+        owner.step(), done.target(), StagedTransaction.definitionOf(table), part, done.writer());
+    budget.renew();
+    try {
+      new Committing(links, owner, work, budget, 0, Deadline.after(Duration.ZERO)).commit();
+      return true;
+    } catch (LockLostException _) {
+      owner.releaseAfter(0);
+      retry("the table kept changing writers");
+      return false;
+    }
+  }
+
+  private @Nullable Done attempt(boolean lone) {
     Request.Target target = new Request.Target(scope.head(table.id()), scope.point().position());
     if (draft != null && draft.epoch() < target.head().route().trustedSince()) {
       throw Committing.distrusted();
@@ -107,10 +128,8 @@ final class Writing {
       links.open().startSupplying(id, supplies);
     }
     Exchange exchange = owner.send(node, id, write);
-    Reply reply = await(owner, exchange, id, commitId);
-    if (lone
-        && !exchange.reply().isCompletedExceptionally()
-        && !(reply instanceof Reply.Written written && written.staged() != null)) {
+    Reply reply = await(exchange, id, commitId);
+    if (lone && !exchange.reply().isCompletedExceptionally() && !leavesLocks(reply)) {
       owner.forget(node);
     }
     switch (reply) {
@@ -119,6 +138,7 @@ final class Writing {
         return new Done(
             collect(exchange, written, engine, lone && written.staged() == null),
             target,
+            node,
             written.staged());
       }
       case Reply.Drafted drafted -> {
@@ -135,14 +155,24 @@ final class Writing {
       case Reply.Again _ -> {
         retry("the table's writer could not commit in time");
       }
-      case Reply.Failed _, Reply.Drew _, Reply.InDoubt _, Reply.Rows _, Reply.Sealed _ ->
+      case Reply.Failed _,
+          Reply.Drew _,
+          Reply.InDoubt _,
+          Reply.Rows _,
+          Reply.Sealed _,
+          Reply.Reclaimed _ ->
           throw Exchange.errorOf(reply, invocation.cancellation());
     }
     return null;
   }
 
+  private static boolean leavesLocks(Reply reply) {
+    return (reply instanceof Reply.Written written && written.staged() != null)
+        || (reply instanceof Reply.Again(Reply.Why why) && why == Reply.Why.TABLE_WAS_LOCKED);
+  }
+
   /** Waits for a reply that leaves no doubt about a commit. */
-  private Reply await(LockOwner owner, Exchange exchange, long id, @Nullable CommitId commitId) {
+  private Reply await(Exchange exchange, long id, @Nullable CommitId commitId) {
     try {
       Reply reply = exchange.telling(invocation.draws()).await(invocation.cancellation(), budget);
       if (!(reply instanceof Reply.InDoubt(Reply.Written answer))) {
@@ -157,7 +187,7 @@ final class Writing {
           && exchange.mayCommit()
           && links.resolve(commitId, budget) instanceof Outcome.Committed committed) {
         invocation.draws().lost();
-        return recall(owner, committed);
+        return recall(committed);
       }
       return new Reply.Again(Reply.Why.UNAVAILABLE);
     } finally {
@@ -171,7 +201,7 @@ final class Writing {
   /**
    * The write committed, but its writer died before it answered. Any node can read the answer back.
    */
-  private Reply recall(LockOwner owner, Outcome.Committed committed) {
+  private Reply recall(Outcome.Committed committed) {
     do {
       Shipment shipment = links.shipments().forA(statement);
       Member node = links.nodes().writer(Engine.A, table.id());
@@ -241,6 +271,9 @@ final class Writing {
             ? links.shipments().forB(statement, invocation.zone()).blocker()
             : null;
     if (blocker == null) {
+      if (head.route().engine() == Engine.B) {
+        requireAdmitted();
+      }
       return head.route().engine();
     }
 
@@ -254,15 +287,29 @@ final class Writing {
     return null;
   }
 
+  private void requireAdmitted() {
+    try {
+      invocation.guard().admitsB(scope.point());
+    } catch (StalePlanException stale) {
+      throw supplies == null
+          ? stale
+          : RetryBudget.refusal("the table moved while it was being loaded");
+    }
+  }
+
   /** Prepares for another attempt, after one that had no effect. */
-  void retry(String trouble) {
+  private void retry(String trouble) {
     budget.backOff(trouble);
     refresh();
   }
 
   /** Takes a new read point. A draft stays at the snapshot that it was computed on. */
   private void refresh() {
-    ReadPoint point = links.readPoint(statement.tableIds(), budget);
+    StagedWork work = scope.work();
+    ReadPoint point =
+        work == null
+            ? links.readPoint(statement.tableIds(), budget)
+            : new LockCheck(links, owner, work).readPoint(statement.tableIds(), budget);
     if (!Scope.sameDefinitions(statement, scope.point(), point)) {
       throw supplies == null
           ? new StalePlanException()

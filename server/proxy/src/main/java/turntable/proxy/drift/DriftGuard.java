@@ -11,6 +11,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import turntable.catalog.api.Catalog;
@@ -26,6 +27,7 @@ import turntable.engineapi.witness.Answer;
 import turntable.net.RpcException;
 import turntable.net.Transport;
 import turntable.proxy.dispatch.Dispatcher;
+import turntable.proxy.dispatch.EngineGuard;
 import turntable.proxy.dispatch.Invocation;
 import turntable.proxy.dispatch.Result;
 import turntable.proxy.dispatch.Runner;
@@ -182,12 +184,12 @@ public final class DriftGuard implements AutoCloseable {
       return runner.run(statement, invocation, point);
     }
     Watch watch = shapes.seen(statement, invocation.parameters(), invocation.zone());
-    boolean toB = mayReachB(statement, invocation, point);
-    // A read of tables on A may still fail over to B, unless it is forced to stay.
-    Invocation allowed =
-        toB || (invocation.forced() == null && statement.target() == null && ban(watch).isPresent())
-            ? admit(watch, statement, invocation, point, committedSchema)
-            : invocation;
+    Passage passage = new Passage(watch, statement, invocation, committedSchema);
+    Engine forced =
+        mayReachB(statement, invocation, point) && !passage.admitsB(point)
+            ? Engine.A
+            : invocation.forced();
+    Invocation allowed = invocation.guardedBy(passage, forced);
     long start = System.nanoTime();
     try {
       Result result = runner.run(statement, allowed, point);
@@ -201,6 +203,7 @@ public final class DriftGuard implements AutoCloseable {
       }
       return result;
     } catch (SqlException e) {
+      boolean toB = passage.admittedAt != null;
       if (e.state() == SqlState.BEYOND_ENGINE) {
         // It had no effect, and is now a blocker. Only rows that a client streamed cannot be sent
         // again.
@@ -214,6 +217,35 @@ public final class DriftGuard implements AutoCloseable {
         sampler.offer(watch, statement, invocation, point, now, (now - start) / 1_000);
       }
       throw e;
+    }
+  }
+
+  /** Decides for one run of a statement, at each read point with which it is about to go to B. */
+  private final class Passage implements EngineGuard {
+    private final Watch watch;
+    private final Statement statement;
+    private final Invocation invocation;
+    private final boolean committedSchema;
+    private @Nullable ReadPoint admittedAt;
+
+    Passage(Watch watch, Statement statement, Invocation invocation, boolean committedSchema) {
+      this.watch = watch;
+      this.statement = statement;
+      this.invocation = invocation;
+      this.committedSchema = committedSchema;
+    }
+
+    @Override
+    public boolean admitsB(ReadPoint point) {
+      if (admittedAt != null && admittedAt.position() == point.position()) {
+        return true;
+      }
+      admittedAt = null;
+      quarantines.catchUpTo(point);
+      if (admit(watch, statement, invocation, point, committedSchema)) {
+        admittedAt = point;
+      }
+      return admittedAt != null;
     }
   }
 
@@ -238,7 +270,8 @@ public final class DriftGuard implements AutoCloseable {
     return head != null && head.route().engine() == Engine.B;
   }
 
-  private Invocation admit(
+  /** False for a read that must stay on A. */
+  private boolean admit(
       Watch watch,
       Statement statement,
       Invocation invocation,
@@ -263,7 +296,7 @@ public final class DriftGuard implements AutoCloseable {
         obstacle = obstacle(watch, check);
       }
       if (obstacle.isEmpty()) {
-        return invocation;
+        return true;
       }
       refusal =
           new SqlException(
@@ -285,16 +318,7 @@ public final class DriftGuard implements AutoCloseable {
       dispatcher.flip(new long[] {target.id()}, Engine.A, false);
       throw new StalePlanException();
     }
-    return new Invocation(
-        invocation.parameters(),
-        invocation.binary(),
-        invocation.zone(),
-        invocation.transactionTime(),
-        invocation.statementTime(),
-        Engine.A,
-        invocation.cancellation(),
-        invocation.supplied(),
-        invocation.draws());
+    return false;
   }
 
   /** A read that may run on A waits least. A session that forces B has asked for B's pace. */

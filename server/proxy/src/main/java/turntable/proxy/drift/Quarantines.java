@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryChange;
+import turntable.catalog.api.ReadPoint;
 import turntable.controlapi.DriftReport;
 import turntable.controlapi.Quarantine;
 import turntable.controlapi.RecordWriter;
@@ -45,6 +46,13 @@ public final class Quarantines {
   /** Brings the mirror up to date, for work that has no read point of its own. */
   Quarantine confirmed() {
     return in(mirror.confirmed(Deadline.after(MAX_WAIT)));
+  }
+
+  /** For a statement that has taken a new read point since it was planned. */
+  void catchUpTo(ReadPoint point) {
+    if (mirror.current().definitionsAt() < point.definitionsAt()) {
+      mirror.atLeast(point, Deadline.after(MAX_WAIT));
+    }
   }
 
   Quarantine current() {

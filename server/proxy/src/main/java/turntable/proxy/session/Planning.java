@@ -123,7 +123,7 @@ final class Planning {
           && session.connection().taken() <= earlier.messages()) {
         return earlier.confirmed();
       }
-      if (plan.selfContained() && !insistsOnEngine()) {
+      if (plan.selfContained() && !insistsOnEngine() && !runner.holdsLocks()) {
         return new Confirmed(plan, runner, null, transaction.entries());
       }
       ReadPoint point = runner.readPoint(plan.statement().tableIds());

@@ -62,8 +62,16 @@ final class SchemaCommands {
       throw new SqlException(
           SqlState.NO_ACTIVE_SQL_TRANSACTION, "LOCK TABLE can only be used in transaction blocks");
     }
-    TableLocks.lock(lock, editor(List.of(), call));
-    return Answer.done("LOCK TABLE");
+    for (int attempt = 1; ; attempt++) {
+      try {
+        TableLocks.lock(lock, editor(List.of(), call));
+        return Answer.done("LOCK TABLE");
+      } catch (StalePlanException stale) {
+        if (attempt == MAX_ATTEMPTS) {
+          throw stale;
+        }
+      }
+    }
   }
 
   /** Commits, with what was put off until then. */

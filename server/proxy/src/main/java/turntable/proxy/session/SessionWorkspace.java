@@ -7,6 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.EntryChange;
+import turntable.engineapi.LockMode;
 import turntable.engineapi.StatementText;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
@@ -125,9 +126,19 @@ final class SessionWorkspace implements Workspace {
   @Override
   public void lock(Item table) {
     transaction.requireWritable("a schema change");
+    lock(table, LockMode.ACCESS_EXCLUSIVE, false);
+  }
+
+  @Override
+  public void lock(Item table, LockMode mode, boolean nowait) {
     transaction
         .work()
-        .lockTable(entries.asRelation(table), table.entry().definedAt(), session.cancellation());
+        .lockTable(
+            entries.asRelation(table),
+            table.entry().definedAt(),
+            mode,
+            nowait,
+            session.cancellation());
   }
 
   @Override

@@ -1,5 +1,6 @@
 package turntable.catalog.api;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -34,14 +35,19 @@ public interface Catalog {
    * Commits from one thread reach the log in order. Never fails: past the deadline the outcome is
    * Unknown.
    */
-  CompletableFuture<Outcome> commit(Commit commit, Deadline deadline);
+  CompletableFuture<Outcome> commit(Commit commit, List<LockTrace> locks, Deadline deadline);
+
+  /** For a commit that holds no locks. */
+  default CompletableFuture<Outcome> commit(Commit commit, Deadline deadline) {
+    return commit(commit, List.of(), deadline);
+  }
 
   /** Gives the id's outcome, cancelling it if it has none. Never fails either. */
   CompletableFuture<Outcome> resolve(CommitId id, Deadline deadline);
 
   /**
-   * Flips in one entry those tables that are not on {@code to}. With {@code distrust}, earlier work
-   * can never commit.
+   * Flips in one entry those tables that are not on {@code to}. With {@code distrust}, every one of
+   * them gets a new epoch, and earlier work can never commit.
    */
   CompletableFuture<Outcome> flip(
       CommitId id, long[] tableIds, Engine to, boolean distrust, Deadline deadline);

@@ -22,6 +22,7 @@ public sealed interface Outcome {
     NAME_TAKEN,
     NOT_EMPTY,
     TAIL_FULL,
+    LOCKS,
     CANCELLED
   }
 }

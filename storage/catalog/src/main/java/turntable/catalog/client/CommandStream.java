@@ -50,7 +50,13 @@ public final class CommandStream {
               @Override
               public long weight(Command command) {
                 long bytes = COMMAND_BYTES;
-                if (command instanceof Command.Write(Commit commit)) {
+                Commit commit =
+                    switch (command) {
+                      case Command.Write write -> write.commit();
+                      case Command.WriteUnderLocks write -> write.commit();
+                      default -> null;
+                    };
+                if (commit != null) {
                   bytes += COMMAND_BYTES * commit.changes().size();
                   for (Part part : commit.parts()) {
                     bytes += part.change().length;

@@ -2,13 +2,10 @@ package turntable.catalog.client;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import turntable.catalog.api.ReadPoint;
-import turntable.catalog.api.TableHead;
 import turntable.catalog.protocol.Protocol;
 import turntable.catalog.protocol.Reply;
 import turntable.catalog.protocol.Request;
@@ -93,14 +90,8 @@ public final class Relay {
   }
 
   private static ReadPoint only(long[] ids, ReadPoint merged) {
-    Map<Long, TableHead> heads = HashMap.newHashMap(ids.length);
-    for (long id : ids) {
-      TableHead head = merged.tables().get(id);
-      if (head != null) {
-        heads.put(id, head);
-      }
-    }
-    return new ReadPoint(merged.position(), merged.definitionsAt(), heads);
+    return ReadPoint.of(
+        merged.position(), merged.definitionsAt(), ids, merged.tables()::get, merged::locksOf);
   }
 
   private CompletableFuture<Reply> submit(List<Command> batch, Deadline deadline) {

@@ -21,6 +21,7 @@ import turntable.catalog.api.Engine;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.EntryUpdates;
+import turntable.catalog.api.LockTrace;
 import turntable.catalog.api.Outcome;
 import turntable.catalog.api.Outcome.Reason;
 import turntable.catalog.api.Outcome.Rejected;
@@ -50,6 +51,7 @@ public final class CatalogState {
   private final TableSet tables;
   private final Entries entries;
   private final IdMemory ids;
+  private final LockHistories locks = new LockHistories();
   private final Map<Long, Long> counters;
   private final Sequences sequences = new Sequences();
   private final Map<Reason, Long> rejections = new EnumMap<>(Reason.class);
@@ -74,6 +76,7 @@ public final class CatalogState {
         case StateChunk.Header _ -> {}
         case StateChunk.EntryRun run -> run.entries().forEach(entries::add);
         case StateChunk.TableRun run -> run.tables().forEach(tables::put);
+        case StateChunk.LockRun run -> run.tables().forEach(locks::put);
         case StateChunk.KeyRun run -> run.writes().forEach(tables.recentKeys()::add);
         case StateChunk.OutcomeRun run -> run.outcomes().forEach(ids::add);
         case StateChunk.SequenceRun run -> run.sequences().forEach(sequences::put);
@@ -85,10 +88,16 @@ public final class CatalogState {
   public synchronized Result apply(Command command, long timeMillis) {
     position++;
     return switch (command) {
-      case Command.Write(Commit commit) -> new Result.Ended(write(commit, timeMillis));
+      case Command.Write(Commit commit) -> new Result.Ended(write(commit, List.of(), timeMillis));
+      case Command.WriteUnderLocks(Commit commit, List<LockTrace> traces) ->
+          new Result.Ended(write(commit, traces, timeMillis));
       case Command.Resolve(CommitId id) ->
           new Result.Ended(once(id, () -> new Rejected(Reason.CANCELLED, 0)));
-      case Command.Flip flip -> new Result.Ended(once(flip.id(), () -> flip(flip, timeMillis)));
+      case Command.Flip flip ->
+          new Result.Ended(once(flip.id(), () -> flip(flip, false, timeMillis)));
+      case Command.ForceFlip(CommitId id, long[] tableIds, Engine to) ->
+          new Result.Ended(
+              once(id, () -> flip(new Command.Flip(id, tableIds, to, true), true, timeMillis)));
       case Command.SwapCheckpoint swap -> new Result.Swapped(swap(swap));
       case Command.Reserve(long counter, long count) -> reserve(counter, count);
       case Command.UseSequence(SequenceRequest request) -> new Result.OfSequence(use(request));
@@ -114,8 +123,8 @@ public final class CatalogState {
     return outcome;
   }
 
-  private Outcome write(Commit commit, long timeMillis) {
-    Outcome outcome = once(commit.id(), () -> attempt(commit, timeMillis));
+  private Outcome write(Commit commit, List<LockTrace> traces, long timeMillis) {
+    Outcome outcome = once(commit.id(), () -> attempt(commit, traces, timeMillis));
     if (outcome instanceof Rejected) {
       for (Part part : commit.parts()) {
         tables.updateIfPresent(part.tableId(), table -> table.withChainEnded(part.chain()));
@@ -124,8 +133,11 @@ public final class CatalogState {
     return outcome;
   }
 
-  private Outcome attempt(Commit commit, long timeMillis) {
+  private Outcome attempt(Commit commit, List<LockTrace> traces, long timeMillis) {
     Rejected rejected = checkParts(commit);
+    if (rejected == null) {
+      rejected = checkLocks(traces);
+    }
     if (rejected == null) {
       rejected = sequences.check(commit.changes());
     }
@@ -141,6 +153,7 @@ public final class CatalogState {
         tables.put(TableState.created(entry.id(), engine, position));
       }
     }
+    locks.note(commit.parts(), traces, position);
     sequences.commit(commit.changes(), position);
     long[] versions = new long[commit.parts().size()];
     for (int i = 0; i < versions.length; i++) {
@@ -150,7 +163,10 @@ public final class CatalogState {
       switch (change) {
         case EntryChange.Replace replace ->
             tables.updateIfPresent(replace.entry().id(), table -> table.redefined(position));
-        case EntryChange.Drop drop -> tables.remove(drop.id());
+        case EntryChange.Drop drop -> {
+          tables.remove(drop.id());
+          locks.remove(drop.id());
+        }
         case EntryChange.Create _,
             EntryChange.Require _,
             EntryChange.RequireNoChildren _,
@@ -182,6 +198,16 @@ public final class CatalogState {
     return null;
   }
 
+  private @Nullable Rejected checkLocks(List<LockTrace> traces) {
+    for (LockTrace trace : traces) {
+      Reason reason = locks.check(trace, tables.get(trace.tableId()));
+      if (reason != null) {
+        return new Rejected(reason, trace.tableId());
+      }
+    }
+    return null;
+  }
+
   private static @Nullable TableState createdBy(Commit commit, long tableId) {
     for (EntryChange change : commit.changes()) {
       if (change instanceof EntryChange.Create(Entry entry, Engine engine)
@@ -193,11 +219,11 @@ public final class CatalogState {
     return null;
   }
 
-  private Outcome flip(Command.Flip flip, long timeMillis) {
+  private Outcome flip(Command.Flip flip, boolean evenIfThere, long timeMillis) {
     long[] versions = new long[flip.tableIds().length];
     for (int i = 0; i < versions.length; i++) {
       TableState table = tables.get(flip.tableIds()[i]);
-      if (table != null && table.head().route().engine() != flip.to()) {
+      if (table != null && (evenIfThere || table.head().route().engine() != flip.to())) {
         table = table.flipped(flip.to(), flip.distrust(), position, timeMillis);
         tables.put(table);
       }
@@ -250,14 +276,12 @@ public final class CatalogState {
   }
 
   public synchronized ReadPoint readPoint(long[] tableIds) {
-    Map<Long, TableHead> heads = HashMap.newHashMap(tableIds.length);
-    for (long id : tableIds) {
-      TableState table = tables.get(id);
-      if (table != null) {
-        heads.put(id, table.head());
-      }
-    }
-    return new ReadPoint(position, entries.definitionsAt(), heads);
+    return ReadPoint.of(position, entries.definitionsAt(), tableIds, this::headOf, locks::of);
+  }
+
+  private @Nullable TableHead headOf(long tableId) {
+    TableState table = tables.get(tableId);
+    return table == null ? null : table.head();
   }
 
   /** Only the references are copied under the lock, which every statement's read point needs. */
@@ -327,6 +351,7 @@ public final class CatalogState {
             new TreeMap<>(counters),
             new EnumMap<>(rejections)));
     split(entries.all(), run -> chunks.add(new StateChunk.EntryRun(run)));
+    split(locks.all(), run -> chunks.add(new StateChunk.LockRun(run)));
     tables.recentKeys().runs().forEach(run -> chunks.add(new StateChunk.KeyRun(run)));
     ids.runs().forEach(run -> chunks.add(new StateChunk.OutcomeRun(run)));
     split(sequences.all(), run -> chunks.add(new StateChunk.SequenceRun(run)));

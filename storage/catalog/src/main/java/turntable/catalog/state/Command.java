@@ -1,8 +1,10 @@
 package turntable.catalog.state;
 
+import java.util.List;
 import turntable.catalog.api.Commit;
 import turntable.catalog.api.CommitId;
 import turntable.catalog.api.Engine;
+import turntable.catalog.api.LockTrace;
 import turntable.catalog.api.Outcome;
 import turntable.catalog.api.SequenceReply;
 import turntable.catalog.api.SequenceRequest;
@@ -11,9 +13,15 @@ import turntable.catalog.api.SequenceRequest;
 public sealed interface Command {
   record Write(Commit commit) implements Command {}
 
+  record WriteUnderLocks(Commit commit, List<LockTrace> locks) implements Command {}
+
   record Resolve(CommitId id) implements Command {}
 
+  /** Leaves a table that is on {@code to} alone. Only stored logs have {@code distrust}. */
   record Flip(CommitId id, long[] tableIds, Engine to, boolean distrust) implements Command {}
+
+  /** Distrusts all earlier work, also on a table that is on {@code to} already. */
+  record ForceFlip(CommitId id, long[] tableIds, Engine to) implements Command {}
 
   record SwapCheckpoint(
       long tableId, byte[] expected, long version, byte[] checkpoint, long oldestFilePosition)

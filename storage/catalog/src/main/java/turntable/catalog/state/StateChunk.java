@@ -27,4 +27,6 @@ public sealed interface StateChunk {
   record OutcomeRun(List<IdMemory.Remembered> outcomes) implements StateChunk {}
 
   record SequenceRun(List<Sequences.Stored> sequences) implements StateChunk {}
+
+  record LockRun(List<LockHistories.OfTable> tables) implements StateChunk {}
 }

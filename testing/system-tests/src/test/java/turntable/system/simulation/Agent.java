@@ -1,6 +1,7 @@
 package turntable.system.simulation;
 
 import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassHierarchyResolver;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
@@ -99,7 +100,13 @@ public final class Agent implements ClassFileTransformer {
       return null;
     }
     boolean preempted = startsWithAny(name, PREEMPTED);
-    ClassFile files = ClassFile.of();
+    // By default, working out stack frames loads classes, and so may define this one a second time.
+    ClassFile files =
+        loader == null
+            ? ClassFile.of()
+            : ClassFile.of(
+                ClassFile.ClassHierarchyResolverOption.of(
+                    ClassHierarchyResolver.ofResourceParsing(loader)));
     ClassModel model = files.parse(bytes);
     return files.transformClass(
         model,

@@ -24,6 +24,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import turntable.catalog.CatalogClient;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.Outcome;
@@ -183,10 +185,12 @@ class FailuresTest {
     Tap.Trap frozen = tap("proxy-1").holdRequest(requestOf(Request.Seal.class));
     CompletableFuture<String> write = one.start("UPDATE t SET v = v + (SELECT nextval('runs'))");
     frozen.awaitSprung();
-    two.must(
-        "ALTER TABLE t SET ENGINE b",
-        "UPDATE t SET v = 100 WHERE id = 1",
-        "DELETE FROM t WHERE id = 2");
+    tap("proxy-1")
+        .whileFrozen(() ->
+            two.must(
+                "ALTER TABLE t SET ENGINE b",
+                "UPDATE t SET v = 100 WHERE id = 1",
+                "DELETE FROM t WHERE id = 2"));
     frozen.open();
     assertThat(write.join()).isEqualTo("8999 rows");
     assertThat(two.must("SELECT count(*), sum(v), max(v), nextval('runs') FROM t"))
@@ -203,6 +207,31 @@ class FailuresTest {
     assertThat(one.must("UPDATE t SET v = v + 1", "SELECT sum(v) FROM t")).isEqualTo("14");
     one.must("COMMIT");
     assertThat(two.must("SELECT sum(v) FROM t")).isEqualTo("14");
+  }
+
+  /** The rival commits while the holder's locks are gone. Statements are separated by slashes. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          UPDATE t SET v = 1 WHERE id = 1; UPDATE t SET v = 5 WHERE id = 1; SELECT sum(v) FROM t; error 40001
+          UPDATE t SET v = 1 WHERE id = 1; UPDATE t SET v = 5 WHERE id = 2; COMMIT; 0 rows
+          SELECT v FROM t WHERE id = 1 FOR UPDATE; BEGIN/SELECT v FROM t WHERE id = 1 FOR UPDATE/COMMIT; COMMIT; error 40001
+          INSERT INTO t VALUES (7, 0); BEGIN/INSERT INTO t VALUES (7, 0)/DELETE FROM t WHERE id = 7/COMMIT; SELECT 1; error 40001
+          LOCK TABLE t/DROP TABLE t; INSERT INTO t VALUES (7, 0); COMMIT; error 40001
+          LOCK TABLE t IN EXCLUSIVE MODE; BEGIN/LOCK TABLE t IN EXCLUSIVE MODE/COMMIT; COMMIT; error 40001
+          INSERT INTO t SELECT i, 0 FROM generate_series(3, 9000) i; INSERT INTO t VALUES (77, 0); COMMIT; error 40001
+          INSERT INTO t SELECT i, 0 FROM generate_series(3, 9000) i; UPDATE t SET v = 5 WHERE id = 1; COMMIT; 0 rows
+          """)
+  void aTransactionThatLostItsLocksGoesOnOnlyIfNoRivalUsedThem(
+      String holder, String rival, String next, String answer) {
+    one.must("BEGIN");
+    one.must(holder.split("/", -1));
+    restartEngineA();
+    two.must(rival.split("/", -1));
+
+    assertThat(one.run(next)).isEqualTo(answer);
   }
 
   @Test

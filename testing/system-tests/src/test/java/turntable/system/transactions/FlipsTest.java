@@ -17,6 +17,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import turntable.system.EmbeddedCluster;
 
 /** Work that is under way when its table flips. */
@@ -71,36 +73,77 @@ class FlipsTest {
     assertThat(lastCommits(2)).isEqualTo("update|b, route|b");
   }
 
-  @Test
-  void aTransferWhoseRowIsTakenAfterAFlipStillCommitsOnce() {
-    one.must(
-        "BEGIN", "UPDATE t SET v = v + 1 WHERE id = 1", "UPDATE other SET v = v - 1 WHERE id = 1");
-    two.must("ALTER TABLE t SET ENGINE b", "UPDATE t SET v = v + 10 WHERE id = 1");
-    one.must("COMMIT");
-    assertThat(two.must("SELECT t.v, other.v FROM t JOIN other USING (id) WHERE id = 1"))
-        .isEqualTo("11|-1");
+  /** Starts a statement, and returns once it waits for a lock. */
+  private CompletableFuture<String> blocked(String sql) {
+    CompletableFuture<String> answer = connect().start(sql);
+    String waits =
+        "SELECT count(*) FROM turntable.lock_waits WHERE table_schema = '" + schema + "'";
+    while (two.must(waits).equals("0")) {
+      assertThat(answer).isNotDone();
+    }
+    return answer;
   }
 
-  @Test
-  void aTransactionThatWasToldSomethingNoLongerTrueFails() {
-    assertThat(one.must("BEGIN", "UPDATE t SET v = v + 1 WHERE id = 1 RETURNING v")).isEqualTo("1");
-    two.must("ALTER TABLE t SET ENGINE b", "UPDATE t SET v = v + 10 WHERE id = 1");
-    assertThat(one.run("COMMIT")).isEqualTo("error 40001");
-    assertThat(two.must("SELECT v FROM t WHERE id = 1")).isEqualTo("10");
-  }
-
-  @Test
-  void nobodyIsPaidTwiceWhenALockIsLost() {
-    one.must(
-        "BEGIN", "SELECT id FROM t WHERE id = 1 FOR UPDATE", "INSERT INTO other VALUES (100, 1)");
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          UPDATE t SET v = 1 WHERE id = 1; UPDATE t SET v = v + 10 WHERE id = 1 RETURNING v; 11
+          SELECT id FROM t WHERE id = 1 FOR UPDATE; DELETE FROM t WHERE id = 1; 1 rows
+          SELECT id FROM t WHERE id = 1 FOR KEY SHARE; DELETE FROM t WHERE id = 1; 1 rows
+          INSERT INTO t VALUES (9, 0); INSERT INTO t VALUES (9, 1); error 23505
+          INSERT INTO t VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET v = 1 WHERE false; UPDATE t SET v = 2 WHERE id = 1; 1 rows
+          LOCK TABLE t IN SHARE MODE; UPDATE t SET v = 2 WHERE id = 99; 0 rows
+          DELETE FROM t WHERE id = 99; TRUNCATE t; 0 rows
+          INSERT INTO t SELECT i, 0 FROM generate_series(6, 9000) i; INSERT INTO t VALUES (77, 1); error 23505
+          """)
+  void aLockOutlastsAnyNumberOfFlips(String holder, String rival, String answer) {
+    one.must("BEGIN", holder);
     two.must(
-        "ALTER TABLE t SET ENGINE b",
+        "ALTER TABLE t SET ENGINE b", "ALTER TABLE t SET ENGINE a", "ALTER TABLE t SET ENGINE b");
+    CompletableFuture<String> waiting = blocked(rival);
+    two.must("ALTER TABLE t SET ENGINE a");
+    one.must("SELECT count(*) FROM t");
+    assertThat(waiting).isNotDone();
+    one.must("COMMIT");
+
+    assertThat(waiting.join()).isEqualTo(answer);
+  }
+
+  @Test
+  void locksThatWereHandedOverAreFreedAtOnce() {
+    one.must(
         "BEGIN",
-        "SELECT id FROM t WHERE id = 1 FOR UPDATE",
-        "INSERT INTO other VALUES (101, 1)",
-        "COMMIT");
+        "UPDATE t SET v = 1 WHERE id = 1",
+        "SAVEPOINT s",
+        "UPDATE t SET v = 1 WHERE id = 2");
+    String free = "SELECT id FROM t WHERE id <= 3 ORDER BY id FOR UPDATE SKIP LOCKED";
+    assertThat(two.must("ALTER TABLE t SET ENGINE b", free)).isEqualTo("3");
+
+    one.must("ROLLBACK TO s");
+    assertThat(two.must(free)).isEqualTo("2, 3");
+    one.must("ROLLBACK");
+    assertThat(two.must(free)).isEqualTo("1, 2, 3");
+  }
+
+  @Test
+  void aWriteThatWaitedForATableLockSeesWhatWasDoneUnderIt() {
+    one.must("BEGIN", "LOCK TABLE t IN EXCLUSIVE MODE", "INSERT INTO t VALUES (6, 0)");
+    CompletableFuture<String> waiting = blocked("UPDATE t SET v = 1");
+    two.must("ALTER TABLE t SET ENGINE b");
+    one.must("COMMIT");
+
+    assertThat(waiting.join()).isEqualTo("6 rows");
+  }
+
+  @Test
+  void aForcedFlipRefusesOpenWorkAlsoWhenTheTableIsThereAlready() {
+    one.must("ALTER TABLE t SET ENGINE b", "BEGIN", "UPDATE t SET v = 1 WHERE id = 1");
+    two.must("ALTER TABLE t SET ENGINE a", "ALTER TABLE t SET ENGINE a FORCE");
+
     assertThat(one.run("COMMIT")).isEqualTo("error 40001");
-    assertThat(two.must("SELECT id FROM other WHERE id >= 100")).isEqualTo("101");
+    assertThat(two.must("SELECT sum(v) FROM t")).isEqualTo("0");
   }
 
   @Test
@@ -109,22 +152,6 @@ class FlipsTest {
     two.must("ALTER TABLE t SET ENGINE b FORCE");
     assertThat(one.run("COMMIT")).isEqualTo("error 40001");
     assertThat(two.must("SELECT sum(v) FROM t")).isEqualTo("0");
-  }
-
-  @Test
-  void aLargeStagedChangeFailsIfOneOfItsRowsIsTakenAfterAFlip() {
-    one.must(
-        "INSERT INTO t SELECT i, 0 FROM generate_series(6, 9000) i",
-        "BEGIN",
-        "SAVEPOINT s",
-        "ROLLBACK TO s",
-        "UPDATE t SET v = v + 1 WHERE id > 1");
-    two.must("ALTER TABLE t SET ENGINE b", "UPDATE t SET v = 5 WHERE id = 1");
-    one.must(
-        "COMMIT", "BEGIN", "SAVEPOINT s", "ROLLBACK TO s", "UPDATE t SET v = v + 1 WHERE id > 1");
-    two.must("ALTER TABLE t SET ENGINE a", "UPDATE t SET v = v + 5 WHERE id = 2");
-    assertThat(one.run("COMMIT")).isEqualTo("error 40001");
-    assertThat(two.must("SELECT sum(v) FROM t")).isEqualTo(String.valueOf(8999 + 10));
   }
 
   @Test
@@ -304,8 +331,8 @@ class FlipsTest {
                             "UPDATE t SET v = 1 WHERE id = " + job);
                       }
                       String outcome = client.run("COMMIT");
-                      assertThat(outcome).isIn("0 rows", "error 40001");
-                      paid.addAndGet(!job.isEmpty() && outcome.equals("0 rows") ? 1 : 0);
+                      assertThat(outcome).isEqualTo("0 rows");
+                      paid.addAndGet(job.isEmpty() ? 0 : 1);
                     }))
             .toList();
     for (int flip = 0; paid.get() < 200; flip++) {

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.run.PlannedQuery;
 import turntable.engine.write.Constraints;
@@ -22,6 +23,7 @@ import turntable.engine.write.lock.Locking;
 import turntable.engine.write.lock.Locks;
 import turntable.engine.write.lock.RowKey;
 import turntable.engine.write.seal.Expectations;
+import turntable.engineapi.LockMode;
 import turntable.engineapi.Reply;
 import turntable.engineapi.StagedPart;
 import turntable.sql.SqlException;
@@ -84,8 +86,14 @@ public final class CatchUp implements Locks.Region {
           rounds++) {
         round(head.version());
       }
-      base = locking.claim(this);
-      round(base);
+      // A round may find that rows have moved to keys which the claim did not have when it was
+      // granted.
+      int claimedMoves;
+      do {
+        claimedMoves = movedTo.size();
+        base = locking.claim(this);
+        round(base);
+      } while (movedTo.size() > claimedMoves);
     }
     // A patch that deletes where the base has no row would otherwise look like no write at all.
     Expectations expectations = new Expectations();
@@ -95,8 +103,12 @@ public final class CatchUp implements Locks.Region {
     return new Reply.Written(
         count,
         Reply.Rows.NONE,
-        run.stage(
-            StagedPart.Kind.BULK, base, change, expectations, rowDelta(run.program(), count)));
+        locking.keep(
+            run.stage(
+                StagedPart.Kind.BULK, base, change, expectations, rowDelta(run.program(), count)),
+            vacant.stream().collect(Collectors.toMap(key -> key, _ -> LockMode.CHANGE_KEY)),
+            false,
+            true));
   }
 
   public static long rowDelta(Program.Write<PlannedQuery> program, long count) {
@@ -113,6 +125,13 @@ public final class CatchUp implements Locks.Region {
   @Override
   public boolean covers(RowKey key) {
     return (key.primary() || inserts()) && (movedTo.contains(key) || key.differs(before, after));
+  }
+
+  @Override
+  public LockMode modeAt(RowKey key) {
+    return run.program().command() == Program.Command.UPDATE
+        ? LockMode.CHANGE
+        : LockMode.CHANGE_KEY;
   }
 
   @Override

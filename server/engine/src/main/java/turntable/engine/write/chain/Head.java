@@ -17,6 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import turntable.catalog.api.Commit;
 import turntable.catalog.api.CommitId;
+import turntable.catalog.api.LockTrace;
 import turntable.catalog.api.Outcome;
 import turntable.catalog.api.Part;
 import turntable.engine.run.AgainException;
@@ -58,6 +59,7 @@ public final class Head {
       Map<RowKey, @Nullable Row> rows,
       Expectations expectations,
       Sight sight,
+      LockTrace locks,
       Sealer sealer) {}
 
   public interface Sealer {
@@ -88,6 +90,11 @@ public final class Head {
       }
     }
 
+    /** Whether the table has changed only through the chain since the statement began. */
+    public boolean undisturbed() {
+      return disturbancesAtStart == disturbances.get();
+    }
+
     /** Returns once all that was seen is committed, so that it may be shown to a client. */
     public void awaitCommitted() {
       if (newest != null) {
@@ -101,6 +108,7 @@ public final class Head {
   private final Services services;
   private final Layout layout;
   private final Changes changes;
+  private final Runnable onLostLinks;
 
   /** Guards the chain's id and links, and all that disturbs them. */
   private final BriefLock appending = new BriefLock();
@@ -126,7 +134,10 @@ public final class Head {
   private long chain;
   private long nextLink;
 
-  public Head(Services services, Layout layout, Changes changes, Version version) {
+  /** {@code onLostLinks} is told before the head forgets links that may yet commit. */
+  public Head(
+      Services services, Layout layout, Changes changes, Version version, Runnable onLostLinks) {
+    this.onLostLinks = onLostLinks;
     this.services = services;
     this.layout = layout;
     this.changes = changes;
@@ -147,6 +158,11 @@ public final class Head {
     return overlay.values().stream().map(Seen::row).filter(Objects::nonNull).toList();
   }
 
+  /** The keys that the chain's links write or free. */
+  public List<RowKey> pendingKeys() {
+    return List.copyOf(overlay.keySet());
+  }
+
   private Seen look(RowKey key) {
     Seen written = overlay.get(key);
     return written != null ? written : new Seen(key.findIn(committed.rows()), null);
@@ -159,7 +175,7 @@ public final class Head {
 
   private Link link(Append append) {
     Sight sight = append.sight();
-    if (sight.disturbancesAtStart != disturbances.get()
+    if (!sight.undisturbed()
         || mayHaveLinkedSince(sight.linksAtFirstLook, append.rows().keySet())) {
       boolean sawLostLink =
           sight.newest != null && sight.newest.chain() != chain && !sight.newest.committed();
@@ -171,7 +187,10 @@ public final class Head {
     CompletableFuture<Outcome> outcome =
         services
             .catalog()
-            .commit(new Commit(append.id(), List.of(part), List.of()), Services.catalogDeadline());
+            .commit(
+                new Commit(append.id(), List.of(part), List.of()),
+                List.of(append.locks()),
+                Services.catalogDeadline());
     Link link =
         new Link(
             chain, nextLink++, append.stamp(), append.change(), append.rows().keySet(), outcome);
@@ -316,6 +335,8 @@ public final class Head {
       if (!pending.isEmpty() && chainConflictsThrough(version)) {
         endChain();
       }
+      // On both sides, so that whoever has seen both snapshots also sees a change in the count.
+      disturbances.incrementAndGet();
       committed = newer;
       disturbances.incrementAndGet();
     });
@@ -335,6 +356,10 @@ public final class Head {
    * them.
    */
   private void endChain() {
+    Link first = pending.peek();
+    if (first != null && !(first.outcome().getNow(null) instanceof Outcome.Rejected)) {
+      onLostLinks.run();
+    }
     pending.clear();
     overlay.clear();
     chain = services.ids().next();

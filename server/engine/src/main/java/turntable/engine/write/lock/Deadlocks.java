@@ -2,74 +2,82 @@ package turntable.engine.write.lock;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Member;
-import turntable.engine.run.Job;
 import turntable.engine.run.Services;
 import turntable.net.Address;
 import turntable.net.Deadline;
 import turntable.net.Method;
-import turntable.sql.SqlException;
-import turntable.sql.SqlState;
 
 /**
  * Finds cycles of waiting transactions, which may span nodes and engines. Every node reports its
- * long waits to the same node, the first in the fleet, and the wait that closes a cycle fails.
+ * long waits to the same node, the first in the fleet, and the wait that closes a cycle ends.
  */
-public final class Deadlocks {
-  static final int CHECKS_PER_REPORT = 4;
-
-  /** Outlasts a few reports, so that the waits of a dead node go but those of a busy one stay. */
+final class Deadlocks {
+  /** Outlasts many reports, so that the waits of a dead node go but those of a busy one stay. */
   private static final Duration REPORT_LIFE = Duration.ofMillis(500);
 
   private static final Duration REPORT_WAIT = Duration.ofMillis(200);
-  private static final long NOBODY = 0;
 
-  /** A request of the transaction {@code waiter} waits for the transaction {@code blocker}. */
-  record Report(long request, long waiter, long blocker) {}
+  record Edge(long waiter, Waiting.Blockers blockers) {}
 
-  private record Edge(long blocker, Deadline expiry) {}
+  /** All of a node's long waits, oldest first. It replaces the node's last report. */
+  record Report(Address node, List<Edge> edges) {}
 
-  private static final Method<Report, Boolean> CLOSES_CYCLE =
-      Method.of("engine.closesCycle", Report.class, Boolean.class);
+  enum Verdict {
+    WAIT,
+    DEADLOCK,
+
+    /** The cycle goes away if the waiter need not stand behind others in its queue. */
+    PASS_QUEUE
+  }
+
+  record Verdicts(List<Verdict> byEdge) {}
+
+  private record Known(Map<Long, List<Waiting.Blockers>> byWaiter, Deadline expiry) {}
+
+  private static final Method<Report, Verdicts> REPORT =
+      Method.of("engine.reportWaits", Report.class, Verdicts.class);
 
   private final Services services;
+  private final Address self;
 
-  /** By waiter and then request. Guarded by the monitor. */
-  private final Map<Long, Map<Long, Edge>> waits = new HashMap<>();
+  /** Guarded by the monitor. */
+  private final Map<Address, Known> byNode = new HashMap<>();
 
-  Deadlocks(Services services) {
+  private volatile boolean reported;
+
+  Deadlocks(Services services, Address self) {
     this.services = services;
-    services
-        .transport()
-        .serve(CLOSES_CYCLE, report -> CompletableFuture.completedFuture(closesCycle(report)));
+    this.self = self;
+    services.transport().serveBlocking(REPORT, this::judge);
   }
 
-  void report(Job job, long blocker) {
-    Report report = new Report(job.id(), job.owner(), blocker);
-    Address detector = detector();
-    if (detector != null
-        && services
+  /** Whether the detector knows of waits here, and so must hear when they are over. */
+  boolean hasReported() {
+    return reported;
+  }
+
+  /** A verdict for each edge, or none if the detector does not answer. */
+  List<Verdict> report(List<Edge> edges) {
+    Address detector = edges.isEmpty() && !reported ? null : detector();
+    reported = !edges.isEmpty();
+    return detector == null
+        ? List.of()
+        : services
             .transport()
-            .call(detector, CLOSES_CYCLE, report, Deadline.after(REPORT_WAIT))
-            .exceptionally(_ -> false)
-            .join()) {
-      throw new SqlException(SqlState.DEADLOCK_DETECTED, "deadlock detected");
-    }
-  }
-
-  void withdraw(Job job) {
-    Address detector = detector();
-    if (detector != null) {
-      services.transport().send(detector, CLOSES_CYCLE, new Report(job.id(), job.owner(), NOBODY));
-    }
+            .call(detector, REPORT, new Report(self, edges), Deadline.after(REPORT_WAIT))
+            .thenApply(Verdicts::byEdge)
+            .exceptionally(_ -> List.of())
+            .join();
   }
 
   private @Nullable Address detector() {
@@ -81,33 +89,53 @@ public final class Deadlocks {
         .orElse(null);
   }
 
-  private synchronized boolean closesCycle(Report report) {
-    boolean cycle =
-        report.blocker() != report.waiter() && reaches(report.blocker(), report.waiter());
-    Map<Long, Edge> edges = waits.computeIfAbsent(report.waiter(), _ -> new HashMap<>());
-    if (cycle || report.blocker() == NOBODY) {
-      edges.remove(report.request());
-    } else {
-      edges.put(report.request(), new Edge(report.blocker(), Deadline.after(REPORT_LIFE)));
+  private synchronized Verdicts judge(Report report) {
+    byNode.values().removeIf(known -> known.expiry().passed() || known.byWaiter().isEmpty());
+    Known known = new Known(new HashMap<>(), Deadline.after(REPORT_LIFE));
+    byNode.put(report.node(), known);
+    List<Verdict> verdicts = new ArrayList<>(report.edges().size());
+    for (Edge edge : report.edges()) {
+      Verdict verdict =
+          reaches(edge.blockers().holders(), edge.waiter(), false)
+              ? Verdict.DEADLOCK
+              : Verdict.WAIT;
+      if (verdict != Verdict.DEADLOCK) {
+        known
+            .byWaiter()
+            .computeIfAbsent(edge.waiter(), _ -> new ArrayList<>(1))
+            .add(edge.blockers());
+      }
+      verdicts.add(verdict);
     }
-    return cycle;
+    // Any wait may have closed a cycle through another's place in a queue.
+    for (int i = 0; i < verdicts.size(); i++) {
+      Edge edge = report.edges().get(i);
+      if (verdicts.get(i) == Verdict.WAIT
+          && reaches(edge.blockers().ahead(), edge.waiter(), true)) {
+        verdicts.set(i, Verdict.PASS_QUEUE);
+      }
+    }
+    return new Verdicts(verdicts);
   }
 
-  private boolean reaches(long from, long to) {
-    Set<Long> seen = new HashSet<>(Set.of(from));
-    Deque<Long> frontier = new ArrayDeque<>(seen);
+  private boolean reaches(long[] from, long to, boolean throughQueues) {
+    Set<Long> seen = new HashSet<>();
+    Deque<long[]> frontier = new ArrayDeque<>(List.of(from));
     while (!frontier.isEmpty()) {
-      for (Edge edge : waits.getOrDefault(frontier.remove(), Map.of()).values()) {
-        if (!edge.expiry().passed() && seen.add(edge.blocker())) {
-          frontier.add(edge.blocker());
+      for (long transaction : frontier.remove()) {
+        if (!seen.add(transaction)) {
+          continue;
+        }
+        for (Known known : byNode.values()) {
+          for (Waiting.Blockers blockers : known.byWaiter().getOrDefault(transaction, List.of())) {
+            frontier.add(blockers.holders());
+            if (throughQueues) {
+              frontier.add(blockers.ahead());
+            }
+          }
         }
       }
     }
     return seen.contains(to);
-  }
-
-  public synchronized void dropExpired() {
-    waits.values().forEach(edges -> edges.values().removeIf(edge -> edge.expiry().passed()));
-    waits.values().removeIf(Map::isEmpty);
   }
 }

@@ -12,13 +12,18 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import turntable.engine.run.Execution;
+import turntable.engine.run.AgainException;
 import turntable.engine.write.Constraints;
 import turntable.engine.write.Layout;
+import turntable.engine.write.TableWriter;
 import turntable.engine.write.WriteRun;
 import turntable.engine.write.chain.Head;
+import turntable.engine.write.chain.Version;
 import turntable.engine.write.seal.Expectations;
+import turntable.engineapi.LockMode;
+import turntable.engineapi.Request;
 import turntable.table.Row;
+import turntable.table.Snapshot;
 
 /** The keys that one statement has locked: what it found at each, and what it has put there. */
 public final class LockedRows {
@@ -33,8 +38,13 @@ public final class LockedRows {
 
     private @Nullable Row row;
     private boolean written;
+    private LockMode held;
 
-    private Slot(@Nullable Row found, boolean checked) {
+    /** How the transaction must go on holding it, if at all. */
+    private @Nullable LockMode needed;
+
+    private Slot(@Nullable Row found, boolean checked, LockMode held) {
+      this.held = held;
       this.found = found;
       this.checked = checked;
       this.row = found;
@@ -44,9 +54,15 @@ public final class LockedRows {
       return row;
     }
 
-    private void put(@Nullable Row changed) {
+    /** Keeps the lock until the transaction ends, also if nothing is written here. */
+    public void keep(LockMode mode) {
+      needed = needed == null ? mode : needed.and(mode);
+    }
+
+    private void put(@Nullable Row changed, LockMode mode) {
       row = changed;
       written = true;
+      keep(mode);
     }
   }
 
@@ -55,12 +71,15 @@ public final class LockedRows {
   private final @Nullable Locking locking;
   private final Head.@Nullable Sight sight;
   private final Map<RowKey, Slot> slots = new LinkedHashMap<>();
+  private boolean lookedUnlocked;
+  private long busyThrough;
 
   /** Without {@code locking}, the transaction has the table to itself. */
   public LockedRows(WriteRun run, @Nullable Locking locking) {
     this.run = run;
     this.layout = run.layout();
     this.locking = locking;
+    this.busyThrough = run.view().committed().version();
     this.sight = locking == null ? null : locking.writer().head().new Sight();
   }
 
@@ -68,46 +87,123 @@ public final class LockedRows {
     return requireNonNull(sight);
   }
 
-  public Slot take(RowKey key) {
-    return requireNonNull(take(key, true));
+  public Slot take(RowKey key, LockMode mode) {
+    return requireNonNull(take(key, mode, true));
   }
 
   /**
    * Locks a key and looks at its newest state. Null if it is locked and the caller is not {@code
    * patient}.
    */
-  public @Nullable Slot take(RowKey key, boolean patient) {
+  public @Nullable Slot take(RowKey key, LockMode mode, boolean patient) {
     Slot slot = slots.get(key);
-    if (slot == null && (locking == null || locking.acquire(key, patient))) {
-      Execution.View view = run.view();
-      if (sight == null || (view.staged() && key.differs(view.own(), view.committed()))) {
-        slot = new Slot(key.findIn(view.own()), false);
-      } else {
-        Row found = sight.find(key);
-        slot = new Slot(found, key.primary() || found == null);
-      }
+    if (slot != null && slot.held.covers(mode)) {
+      return slot;
+    }
+    if (locking != null && !locking.acquire(key, mode, patient)) {
+      return null;
+    }
+    if (slot == null) {
+      slot = look(key, mode);
       slots.put(key, slot);
+    } else {
+      slot.held = slot.held.and(mode);
     }
     return slot;
   }
 
-  public List<RowKey> lockedByOthers() {
-    return locking == null ? List.of() : locking.writer().locks().heldByOthers(locking.holder());
+  /** What is at a key now, without a lock. */
+  public @Nullable Row peek(RowKey key) {
+    return (slots.containsKey(key) ? slots.get(key) : look(key, LockMode.LOOK)).row;
+  }
+
+  private Slot look(RowKey key, LockMode held) {
+    if (sight == null || isOwn(key)) {
+      return new Slot(key.findIn(run.view().own()), false, held);
+    }
+    Row found = sight.find(key);
+    return new Slot(found, key.primary() || found == null, held);
+  }
+
+  /**
+   * The row that has a key which an insert wants, or null once the key is locked for the insert. As
+   * in PostgreSQL, this waits for one who is changing that row, but not for one who only locked it.
+   */
+  public @Nullable Row occupant(RowKey key) {
+    Slot slot = slots.get(key);
+    if (slot != null && slot.row != null) {
+      return slot.row;
+    }
+    slot = take(key, LockMode.CHANGE_KEY, false);
+    if (slot != null) {
+      return slot.row;
+    }
+    requireNonNull(locking).acquire(key, LockMode.LOOK, true);
+    Row row = peek(key);
+    lookedUnlocked = true;
+    return row != null ? row : take(key, LockMode.CHANGE_KEY).row;
+  }
+
+  /** The keys that others have locked against this mode, or have written since the last call. */
+  public Set<RowKey> busyKeys(LockMode mode) {
+    Set<RowKey> busy = new HashSet<>();
+    if (locking == null) {
+      return busy;
+    }
+    busy.addAll(locking.writer().locks().lockedAgainst(locking.holder(), mode));
+    // A write that leaves the key alone would not have kept FOR KEY SHARE off.
+    if (LockMode.CHANGE.blocks(mode) && run.request().mode() == Request.Mode.READ_COMMITTED) {
+      Head head = locking.writer().head();
+      busy.addAll(head.pendingKeys());
+      Version version = head.version();
+      run.changes().visitBetween(busyThrough, version, row -> busy.add(layout.primaryKey(row)));
+      busyThrough = Math.max(busyThrough, version.number());
+    }
+    busy.removeIf(key -> !key.primary() || slots.containsKey(key) || isOwn(key));
+    return busy;
+  }
+
+  /** Whether {@link #busyKeys} has met commits after the read point. */
+  public boolean fellBehind() {
+    return busyThrough > run.view().committed().version();
+  }
+
+  private boolean isOwn(RowKey key) {
+    return run.view().staged() && key.differs(run.view().own(), run.view().committed());
+  }
+
+  /** Whether the table has changes that the read point lacks. */
+  private boolean tableMovedOn() {
+    return locking != null
+        && (locking.writer().head().version().number() > run.view().committed().version()
+            || !locking.writer().head().quiet());
+  }
+
+  /** Whether it met a key in another state than at the read point. */
+  public boolean sawNewer() {
+    return tableMovedOn()
+        && (lookedUnlocked
+            || slots.entrySet().stream()
+                .anyMatch(each ->
+                    RowKey.stampOf(each.getValue().found)
+                        != RowKey.stampOf(each.getKey().findIn(run.view().own()))));
   }
 
   /**
    * Locks and returns those of these rows that have been given another primary key since the read
    * point.
    */
-  public List<Row> takeMoved(Set<Long> ids) {
+  public List<Row> takeMoved(Set<Long> ids, LockMode mode) {
     List<Row> moved = new ArrayList<>();
     Set<Long> sought = new HashSet<>(ids);
     Set<Long> triedStamps = new HashSet<>();
     for (boolean again = true; again && !sought.isEmpty(); ) {
       again = false;
       for (Row hint : lastWritten(sought)) {
-        Row row = take(layout.primaryKey(hint)).row();
+        Slot slot = take(layout.primaryKey(hint), mode);
+        Row row = slot.row();
         if (row != null && row.id() == hint.id()) {
+          slot.keep(mode);
           moved.add(row);
           sought.remove(row.id());
         } else {
@@ -143,12 +239,8 @@ public final class LockedRows {
   public void insert(Row row) {
     for (RowKey key : layout.keys(row)) {
       if (key.primary() && !layout.hasPrimaryKey()) {
-        // No one else can want a new row id, but a lock on the whole table must hold the insert
-        // back.
-        if (locking != null) {
-          locking.acquire(key, true);
-        }
-        slots.put(key, new Slot(null, false));
+        // No one else can want a new row id.
+        slots.put(key, new Slot(null, false, LockMode.CHANGE_KEY));
       }
       occupy(key, row);
     }
@@ -159,14 +251,22 @@ public final class LockedRows {
    * key.
    */
   public void update(RowKey key, Row row) {
-    Row old = requireNonNull(take(key).row());
+    Slot slot = take(key, LockMode.CHANGE);
+    Row old = requireNonNull(slot.row());
     boolean moves = !key.equals(layout.primaryKey(row));
-    for (int constraint = 0; constraint < layout.constraints(); constraint++) {
-      RowKey before = constraint == RowKey.PRIMARY ? key : layout.key(constraint, old);
+    if (moves) {
+      vacate(key);
+      occupy(layout.primaryKey(row), row);
+    } else {
+      slot.put(row, LockMode.CHANGE);
+    }
+    for (int constraint = RowKey.PRIMARY + 1; constraint < layout.constraints(); constraint++) {
+      RowKey before = layout.key(constraint, old);
       RowKey after = layout.key(constraint, row);
-      if (moves || constraint == RowKey.PRIMARY || !Objects.equals(before, after)) {
+      if (moves || !Objects.equals(before, after)) {
+        take(key, LockMode.CHANGE_KEY).keep(LockMode.CHANGE_KEY);
         if (before != null) {
-          take(before).put(null);
+          vacate(before);
         }
         if (after != null) {
           occupy(after, row);
@@ -176,41 +276,92 @@ public final class LockedRows {
   }
 
   public void delete(RowKey key) {
-    layout.keys(requireNonNull(take(key).row())).forEach(each -> take(each).put(null));
+    layout.keys(requireNonNull(take(key, LockMode.CHANGE_KEY).row())).forEach(this::vacate);
+  }
+
+  private void vacate(RowKey key) {
+    take(key, LockMode.CHANGE_KEY).put(null, LockMode.CHANGE_KEY);
   }
 
   private void occupy(RowKey key, Row row) {
-    Slot slot = take(key);
-    if (slot.row() != null) {
+    if (occupant(key) != null) {
       throw Constraints.duplicate(run, key);
     }
-    slot.put(row);
+    take(key, LockMode.CHANGE_KEY).put(row, LockMode.CHANGE_KEY);
   }
 
-  /** The statement's whole effect. {@code byKey} has null for a key that it frees. */
+  /**
+   * The statement's whole effect.
+   *
+   * @param byKey has null for a key that it frees
+   * @param locks those that the transaction must keep
+   * @param beyondRows whether the transaction's rows may not show one of those
+   */
   public record Effect(
-      List<Row> rows, Map<RowKey, @Nullable Row> byKey, Expectations expectations, long rowDelta) {}
+      List<Row> rows,
+      Map<RowKey, @Nullable Row> byKey,
+      Expectations expectations,
+      long rowDelta,
+      Map<RowKey, LockMode> locks,
+      boolean beyondRows) {}
 
   public Effect effect() {
     List<Row> rows = new ArrayList<>();
     Map<RowKey, @Nullable Row> byKey = new HashMap<>();
+    Map<RowKey, LockMode> locks = new LinkedHashMap<>();
     Expectations expectations = new Expectations();
     long rowDelta = 0;
+    boolean beyondRows = false;
     for (Map.Entry<RowKey, Slot> entry : slots.entrySet()) {
+      RowKey key = entry.getKey();
       Slot slot = entry.getValue();
-      if (!slot.written || (slot.found == null && slot.row == null)) {
+      if (slot.needed == null) {
         continue;
       }
-      byKey.put(entry.getKey(), slot.row);
-      if (slot.checked) {
-        expectations.expect(entry.getKey(), RowKey.stampOf(slot.found));
+      locks.put(key, slot.needed);
+      if (!slot.written || (slot.found == null && slot.row == null)) {
+        beyondRows = true;
+        continue;
       }
-      if (entry.getKey().primary()) {
+      // A key that an earlier statement added, and this one removes.
+      beyondRows |=
+          slot.row == null && run.view().staged() && key.findIn(run.view().committed()) == null;
+      byKey.put(key, slot.row);
+      if (slot.checked) {
+        expectations.expect(key, RowKey.stampOf(slot.found));
+      }
+      if (key.primary()) {
         rows.add(slot.row != null ? slot.row : deletionOf(requireNonNull(slot.found)));
         rowDelta += (slot.row != null ? 1 : 0) - (slot.found != null ? 1 : 0);
       }
     }
-    return new Effect(rows, byKey, expectations, rowDelta);
+    return new Effect(rows, byKey, expectations, rowDelta, locks, beyondRows);
+  }
+
+  /**
+   * Waits until all that the statement saw is committed, and returns a version at which the keys
+   * that it keeps are as it found them. Only another writer's commit can have changed them.
+   */
+  public Version confirm() {
+    sight().awaitCommitted();
+    TableWriter writer = requireNonNull(locking).writer();
+    writer.head().settle();
+    Version version = writer.head().version();
+    if (!sight().undisturbed()) {
+      Snapshot table = writer.changes().at(version);
+      slots.forEach((key, slot) -> {
+        if (slot.needed != null && slot.checked && !isAsFound(key.findIn(table), slot)) {
+          throw AgainException.overtaken();
+        }
+      });
+    }
+    return version;
+  }
+
+  private static boolean isAsFound(@Nullable Row row, Slot slot) {
+    return slot.needed == LockMode.FOR_KEY_SHARE && row != null && slot.found != null
+        ? row.id() == slot.found.id()
+        : RowKey.stampOf(row) == RowKey.stampOf(slot.found);
   }
 
   public Row deletionOf(Row row) {

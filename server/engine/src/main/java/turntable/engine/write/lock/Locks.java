@@ -1,70 +1,45 @@
 package turntable.engine.write.lock;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.run.AgainException;
+import turntable.engineapi.EngineProtocol;
+import turntable.engineapi.Futures;
+import turntable.engineapi.LockMode;
+import turntable.engineapi.StagedPart;
 import turntable.net.Deadline;
 
 /**
- * One table's locks. A row lock passes to its waiters in order, so none starves. A claim locks all
- * the keys of a change that is too large to list. The monitor guards every mutable field.
+ * One table's locks: on the table, on keys, and claims on all the keys of a change that is too
+ * large to list. The monitor guards every mutable field.
  */
 public final class Locks {
   /** How long a claim at first holds new writers back while it waits for those ahead of it. */
   private static final Duration FIRST_CLAIM_PATIENCE = Duration.ofMillis(20);
 
-  /** One transaction's locks in this table. */
-  public static final class Holder {
-    private final long transaction;
-    private final List<Lock> locks = new ArrayList<>(2);
-    private volatile boolean holdsAny;
-    private volatile boolean leaving;
-    private boolean ended;
-
-    public Holder(long transaction) {
-      this.transaction = transaction;
-    }
-
-    /** Its client may already know that it is over, so even NOWAIT waits for its locks. */
-    public void leave() {
-      leaving = true;
-    }
-
-    boolean holdsAny() {
-      return holdsAny;
-    }
-  }
-
-  /** The keys of a large change. */
+  /** The keys of a large change. They are tested outside the monitor, as that may read files. */
   public interface Region {
     boolean covers(RowKey key);
 
     boolean overlaps(Region other);
-  }
 
-  private record Waiter(Holder holder, int step, CompletableFuture<Void> granted) {}
-
-  private static final class Lock {
-    final RowKey key;
-    final Deque<Waiter> waiters = new ArrayDeque<>(0);
-    volatile Holder holder;
-    int step;
-
-    Lock(RowKey key, Holder holder) {
-      this.key = key;
-      this.holder = holder;
-    }
+    /** How a covered key is locked. */
+    LockMode modeAt(RowKey key);
   }
 
   private static final class Claim {
@@ -81,98 +56,34 @@ public final class Locks {
     }
   }
 
-  private final Map<RowKey, Lock> rows = new HashMap<>();
+  private final LongSupplier ids;
+  private final Set<Holder> holders = new LinkedHashSet<>();
+  private final Lock table = new Lock(null);
+  private final Map<RowKey, Lock> keys = new HashMap<>();
   private volatile List<Claim> claims = List.of();
-  private boolean retired;
 
-  /**
-   * Regions are tested outside the monitor, as that may read files. This tells when a test is out
-   * of date.
-   */
+  /** Tells when a test of the regions is out of date. */
   private volatile long claimsVersion;
 
-  public synchronized boolean isEmpty() {
-    return rows.isEmpty() && claims.isEmpty();
+  /** See {@link LockTrace}. No other writer grants under it meanwhile. */
+  private long tenure;
+
+  /** The position of the last commit that kept writers off the table. */
+  private volatile long lockedUntil;
+
+  /** Whether a tenure has ended here. */
+  private boolean broken;
+
+  private boolean retired;
+
+  public Locks(LongSupplier ids) {
+    this.ids = ids;
+    this.tenure = ids.getAsLong();
   }
 
-  public synchronized List<RowKey> heldByOthers(Holder holder) {
-    return rows.values().stream()
-        .filter(lock -> lock.holder != holder && !lock.holder.leaving)
-        .map(lock -> lock.key)
-        .toList();
-  }
-
-  /** Locks a key. If another holds it, this waits, or without {@code patient} returns false. */
-  public boolean acquire(Holder holder, RowKey key, boolean patient, Waiting waiting) {
-    while (true) {
-      long version = claimsVersion;
-      Claim claim = claimOver(key, holder);
-      // One who holds locks passes a claim that is still waiting, as it may be waiting for them.
-      if (claim != null && (claim.granted || !holder.holdsAny)) {
-        if (claim.granted && !patient && !claim.holder.leaving) {
-          return false;
-        }
-        waiting.until(claim.gone, () -> claim.holder.transaction);
-        continue;
-      }
-      Lock lock;
-      Waiter waiter;
-      synchronized (this) {
-        if (version != claimsVersion) {
-          continue;
-        }
-        requireOpen(holder);
-        if (claim != null) {
-          setClaims(claims);
-        }
-        lock = rows.get(key);
-        if (lock == null) {
-          lock = new Lock(key, holder);
-          rows.put(key, lock);
-          grant(lock, holder, waiting.step());
-        }
-        if (lock.holder == holder
-            || !(patient || (lock.holder.leaving && lock.waiters.isEmpty()))) {
-          return lock.holder == holder;
-        }
-        waiter = new Waiter(holder, waiting.step(), new CompletableFuture<>());
-        lock.waiters.add(waiter);
-      }
-      await(lock, waiter, waiting);
-      return true;
-    }
-  }
-
-  private void await(Lock lock, Waiter waiter, Waiting waiting) {
-    try {
-      waiting.until(waiter.granted(), () -> lock.holder.transaction);
-    } catch (RuntimeException stopped) {
-      synchronized (this) {
-        lock.waiters.remove(waiter);
-      }
-      throw stopped;
-    }
-  }
-
-  private @Nullable Claim claimOver(RowKey key, Holder holder) {
-    for (Claim claim : claims) {
-      if (claim.holder != holder && claim.region.covers(key)) {
-        return claim;
-      }
-    }
-    return null;
-  }
-
-  /**
-   * The table has a new definition, and so another writer. Whoever wants a lock here must start
-   * again.
-   */
-  public synchronized void retire() {
-    retired = true;
-  }
-
-  public synchronized boolean retired() {
-    return retired;
+  public synchronized void join(Holder holder) {
+    requireOpen(holder);
+    holders.add(holder);
   }
 
   private void requireOpen(Holder holder) {
@@ -181,81 +92,225 @@ public final class Locks {
     }
   }
 
-  private static void grant(Lock lock, Holder holder, int step) {
-    lock.holder = holder;
-    lock.step = step;
-    holder.locks.add(lock);
-    holder.holdsAny = true;
+  /** Throws if the holder may have lost a lock since it joined. */
+  public synchronized long tenureOf(Holder holder) {
+    requireOpen(holder);
+    return tenure;
+  }
+
+  public long lockedUntil() {
+    return lockedUntil;
+  }
+
+  public synchronized List<RowKey> lockedAgainst(Holder holder, LockMode mode) {
+    List<RowKey> locked = new ArrayList<>();
+    keys.forEach((key, lock) -> {
+      Lock.Hold obstacle = lock.obstacle(holder, mode);
+      if (obstacle != null && !obstacle.holder.leaving) {
+        locked.add(key);
+      }
+    });
+    return locked;
+  }
+
+  /**
+   * Locks a key, or with null the table. If another is in the way, this waits, or without {@code
+   * patient} returns false.
+   */
+  boolean acquire(
+      Holder holder,
+      @Nullable RowKey key,
+      LockMode mode,
+      int step,
+      boolean patient,
+      Waiting waiting) {
+    while (true) {
+      long version = claimsVersion;
+      Claim claim = key == null ? null : claimOver(key, mode, holder);
+      // One who holds keys passes a claim that is still waiting, as it may be waiting for them.
+      if (claim != null && (claim.granted || !holder.holdsKeys)) {
+        if (claim.granted && !patient && !claim.holder.leaving) {
+          return false;
+        }
+        awaitEnd(holder, claim.gone, claim.holder, waiting);
+        continue;
+      }
+      Lock lock;
+      Lock.Waiter waiter;
+      synchronized (this) {
+        if (key != null && version != claimsVersion) {
+          continue;
+        }
+        requireOpen(holder);
+        if (claim != null) {
+          setClaims(claims);
+        }
+        lock = key == null ? table : keys.computeIfAbsent(key, Lock::new);
+        if (lock.obstacle(holder, mode) == null && lock.ahead(holder, mode).isEmpty()) {
+          lock.grant(holder, mode, step);
+          return true;
+        }
+        if (!patient
+            && (lock.queueLength() > 0
+                || !lock.blockers(holder, mode).stream().allMatch(each -> each.leaving))) {
+          return false;
+        }
+        waiter = new Lock.Waiter(holder, mode, step, new CompletableFuture<>());
+        lock.enqueue(waiter);
+        holder.waits.add(waiter.granted());
+      }
+      awaitTurn(lock, waiter, waiting);
+      return true;
+    }
+  }
+
+  private void awaitTurn(Lock lock, Lock.Waiter waiter, Waiting waiting) {
+    Holder holder = waiter.holder();
+    try {
+      waiting.until(
+          waiter.granted(),
+          new Waiting.Cause() {
+            @Override
+            public Waiting.Blockers blockers() {
+              synchronized (Locks.this) {
+                return Waiting.Blockers.of(
+                    lock.blockers(holder, waiter.mode()), lock.ahead(holder, waiter.mode()));
+              }
+            }
+
+            @Override
+            public void passQueue() {
+              synchronized (Locks.this) {
+                lock.promote(waiter);
+              }
+            }
+          });
+    } finally {
+      synchronized (this) {
+        holder.waits.remove(waiter.granted());
+        if (waiter.granted().isCompletedExceptionally()) {
+          lock.dequeue(waiter);
+          dropIfFree(lock);
+        }
+      }
+    }
+  }
+
+  private void awaitEnd(
+      Holder holder, CompletableFuture<Void> end, Holder blocker, Waiting waiting) {
+    CompletableFuture<Void> own = end.copy();
+    synchronized (this) {
+      requireOpen(holder);
+      holder.waits.add(own);
+    }
+    try {
+      waiting.until(own, () -> Waiting.Blockers.of(List.of(blocker), List.of()));
+    } finally {
+      synchronized (this) {
+        holder.waits.remove(own);
+      }
+    }
+  }
+
+  private @Nullable Claim claimOver(RowKey key, LockMode mode, Holder holder) {
+    for (Claim claim : claims) {
+      if (claim.holder != holder
+          && claim.region.covers(key)
+          && claim.region.modeAt(key).blocks(mode)) {
+        return claim;
+      }
+    }
+    return null;
   }
 
   /**
    * Locks a region. New writers of its keys are held back while earlier ones finish. If one of
    * those lingers, the claim steps aside until it has gone, and is more patient the next time.
+   * Without {@code patient}, it returns false if another is in the way.
    */
-  void claim(Holder holder, Region region, Waiting waiting) {
+  boolean claim(Holder holder, Region region, int step, boolean patient, Waiting waiting) {
     for (Duration patience = FIRST_CLAIM_PATIENCE; ; patience = patience.multipliedBy(2)) {
-      Claim claim = announce(holder, region, waiting);
+      Claim claim = new Claim(holder, step, region);
+      Claim rival = rivalOrAnnounce(claim);
+      for (; rival != null && patient; rival = rivalOrAnnounce(claim)) {
+        awaitEnd(holder, rival.gone, rival.holder, waiting);
+      }
+      if (rival != null) {
+        return false;
+      }
       Deadline giveUp = Deadline.after(patience);
-      Lock obstacle = obstacleOrGrant(claim);
-      while (obstacle != null && !giveUp.passed()) {
-        waiting.pause();
+      Lock.Hold obstacle = obstacleOrGrant(claim);
+      while (obstacle != null
+          && patient
+          && Futures.awaitFor(endOf(obstacle), giveUp.remainingNanos())) {
         obstacle = obstacleOrGrant(claim);
       }
       if (obstacle == null) {
-        return;
+        return true;
       }
       withdraw(each -> each == claim);
-      Lock lingering = obstacle;
-      Holder other = lingering.holder;
-      waiting.until(() -> !holds(other, lingering), () -> other.transaction);
+      if (!patient) {
+        return false;
+      }
+      awaitEnd(holder, endOf(obstacle), obstacle.holder, waiting);
     }
   }
 
-  private synchronized boolean holds(Holder holder, Lock lock) {
-    return lock.holder == holder && rows.get(lock.key) == lock;
+  private synchronized CompletableFuture<Void> endOf(Lock.Hold hold) {
+    return hold.gone();
   }
 
-  private Claim announce(Holder holder, Region region, Waiting waiting) {
+  private @Nullable Claim rivalOrAnnounce(Claim claim) {
     Set<Claim> apart = new HashSet<>();
     while (true) {
       Claim unknown;
       synchronized (this) {
-        requireOpen(holder);
+        requireOpen(claim.holder);
         unknown =
             claims.stream()
-                .filter(other -> other.holder != holder && !apart.contains(other))
+                .filter(other -> other.holder != claim.holder && !apart.contains(other))
                 .findFirst()
                 .orElse(null);
         if (unknown == null) {
-          Claim claim = new Claim(holder, waiting.step(), region);
           setClaims(Stream.concat(claims.stream(), Stream.of(claim)).toList());
-          return claim;
+          return null;
         }
       }
-      if (region.overlaps(unknown.region)) {
-        waiting.until(unknown.gone, () -> unknown.holder.transaction);
+      if (claim.region.overlaps(unknown.region)) {
+        return unknown;
       }
       apart.add(unknown);
     }
   }
 
-  private @Nullable Lock obstacleOrGrant(Claim claim) {
+  private Lock.@Nullable Hold obstacleOrGrant(Claim claim) {
     while (true) {
       long version;
       List<Lock> held;
       synchronized (this) {
         version = claimsVersion;
-        held = rows.values().stream().filter(lock -> lock.holder != claim.holder).toList();
+        held =
+            keys.values().stream()
+                .filter(lock -> lock.obstacleToClaim(claim.holder, LockMode.CHANGE_KEY) != null)
+                .toList();
       }
       for (Lock lock : held) {
-        if (claim.region.covers(lock.key)) {
-          return lock;
+        RowKey key = requireNonNull(lock.key);
+        if (claim.region.covers(key)) {
+          LockMode mode = claim.region.modeAt(key);
+          synchronized (this) {
+            Lock.Hold obstacle = lock.obstacleToClaim(claim.holder, mode);
+            if (obstacle != null) {
+              return obstacle;
+            }
+          }
         }
       }
       synchronized (this) {
+        requireOpen(claim.holder);
         if (version == claimsVersion) {
           claim.granted = true;
-          claim.holder.holdsAny = true;
+          claim.holder.holdsKeys = true;
           setClaims(claims);
           return null;
         }
@@ -276,66 +331,131 @@ public final class Locks {
     }
   }
 
+  /** Of the keys that a step locked, leaves only these, and each in no more than its mode. */
+  synchronized void weaken(Holder holder, int step, Map<RowKey, LockMode> needed) {
+    List<Lock.Hold> spare = new ArrayList<>(0);
+    for (Holder.Use use : holder.remove(step, step)) {
+      Lock.Hold hold = use.hold();
+      LockMode mode = hold.lock.key == null ? hold.mode : needed.get(hold.lock.key);
+      if (mode != null && mode.covers(hold.mode) && hold.mode != LockMode.LOOK) {
+        holder.add(step, hold);
+      } else {
+        if (mode != null && hold.mode.covers(mode)) {
+          hold.lock.grant(holder, mode, step);
+        }
+        spare.add(hold);
+      }
+    }
+    spare.forEach(this::release);
+  }
+
+  /** Notes that a step has ended well. {@code withTenure} makes its part. */
+  synchronized StagedPart keep(Holder holder, LongFunction<StagedPart> withTenure) {
+    StagedPart part = withTenure.apply(tenureOf(holder));
+    holder.kept.add(part.locksOnly());
+    return part;
+  }
+
+  /** Whether a step that has ended well locked the table at least so. */
+  synchronized boolean keepsTable(Holder holder, LockMode mode) {
+    return holder.kept.reversed().stream()
+        .anyMatch(part -> requireNonNull(part.grant()).table().covers(mode));
+  }
+
+  synchronized Set<Long> keptParts(Holder holder) {
+    return holder.kept.stream().map(StagedPart::id).collect(Collectors.toSet());
+  }
+
   /** Frees what was locked in steps {@code first} to {@code last}. */
   public synchronized void release(Holder holder, int first, int last) {
-    releaseRows(holder, first, lock -> lock.step <= last);
+    holder.remove(first, last).forEach(use -> release(use.hold()));
+    holder.kept.removeIf(part -> {
+      int step = requireNonNull(part.grant()).step();
+      return step >= first && step <= last;
+    });
     withdraw(claim -> claim.holder == holder && claim.step >= first && claim.step <= last);
   }
 
-  /** Frees the row locks that a step took but did not need. */
-  public synchronized void releaseExcept(Holder holder, int step, Set<RowKey> needed) {
-    releaseRows(holder, step, lock -> lock.step == step && !needed.contains(lock.key));
+  private void release(Lock.Hold hold) {
+    hold.lock.release(hold);
+    dropIfFree(hold.lock);
   }
 
-  public synchronized void end(Holder holder) {
+  private void dropIfFree(Lock lock) {
+    if (lock.key != null && lock.isFree()) {
+      keys.remove(lock.key, lock);
+    }
+  }
+
+  /** Frees all that a transaction held, at its own word. {@code position} is its commit's, or 0. */
+  public synchronized void end(Holder holder, long position) {
     holder.ended = true;
+    if (holder.keepsWritersOff) {
+      lockedUntil = Math.max(lockedUntil, position);
+    }
+    interrupt(holder);
     release(holder, 0, Integer.MAX_VALUE);
+    holders.remove(holder);
   }
 
-  private void releaseRows(Holder holder, int firstStep, Predicate<Lock> which) {
-    int start = holder.locks.size();
-    while (start > 0 && holder.locks.get(start - 1).step >= firstStep) {
-      start--;
+  /** Frees all that a transaction held, although it may yet try to commit. */
+  public synchronized void revoke(Holder holder) {
+    if (!holder.ended && (holder.holdsKeys || !holder.kept.isEmpty())) {
+      endTenure();
     }
-    List<Lock> recent = holder.locks.subList(start, holder.locks.size());
-    List<Lock> candidates = List.copyOf(recent);
-    recent.clear();
-    for (Lock lock : candidates) {
-      if (which.test(lock)) {
-        passOn(lock);
-      } else {
-        holder.locks.add(lock);
-      }
+    end(holder, 0);
+  }
+
+  /** For when a commit may still apply whose locks are free again. */
+  public synchronized void endTenure() {
+    broken = true;
+    tenure = ids.getAsLong();
+  }
+
+  /** For when every lock of the last writer has been granted here. */
+  public synchronized void continueTenure(long inherited) {
+    if (!broken) {
+      tenure = inherited;
     }
   }
 
-  private void passOn(Lock lock) {
-    for (Waiter next = lock.waiters.poll(); next != null; next = lock.waiters.poll()) {
-      if (!next.holder().ended) {
-        grantToAllOf(next, lock);
-        return;
-      }
-      next.granted().completeExceptionally(AgainException.overtaken());
+  private static void interrupt(Holder holder) {
+    if (!holder.waits.isEmpty()) {
+      List.copyOf(holder.waits)
+          .forEach(wait -> wait.completeExceptionally(AgainException.overtaken()));
     }
-    rows.remove(lock.key);
   }
 
-  /**
-   * A request that was sent again after a broken connection may be queued behind its first copy,
-   * and would then wait for itself.
-   */
-  private static void grantToAllOf(Waiter first, Lock lock) {
-    List<Waiter> repeats =
-        lock.waiters.isEmpty()
-            ? List.of()
-            : lock.waiters.stream().filter(each -> each.holder() == first.holder()).toList();
-    int step = first.step();
-    for (Waiter repeat : repeats) {
-      step = Math.max(step, repeat.step());
-      lock.waiters.remove(repeat);
+  /** Grants no more. Whoever wants a lock here must start again, at the table's next writer. */
+  public synchronized void retire() {
+    retired = true;
+    holders.forEach(Locks::interrupt);
+  }
+
+  public synchronized boolean retireIfUnused() {
+    retired |= holders.isEmpty();
+    return holders.isEmpty();
+  }
+
+  public synchronized boolean retired() {
+    return retired;
+  }
+
+  /** Retires, and gives up the tenure and the locks. Null if it has retired already. */
+  public synchronized EngineProtocol.@Nullable TableLocks handOver(long epoch, long definedAt) {
+    if (retired) {
+      return null;
     }
-    grant(lock, first.holder(), step);
-    first.granted().complete(null);
-    repeats.forEach(repeat -> repeat.granted().complete(null));
+    retire();
+    return new EngineProtocol.TableLocks(
+        epoch,
+        definedAt,
+        tenure,
+        holders.stream()
+            .filter(holder -> !holder.kept.isEmpty())
+            .map(holder ->
+                new EngineProtocol.Holding(
+                    holder.transaction, holder.caller, List.copyOf(holder.kept)))
+            .toList());
   }
 }

@@ -9,15 +9,13 @@ import turntable.engine.run.AgainException;
 import turntable.engine.run.Services;
 import turntable.engine.write.Changes;
 import turntable.engine.write.Layout;
+import turntable.engine.write.OpenTransaction;
 import turntable.engine.write.TableWriter;
-import turntable.engine.write.Writer;
 import turntable.engine.write.chain.Version;
-import turntable.engine.write.lock.Locking;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.StagedPart;
 import turntable.table.Change;
-import turntable.table.Snapshot;
 
 /**
  * Validates what a transaction staged for one table, on whichever node it was computed, and makes
@@ -42,82 +40,32 @@ public final class Sealing {
     return part(change(), 0, null);
   }
 
-  public Part seal(Locking locking) {
-    TableWriter writer = locking.writer();
+  /**
+   * The transaction's locks keep its rows as it found them, and the catalog checks that it kept
+   * those.
+   */
+  public Part seal(OpenTransaction transaction, TableWriter writer) {
     Change change = change();
     Expectations expectations = new Expectations();
     parts.forEach(part -> expectations.addAll(part.expectations(), writer.layout()));
     boolean listed =
         expectations.keys().size() <= MAX_LISTED_KEYS
-            && parts.stream().allMatch(part -> part.kind() == StagedPart.Kind.ROWS);
-    // These are held already, unless the table has changed writers. Waiting then could only end in
-    // a
-    // conflict, or in a deadlock that the clients' own order of locking does not have.
-    if (!expectations.keys().stream().allMatch(key -> locking.acquire(key, false))) {
-      throw lostLock();
-    }
-    long transaction = locking.transaction().id();
-    Version base;
+            && parts.stream()
+                .allMatch(part ->
+                    part.kind() == StagedPart.Kind.ROWS || part.kind() == StagedPart.Kind.LOCKS);
     if (listed) {
-      writer.gate().enter(transaction);
-      base = writer.confirm(expectations);
+      writer.gate().enter(transaction.id());
     } else {
-
-      requireUntouched(locking, writer.head().version());
-      writer.gate().close(transaction);
+      writer.gate().close(transaction.id());
       writer.head().drain();
-      base = writer.confirm(expectations);
-      if (base != null) {
-        requireUntouched(locking, base);
-      }
     }
+    Version base = writer.confirm(expectations);
     if (base == null) {
-      throw lostLock();
+      throw new AgainException(Reply.Why.LOCK_LOST);
     }
-    locking
-        .transaction()
-        .sealed(
-            request.commitId(), writer, request.before().equals(request.after()) ? change : null);
+    transaction.sealed(
+        request.commitId(), writer, request.before().equals(request.after()) ? change : null);
     return part(change, base.number(), listed ? expectations.hashes() : null);
-  }
-
-  /**
-   * Checks the parts that list no keys against the table's history. A seal that took long is asked
-   * for again, and must then be quick.
-   */
-  private void requireUntouched(Locking locking, Version through) {
-    TableWriter writer = locking.writer();
-    Changes changes = writer.changes();
-    for (StagedPart part : parts) {
-      long from = locking.transaction().checkedThrough(part);
-      boolean touched =
-          from < through.number()
-              && switch (part.kind()) {
-                case ROWS, ALONE, REPLACE -> false;
-                case TABLE_LOCK -> changes.anyBetween(from, through, _ -> true);
-                case BULK -> {
-                  Snapshot before =
-                      changes.at(new Version(part.baseVersion(), part.basePosition()));
-                  Change own = changes.decode(part.change());
-                  Snapshot written = before.with(own);
-                  yield changes.anyMeeting(
-                      own,
-                      from,
-                      through,
-                      row ->
-                          writer.layout().keys(row).stream()
-                              .anyMatch(key -> key.differs(before, written)));
-                }
-              };
-      if (touched) {
-        throw lostLock();
-      }
-      locking.transaction().noteChecked(part, through.number());
-    }
-  }
-
-  private static AgainException lostLock() {
-    return new AgainException(Reply.Why.LOCK_LOST);
   }
 
   /** The parts that still have an effect: those since the table was last emptied. */
@@ -173,11 +121,11 @@ public final class Sealing {
     List<String> operations =
         parts.stream()
             .map(StagedPart::operation)
-            .filter(name -> !name.equals(Writer.LOCK))
+            .filter(name -> !name.equals(StagedPart.LOCK))
             .distinct()
             .toList();
     return operations.isEmpty()
-        ? Writer.LOCK
+        ? StagedPart.LOCK
         : operations.size() == 1 ? operations.getFirst() : "transaction";
   }
 }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -13,8 +12,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -26,32 +23,25 @@ import turntable.catalog.api.Engine;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.IdSource;
+import turntable.catalog.api.LockTrace;
 import turntable.catalog.api.Outcome;
 import turntable.catalog.api.Part;
 import turntable.catalog.api.ReadPoint;
 import turntable.engine.run.AgainException;
-import turntable.engine.run.Job;
 import turntable.engine.run.PlanCache;
 import turntable.engine.run.Services;
 import turntable.engine.run.StagedViews;
 import turntable.engine.standin.StandInA;
 import turntable.engine.write.Changes;
 import turntable.engine.write.Layout;
-import turntable.engine.write.lock.Locks;
 import turntable.engine.write.lock.RowKey;
-import turntable.engine.write.lock.Waiting;
-import turntable.engine.write.lock.Waits;
 import turntable.engine.write.seal.Expectations;
-import turntable.engineapi.Request;
 import turntable.kernel.Resources;
-import turntable.net.Address;
 import turntable.net.Deadline;
 import turntable.net.Network;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.type.SqlType;
-import turntable.sql.type.TypeCodec;
-import turntable.sql.type.Types;
 import turntable.table.Change;
 import turntable.table.Row;
 import turntable.table.StoredTables;
@@ -71,9 +61,10 @@ class HeadTest {
   private final LocalCatalog catalog =
       new LocalCatalog() {
         @Override
-        public CompletableFuture<Outcome> commit(Commit commit, Deadline deadline) {
+        public CompletableFuture<Outcome> commit(
+            Commit commit, List<LockTrace> locks, Deadline deadline) {
           CompletableFuture<Outcome> outcome = new CompletableFuture<>();
-          onTheirWay.add(() -> outcome.complete(super.commit(commit, deadline).join()));
+          onTheirWay.add(() -> outcome.complete(super.commit(commit, locks, deadline).join()));
           return outcome;
         }
       };
@@ -126,7 +117,7 @@ class HeadTest {
   }
 
   private Head newHead() {
-    return new Head(services, layout, changes, newest());
+    return new Head(services, layout, changes, newest(), () -> {});
   }
 
   private RowKey key(long id) {
@@ -161,6 +152,7 @@ class HeadTest {
         Map.of(key(id), row),
         expectations,
         sight,
+        new LockTrace(TABLE, definedAt, 1, 1, LockTrace.UNCHECKED, false),
         (base, chain, link) ->
             new Part(
                 TABLE,
@@ -237,41 +229,6 @@ class HeadTest {
         outcomes.stream().filter(outcome -> outcome.join() instanceof Outcome.Committed).count();
     assertThat(committed).isBetween(50L, outcomes.size() - 50L);
     assertThat(committedValue(0) + committedValue(1) + committedValue(2)).isEqualTo(committed);
-  }
-
-  @Test
-  void aRequestThatIsSentAgainDoesNotWaitForItsOwnFirstCopy() {
-    Locks locks = new Locks();
-    Waits waits = new Waits(services);
-    RowKey key =
-        new RowKey(RowKey.PRIMARY, List.of(1L), new TypeCodec[] {Types.codec(SqlType.INT8)});
-    BiFunction<Locks.Holder, Integer, CompletableFuture<Boolean>> acquire =
-        (holder, step) -> {
-          Job job =
-              new Job(
-                  new Request(step, step, new Address("proxy", 1), new Request.Recall(null, 0, 0)));
-          CompletableFuture<Boolean> locked =
-              CompletableFuture.supplyAsync(
-                  () ->
-                      locks.acquire(
-                          holder, key, true, new Waiting(job, step, holder, TABLE, waits)),
-                  Thread::startVirtualThread);
-          while (!locked.isDone() && !waits.byRequest().containsKey(job.id())) {
-            LockSupport.parkNanos(1_000_000);
-          }
-          return locked;
-        };
-    Locks.Holder other = new Locks.Holder(1);
-    Locks.Holder repeater = new Locks.Holder(2);
-    assertThat(acquire.apply(other, 1)).isCompletedWithValue(true);
-    List<CompletableFuture<Boolean>> copies =
-        List.of(acquire.apply(repeater, 2), acquire.apply(repeater, 3));
-    locks.end(other);
-    copies.forEach(copy -> assertThat(copy).succeedsWithin(Duration.ofMinutes(1)).isEqualTo(true));
-    locks.release(repeater, 2, 2);
-    assertThat(locks.heldByOthers(other))
-        .as("the lock outlives the copy that was given up")
-        .containsExactly(key);
   }
 
   @Test

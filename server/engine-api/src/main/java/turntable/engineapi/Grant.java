@@ -1,0 +1,14 @@
+package turntable.engineapi;
+
+/**
+ * The locks that one statement left its transaction with. With its part, this is all that another
+ * writer needs to grant them again.
+ *
+ * @param step the statement's step, by which they are freed
+ * @param tenure as in {@link LockTrace}
+ * @param keys each locked key with its mode. A BULK part also locks the keys that it writes.
+ * @param beyondRows whether it holds a lock that the transaction's rows will not show
+ * @param sawNewer whether its answer tells of commits after its read point
+ */
+public record Grant(
+    int step, long tenure, LockMode table, byte[] keys, boolean beyondRows, boolean sawNewer) {}

@@ -1,0 +1,224 @@
+package turntable.engine.write;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import turntable.catalog.api.CommitId;
+import turntable.catalog.api.ReadPoint;
+import turntable.engine.run.Services;
+import turntable.engine.write.chain.Version;
+import turntable.engine.write.lock.Holder;
+import turntable.engine.write.lock.Locks;
+import turntable.engineapi.EngineProtocol;
+import turntable.engineapi.Futures;
+import turntable.net.Address;
+import turntable.net.Deadline;
+import turntable.net.Transport;
+import turntable.table.Change;
+
+/**
+ * The transactions that hold locks on this node, and the ways in which they let go. Calls block.
+ */
+public final class Transactions {
+  private static final Logger LOG = LoggerFactory.getLogger(Transactions.class);
+
+  /** If a forwarded word is lost, the other node finds out when it asks what is still open. */
+  private static final Duration FORWARD_WAIT = Duration.ofMillis(200);
+
+  private final Services services;
+  private final TableWriters writers;
+  private final Map<Long, OpenTransaction> open = new ConcurrentHashMap<>();
+
+  Transactions(Services services, Address self) {
+    this.services = services;
+    this.writers = new TableWriters(services, self, this::of);
+  }
+
+  TableWriters writers() {
+    return writers;
+  }
+
+  OpenTransaction of(long id, Address caller) {
+    return open.computeIfAbsent(id, _ -> new OpenTransaction(id, caller));
+  }
+
+  public EngineProtocol.HandOver handOver(EngineProtocol.Successor successor) {
+    return writers.handOver(successor);
+  }
+
+  public void forwarded(EngineProtocol.Forwarded word) {
+    EngineProtocol.Successor to = word.to();
+    writers.awaitReady(to.tableId());
+    switch (word.freeing()) {
+      case EngineProtocol.Finish finish -> finish(finish);
+      case EngineProtocol.Release release ->
+          release(
+              release, writer -> writer.tableId() == to.tableId() && writer.epoch() >= to.epoch());
+    }
+  }
+
+  public void release(EngineProtocol.Release release) {
+    release(release, _ -> true);
+  }
+
+  private void release(EngineProtocol.Release release, Predicate<TableWriter> where) {
+    OpenTransaction transaction = open.get(release.transaction());
+    if (transaction != null) {
+      Map<TableWriter, Holder> holders = new HashMap<>(transaction.holders());
+      holders.keySet().removeIf(where.negate());
+      holders.forEach((writer, holder) -> {
+        writer.locks().release(holder, release.first(), release.last());
+        writer.gate().leave(transaction.id());
+      });
+      forward(release, holders.keySet());
+    }
+  }
+
+  /**
+   * The proxy may not have heard of a flip. Call it after freeing here, so no hand-over slips
+   * between.
+   */
+  private void forward(EngineProtocol.Freeing freeing, Set<TableWriter> from) {
+    for (TableWriter writer : from) {
+      EngineProtocol.Successor to = writer.successor();
+      if (to != null) {
+        Futures.awaitFor(
+            services
+                .transport()
+                .call(
+                    to.address(),
+                    EngineProtocol.FORWARD,
+                    new EngineProtocol.Forwarded(to, freeing),
+                    Deadline.after(FORWARD_WAIT)),
+            FORWARD_WAIT.toNanos());
+      }
+    }
+  }
+
+  /** Says at once, without blocking, that {@link #finish} is about to be called. */
+  public void expectFinish(long owner) {
+    OpenTransaction transaction = open.get(owner);
+    if (transaction != null) {
+      transaction.holders().values().forEach(Holder::leave);
+    }
+  }
+
+  /**
+   * Locks are freed only once the head shows what they guarded, so that the next holder builds on
+   * it.
+   */
+  public void finish(EngineProtocol.Finish finish) {
+    OpenTransaction transaction = open.get(finish.transaction());
+    if (transaction == null) {
+      return;
+    }
+    if (finish.position() == EngineProtocol.Finish.IN_DOUBT) {
+      abandon(transaction.id());
+    } else {
+      try {
+        if (finish.position() != 0) {
+          transaction
+              .holders()
+              .forEach((writer, holder) -> takeIn(finish, transaction, writer, holder));
+        }
+        end(transaction, finish.position());
+      } catch (RuntimeException failure) {
+        LOG.debug("Freeing the locks of {} without its changes", transaction.id(), failure);
+        revoke(transaction);
+      }
+    }
+    forward(finish, transaction.holders().keySet());
+  }
+
+  private void takeIn(
+      EngineProtocol.Finish finish,
+      OpenTransaction transaction,
+      TableWriter writer,
+      Holder holder) {
+    Long number = finish.versions().get(writer.tableId());
+    if (writer.locks().retired()) {
+      return;
+    }
+    if (holder.mayRedefine()) {
+      followCatalog(Set.of(writer));
+    } else if (number != null) {
+      Version version = new Version(number, finish.position());
+      Change change = transaction.sealedChange(finish.commit(), writer);
+      writer.head().settle();
+      if (change != null) {
+        writer.changes().committed(version, change);
+      }
+      writer.head().catchUp(version);
+    }
+  }
+
+  /** Frees the locks of a transaction whose proxy has gone, or does not know how it ended. */
+  public void abandon(long owner) {
+    OpenTransaction transaction = open.get(owner);
+    if (transaction == null) {
+      return;
+    }
+    try {
+      // This only spares the next holder a refusal. The end of the tenure is what keeps it safe.
+      CommitId commit = transaction.sealedAs();
+      if (commit != null) {
+        services.catalog().resolve(commit, Services.catalogDeadline()).join();
+      }
+      followCatalog(transaction.holders().keySet());
+    } catch (RuntimeException failure) {
+      LOG.debug("Freeing the locks of {} without knowing its outcome", owner, failure);
+    } finally {
+      revoke(transaction);
+    }
+  }
+
+  private void followCatalog(Set<TableWriter> followers) {
+    ReadPoint point =
+        Transport.await(
+            services
+                .catalog()
+                .readPoint(
+                    followers.stream().mapToLong(TableWriter::tableId).toArray(),
+                    Services.catalogDeadline()));
+    followers.forEach(writer -> writer.follow(point));
+  }
+
+  /** {@code position} is that of its commit, or 0. */
+  void end(OpenTransaction transaction, long position) {
+    close(transaction, true, (locks, holder) -> locks.end(holder, position));
+  }
+
+  private void revoke(OpenTransaction transaction) {
+    close(transaction, false, Locks::revoke);
+  }
+
+  private void close(
+      OpenTransaction transaction, boolean atOwnWord, BiConsumer<Locks, Holder> free) {
+    open.remove(transaction.id(), transaction);
+    transaction
+        .end(atOwnWord)
+        .forEach((writer, holder) -> {
+          free.accept(writer.locks(), holder);
+          writer.gate().leave(transaction.id());
+        });
+  }
+
+  /** Tells of each transaction older than {@code age}, with its proxy. */
+  public void forEachOpen(Duration age, BiConsumer<Address, Long> visitor) {
+    for (OpenTransaction transaction : open.values()) {
+      if (transaction.olderThan(age)) {
+        visitor.accept(transaction.caller(), transaction.id());
+      }
+    }
+  }
+
+  public void dropIdleWriters() {
+    writers.dropIdle();
+  }
+}

@@ -1,0 +1,76 @@
+package turntable.engine.write.lock;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import turntable.engineapi.LockMode;
+import turntable.engineapi.StagedPart;
+import turntable.net.Address;
+
+/** One transaction's locks in one table. The monitor of the table's {@link Locks} guards it. */
+public final class Holder {
+  /** A step's use of a hold. Each step has its own, so steps can be freed in any order. */
+  record Use(int step, Lock.Hold hold) {}
+
+  final long transaction;
+  final Address caller;
+
+  /** In the order of their steps. */
+  final List<Use> uses = new ArrayList<>(2);
+
+  /** The parts of the steps that have ended well. Only their locks pass to the next writer. */
+  final List<StagedPart> kept = new ArrayList<>(0);
+
+  final List<CompletableFuture<Void>> waits = new ArrayList<>(0);
+
+  volatile boolean holdsKeys;
+  volatile boolean leaving;
+  volatile boolean mayRedefine;
+  volatile boolean keepsWritersOff;
+  boolean ended;
+
+  public Holder(long transaction, Address caller) {
+    this.transaction = transaction;
+    this.caller = caller;
+  }
+
+  /** Its client may already know that it is over, so even NOWAIT waits for its locks. */
+  public void leave() {
+    leaving = true;
+  }
+
+  public boolean mayRedefine() {
+    return mayRedefine;
+  }
+
+  void add(int step, Lock.Hold hold) {
+    int index = uses.size();
+    while (index > 0 && uses.get(index - 1).step() > step) {
+      index--;
+    }
+    uses.add(index, new Use(step, hold));
+    if (hold.lock.key != null) {
+      holdsKeys = true;
+    } else if (hold.mode.blocks(LockMode.ROW_EXCLUSIVE)) {
+      keepsWritersOff = true;
+      if (hold.mode == LockMode.ACCESS_EXCLUSIVE) {
+        mayRedefine = true;
+      }
+    }
+  }
+
+  /** Takes out the uses of steps {@code first} to {@code last}. */
+  List<Use> remove(int first, int last) {
+    int end = uses.size();
+    while (end > 0 && uses.get(end - 1).step() > last) {
+      end--;
+    }
+    int start = end;
+    while (start > 0 && uses.get(start - 1).step() >= first) {
+      start--;
+    }
+    List<Use> removed = List.copyOf(uses.subList(start, end));
+    uses.subList(start, end).clear();
+    return removed;
+  }
+}

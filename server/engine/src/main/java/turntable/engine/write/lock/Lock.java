@@ -1,0 +1,217 @@
+package turntable.engine.write.lock;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import turntable.engineapi.LockMode;
+
+/**
+ * The holders of one key, or of the table, and the queue for it. As in PostgreSQL, a request for
+ * the table also waits behind earlier requests that conflict with it, and one for a key does not.
+ * The monitor of the table's {@link Locks} guards it.
+ */
+final class Lock {
+  /** One holder's lock in one mode. Holds form a list, as thousands may share a table's lock. */
+  static final class Hold {
+    final Lock lock;
+    final Holder holder;
+    final LockMode mode;
+    private int uses;
+    private @Nullable Hold previous;
+    private @Nullable Hold next;
+    private @Nullable CompletableFuture<Void> gone;
+
+    private Hold(Lock lock, Holder holder, LockMode mode) {
+      this.lock = lock;
+      this.holder = holder;
+      this.mode = mode;
+    }
+
+    CompletableFuture<Void> gone() {
+      if (gone == null) {
+        gone = uses == 0 ? CompletableFuture.completedFuture(null) : new CompletableFuture<>();
+      }
+      return gone;
+    }
+  }
+
+  record Waiter(Holder holder, LockMode mode, int step, CompletableFuture<Void> granted) {}
+
+  /** Null for the table. */
+  final @Nullable RowKey key;
+
+  private final Deque<Waiter> waiters = new ArrayDeque<>(0);
+  private @Nullable Hold first;
+
+  // Sets of modes that spare most searches. Each may have more modes than are true.
+  private int blockedByHolds;
+  private int wantedByWaiters;
+
+  Lock(@Nullable RowKey key) {
+    this.key = key;
+  }
+
+  boolean isFree() {
+    return first == null && waiters.isEmpty();
+  }
+
+  int queueLength() {
+    return waiters.size();
+  }
+
+  /** Another's hold that keeps the holder from this mode, or null. */
+  @Nullable Hold obstacle(Holder holder, LockMode mode) {
+    if ((blockedByHolds & mode.bit()) == 0) {
+      return null;
+    }
+    int blocked = 0;
+    for (Hold hold = first; hold != null; hold = hold.next) {
+      if (hold.holder != holder && hold.mode.blocks(mode)) {
+        return hold;
+      }
+      blocked |= hold.mode.blocked();
+    }
+    blockedByHolds = blocked;
+    return null;
+  }
+
+  /** The transactions whose holds keep the holder from this mode. */
+  List<Holder> blockers(Holder holder, LockMode mode) {
+    List<Holder> blockers = new ArrayList<>(1);
+    for (Hold hold = first; hold != null; hold = hold.next) {
+      if (hold.holder != holder && hold.mode.blocks(mode)) {
+        blockers.add(hold.holder);
+      }
+    }
+    return blockers;
+  }
+
+  /** The earlier requests that this one stands behind. It passes those that wait for its holder. */
+  List<Holder> ahead(Holder holder, LockMode mode) {
+    if (key != null || waiters.isEmpty()) {
+      return List.of();
+    }
+    int blockedByOwn = blockedBy(holder);
+    List<Holder> ahead = new ArrayList<>(1);
+    int seen = 0;
+    for (Waiter waiter : waiters) {
+      if (waiter.holder() == holder || (blockedByOwn & waiter.mode().bit()) != 0) {
+        break;
+      }
+      // The first of each mode stands for the rest, which keeps a long queue cheap.
+      if (waiter.mode().blocks(mode) && (seen & waiter.mode().bit()) == 0) {
+        seen |= waiter.mode().bit();
+        ahead.add(waiter.holder());
+      }
+    }
+    return ahead;
+  }
+
+  /** The set of modes that the holder's own holds block. */
+  int blockedBy(Holder holder) {
+    int blocked = 0;
+    for (Hold hold = first; hold != null; hold = hold.next) {
+      blocked |= hold.holder == holder ? hold.mode.blocked() : 0;
+    }
+    return blocked;
+  }
+
+  /** A hold that must go before a large change can have this key in that mode, or null. */
+  @Nullable Hold obstacleToClaim(Holder holder, LockMode mode) {
+    Hold obstacle = obstacle(holder, mode);
+    // A waiter would be let in behind the claim's back.
+    return obstacle == null && !waiters.isEmpty() && blockedBy(holder) == 0 ? first : obstacle;
+  }
+
+  void grant(Holder holder, LockMode mode, int step) {
+    Hold hold = first;
+    if (hold == null || hold.holder != holder || hold.mode != mode) {
+      hold = new Hold(this, holder, mode);
+      hold.next = first;
+      if (first != null) {
+        first.previous = hold;
+      }
+      first = hold;
+      blockedByHolds |= mode.blocked();
+    }
+    hold.uses++;
+    holder.add(step, hold);
+  }
+
+  /** Ends one use of a hold, and lets in the waiters that then fit. */
+  void release(Hold hold) {
+    if (--hold.uses > 0) {
+      return;
+    }
+    if (hold.previous == null) {
+      first = hold.next;
+    } else {
+      hold.previous.next = hold.next;
+    }
+    if (hold.next != null) {
+      hold.next.previous = hold.previous;
+    }
+    if (first == null) {
+      blockedByHolds = 0;
+    }
+    if (hold.gone != null) {
+      hold.gone.complete(null);
+    }
+    admit();
+  }
+
+  /** One who strengthens a lock goes first, as the others may be waiting for it. */
+  void enqueue(Waiter waiter) {
+    if (blockedBy(waiter.holder()) != 0
+        && (key != null || ahead(waiter.holder(), waiter.mode()).isEmpty())) {
+      waiters.addFirst(waiter);
+    } else {
+      waiters.addLast(waiter);
+    }
+    wantedByWaiters |= waiter.mode().bit();
+  }
+
+  void dequeue(Waiter waiter) {
+    if (waiters.remove(waiter)) {
+      admit();
+    }
+  }
+
+  /** Lets a waiter pass those ahead of it, if no holder is in its way. */
+  void promote(Waiter waiter) {
+    if (waiters.remove(waiter)) {
+      waiters.addFirst(waiter);
+      admit();
+    }
+  }
+
+  private void admit() {
+    int blockedByEarlier = 0;
+    int blockedByAdmitted = 0;
+    for (Iterator<Waiter> queue = waiters.iterator(); queue.hasNext(); ) {
+      Waiter waiter = queue.next();
+      LockMode mode = waiter.mode();
+      if (waiter.granted().isDone()) {
+        queue.remove();
+      } else if ((blockedByEarlier & mode.bit()) == 0 && obstacle(waiter.holder(), mode) == null) {
+        queue.remove();
+        grant(waiter.holder(), mode, waiter.step());
+        // A request that was sent again may be further back, and must not wait for itself.
+        blockedByAdmitted |= waiter.holder().waits.size() == 1 ? mode.blocked() : 0;
+        waiter.granted().complete(null);
+        if ((wantedByWaiters & ~blockedByAdmitted) == 0) {
+          break;
+        }
+      } else if (key == null) {
+        blockedByEarlier |= mode.blocked();
+      }
+    }
+    if (waiters.isEmpty()) {
+      wantedByWaiters = 0;
+    }
+  }
+}

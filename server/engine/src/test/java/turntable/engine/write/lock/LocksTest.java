@@ -1,0 +1,111 @@
+package turntable.engine.write.lock;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import turntable.engine.run.AgainException;
+import turntable.engineapi.LockMode;
+import turntable.net.Address;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeCodec;
+import turntable.sql.type.Types;
+
+class LocksTest {
+  private static final Address PROXY = new Address("127.0.0.1", 1);
+  private static final RowKey ROW =
+      new RowKey(RowKey.PRIMARY, List.of(1L), new TypeCodec[] {Types.codec(SqlType.INT8)});
+
+  private final AtomicLong ids = new AtomicLong();
+  private final Locks locks = new Locks(ids::incrementAndGet);
+
+  private Holder holder() {
+    Holder holder = new Holder(ids.incrementAndGet(), PROXY);
+    locks.join(holder);
+    return holder;
+  }
+
+  private boolean tryLock(Holder holder, @Nullable RowKey key, LockMode mode, int step) {
+    return locks.acquire(holder, key, mode, step, false, Waiting.NEVER);
+  }
+
+  /** Returns once the request is in the queue. */
+  private CompletableFuture<Void> queue(
+      Holder holder, @Nullable RowKey key, LockMode mode, int step) {
+    CompletableFuture<CompletableFuture<Void>> queued = new CompletableFuture<>();
+    var _ =
+        CompletableFuture.runAsync(
+            () ->
+                locks.acquire(
+                    holder,
+                    key,
+                    mode,
+                    step,
+                    true,
+                    (event, _) -> {
+                      queued.complete(event);
+                      event.join();
+                    }),
+            Thread::startVirtualThread);
+    return queued.orTimeout(30, TimeUnit.SECONDS).join();
+  }
+
+  @Test
+  void aRequestThatWasSentAgainDoesNotWaitBehindItsFirstCopy() {
+    Holder first = holder();
+    Holder repeated = holder();
+    tryLock(first, ROW, LockMode.CHANGE, 1);
+    CompletableFuture<Void> copy = queue(repeated, ROW, LockMode.CHANGE, 1);
+    CompletableFuture<Void> between = queue(holder(), ROW, LockMode.CHANGE, 1);
+    CompletableFuture<Void> again = queue(repeated, ROW, LockMode.CHANGE, 2);
+
+    locks.end(first, 0);
+    assertThat(List.of(copy, again)).allMatch(CompletableFuture::isDone);
+    locks.release(repeated, 1, 1);
+    assertThat(between).isNotDone();
+    locks.release(repeated, 2, 2);
+    assertThat(between).isCompleted();
+  }
+
+  @Test
+  void aKeyIsSharedOnlyInModesThatAgree() {
+    assertThat(tryLock(holder(), ROW, LockMode.FOR_KEY_SHARE, 1)).isTrue();
+    assertThat(tryLock(holder(), ROW, LockMode.FOR_UPDATE, 1)).isFalse();
+    assertThat(tryLock(holder(), ROW, LockMode.FOR_NO_KEY_UPDATE, 1)).isTrue();
+    assertThat(tryLock(holder(), ROW, LockMode.FOR_SHARE, 1)).isFalse();
+    assertThat(tryLock(holder(), ROW, LockMode.LOOK, 1)).isTrue();
+  }
+
+  @Test
+  void aWriterStandsBehindAQueuedTableLockUnlessThatWaitsForIt() {
+    Holder writer = holder();
+    tryLock(writer, null, LockMode.ROW_EXCLUSIVE, 1);
+    CompletableFuture<Void> exclusive = queue(holder(), null, LockMode.EXCLUSIVE, 1);
+
+    assertThat(tryLock(holder(), null, LockMode.ROW_EXCLUSIVE, 1)).isFalse();
+    assertThat(tryLock(writer, null, LockMode.ROW_EXCLUSIVE, 2)).isTrue();
+    locks.end(writer, 0);
+    assertThat(exclusive).isCompleted();
+  }
+
+  @Test
+  void onlyTakingALockAwayEndsTheTenure() {
+    Holder bystander = holder();
+    long tenure = locks.tenureOf(bystander);
+    Holder finished = holder();
+    tryLock(finished, ROW, LockMode.CHANGE, 1);
+    locks.end(finished, 0);
+    assertThat(locks.tenureOf(bystander)).isEqualTo(tenure);
+
+    Holder silent = holder();
+    tryLock(silent, ROW, LockMode.CHANGE, 1);
+    locks.revoke(silent);
+    assertThat(locks.tenureOf(bystander)).isNotEqualTo(tenure);
+    assertThatThrownBy(() -> locks.tenureOf(silent)).isInstanceOf(AgainException.class);
+  }
+}

@@ -1,0 +1,78 @@
+package turntable.proxy.dispatch;
+
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Member;
+import turntable.catalog.api.ReadPoint;
+import turntable.catalog.api.TableHead;
+import turntable.engineapi.Grant;
+import turntable.engineapi.Reply;
+import turntable.engineapi.Request;
+
+/**
+ * What a transaction knows of its locks on one table: who granted them, and since when they may be
+ * lost.
+ */
+final class HeldLocks {
+  private long tenure;
+  private long since;
+  private long version;
+
+  /** Null while they must be reclaimed, wherever the writer is. */
+  private @Nullable Member writer;
+
+  HeldLocks(Grant first, Member writer, Request.Target target) {
+    this.tenure = first.tenure();
+    this.writer = writer;
+    this.since = target.position();
+    this.version = target.head().version();
+  }
+
+  long tenure() {
+    return tenure;
+  }
+
+  long since() {
+    return since;
+  }
+
+  /** The table's version at {@link #since}. */
+  long version() {
+    return version;
+  }
+
+  /** A writer that grants under the same tenure has all the earlier locks too. */
+  void noteGrant(Grant grant, Member grantor) {
+    writer = writer != null && grant.tenure() == tenure ? grantor : null;
+  }
+
+  void doubt() {
+    writer = null;
+  }
+
+  boolean inDoubt() {
+    return writer == null;
+  }
+
+  boolean areAt(@Nullable Member present) {
+    return writer != null && writer.equals(present);
+  }
+
+  /** Whether no rival can have committed before the read point. If so, that is remembered. */
+  boolean keptThrough(ReadPoint point, TableHead table) {
+    if (point.locksOf(table.id()).any().otherAfter(tenure, since)) {
+      return false;
+    }
+    if (point.position() > since) {
+      since = point.position();
+      version = table.version();
+    }
+    return true;
+  }
+
+  void reclaimed(Reply.Reclaimed reply, Member grantor) {
+    tenure = reply.tenure();
+    since = reply.position();
+    version = reply.version();
+    writer = grantor;
+  }
+}

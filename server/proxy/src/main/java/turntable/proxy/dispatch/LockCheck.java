@@ -1,0 +1,66 @@
+package turntable.proxy.dispatch;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
+import java.util.List;
+import turntable.catalog.api.Member;
+import turntable.catalog.api.ReadPoint;
+import turntable.engineapi.Reply;
+import turntable.engineapi.Request;
+
+/**
+ * Gives a transaction read points at which it still has all its locks. That costs no message unless
+ * a table's writer has changed, or a commit shows that another has granted locks on it.
+ */
+record LockCheck(Links links, LockOwner owner, StagedWork work) {
+  /** Throws LockLostException if a lock is gone for good. */
+  ReadPoint readPoint(long[] tableIds, RetryBudget budget) {
+    return readPoint(tableIds, work.watched(tableIds), budget);
+  }
+
+  ReadPoint readPoint(long[] tableIds, List<StagedTable> locked, RetryBudget budget) {
+    if (locked.isEmpty()) {
+      return links.readPoint(tableIds, budget);
+    }
+    long[] ids = Arrays.copyOf(tableIds, tableIds.length + locked.size());
+    for (int i = 0; i < locked.size(); i++) {
+      ids[tableIds.length + i] = ReadPoint.withLocks(locked.get(i).id());
+    }
+    while (true) {
+      ReadPoint point = links.readPoint(ids, budget);
+      if (locked.stream().allMatch(table -> confirm(table, point, budget))) {
+        return point;
+      }
+      budget.backOff("the transaction's locks could not be confirmed in time");
+    }
+  }
+
+  private boolean confirm(StagedTable table, ReadPoint point, RetryBudget budget) {
+    table.update(point.tables().get(table.id()), point.position());
+    table.requireTrusted();
+    HeldLocks locks = table.locks();
+    Member writer = links.writerOf(table);
+    if (locks.areAt(writer)
+        && locks.keptThrough(point, requireNonNull(point.tables().get(table.id())))) {
+      return true;
+    }
+    locks.doubt();
+    return writer != null && reclaim(table, writer, budget);
+  }
+
+  private boolean reclaim(StagedTable table, Member writer, RetryBudget budget) {
+    Request.Reclaim request =
+        new Request.Reclaim(
+            table.target(),
+            table.definition(),
+            table.trace(),
+            table.locks().version(),
+            table.lockingParts());
+    if (owner.ask(writer, request, budget) instanceof Reply.Reclaimed reclaimed) {
+      table.locks().reclaimed(reclaimed, writer);
+      return true;
+    }
+    return false;
+  }
+}
