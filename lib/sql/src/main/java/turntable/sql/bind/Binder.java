@@ -119,4 +119,17 @@ public final class Binder {
   public static SqlType resolveType(TypeName name, Namespace namespace) {
     return Coercions.type(name, namespace);
   }
+
+  /** Binds a view's query as any statement that reads the view does. */
+  public static BoundStatement bindView(Relation view, Namespace namespace) {
+    return Binding.run(
+        namespace,
+        List.of(),
+        scope -> scope.binding().read(FromBinder.viewQuery(view, scope.binding())));
+  }
+
+  /** The name of a select list's item that has no alias. */
+  public static String label(Expression item) {
+    return SelectList.label(item);
+  }
 }

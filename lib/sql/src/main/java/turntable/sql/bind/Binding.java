@@ -24,6 +24,7 @@ import turntable.sql.plan.Program;
 import turntable.sql.plan.WindowCall;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Namespace;
+import turntable.sql.schema.Relation;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 
@@ -33,6 +34,7 @@ final class Binding {
   private final Parameters parameters;
   private final Map<Integer, Origin> origins = new HashMap<>();
   private final Map<Expr, List<Column>> recordFields = new HashMap<>();
+  private final Map<Expr, Relation> wholeRows = new HashMap<>();
   private Volatility volatility = Volatility.IMMUTABLE;
   private @Nullable Claim claim;
   private @Nullable TimeLiterals timeLiterals;
@@ -135,6 +137,27 @@ final class Binding {
     if (fields != null) {
       recordFields.put(other, fields);
     }
+    Relation relation = relationOf(value);
+    if (relation != null) {
+      wholeRows.put(other, relation);
+    }
+  }
+
+  /** The table or view whose row type this value has, if it has one. */
+  @Nullable Relation relationOf(Expr value) {
+    if (!value.type().equals(SqlType.of(TypeKind.RECORD))) {
+      return null;
+    }
+    return switch (value) {
+      case Expr.ScalarSubquery subquery ->
+          relationOf(new Expr.Reference(subquery.query().output().getFirst()));
+      case Expr.Coalesce coalesce -> relationOf(coalesce.operands().getFirst());
+      default -> wholeRows.get(value);
+    };
+  }
+
+  void noteWholeRow(Expr row, Relation relation) {
+    wholeRows.put(row, relation);
   }
 
   List<Column> columns(List<Definition.TableColumn> definitions) {
@@ -255,7 +278,16 @@ final class Binding {
     List<ResultColumn> results = new ArrayList<>(output.size());
     for (Column column : output) {
       Origin origin = origins.getOrDefault(column.id(), new Origin(-1, 0));
-      results.add(new ResultColumn(column.name(), column.type(), origin.slot(), origin.columnId()));
+      Relation rowOf = relationOf(new Expr.Reference(column));
+      results.add(
+          new ResultColumn(
+              column.name(),
+              column.type(),
+              origin.slot(),
+              origin.columnId(),
+              rowOf == null
+                  ? -1
+                  : slots.dependencies().stream().map(Relation::id).toList().indexOf(rowOf.id())));
     }
     program.queries().forEach(query -> Plans.forEach(query, this::noteFunctionsOf));
     return new BoundStatement(

@@ -33,40 +33,6 @@ import turntable.sql.type.Types;
 /** Tells the kinds of function apart, and binds calls of the scalar ones. */
 final class CallBinder {
   private static final Set<String> BUILT_IN_SCHEMAS = Set.of("pg_catalog", "information_schema");
-  private static final Map<String, String> SYNONYMS =
-      Map.of(
-          "current_timestamp",
-          "now",
-          "user",
-          "current_user",
-          "current_role",
-          "current_user",
-          "current_catalog",
-          "current_database");
-
-  /** The functions whose arguments may have any type, each with the index of the first such. */
-  private static final Map<String, Integer> ANY_TYPE_FROM =
-      Map.of(
-          "concat",
-          0,
-          "concat_ws",
-          1,
-          "format",
-          1,
-          "json_build_array",
-          0,
-          "jsonb_build_array",
-          0,
-          "json_build_object",
-          0,
-          "jsonb_build_object",
-          0,
-          "num_nulls",
-          0,
-          "num_nonnulls",
-          0,
-          "pg_typeof",
-          0);
 
   private CallBinder() {}
 
@@ -93,7 +59,7 @@ final class CallBinder {
   static String name(FunctionCall call) {
     QualifiedName name = call.name();
     return name.schema() == null || BUILT_IN_SCHEMAS.contains(name.schema())
-        ? SYNONYMS.getOrDefault(name.name(), name.name())
+        ? FunctionNames.inLibrary(name.name())
         : name.toString();
   }
 
@@ -107,6 +73,20 @@ final class CallBinder {
       return nextValue(sequence, binding);
     }
     List<Expr> arguments = scope.bind(positional(name, call));
+    if (!exists && arguments.size() == 1 && binding.fieldsOf(arguments.getFirst()) != null) {
+      // f(row) is another way to write row.f.
+      Expr field =
+          Range.ofFields(null, CompositeBinder.fields(arguments.getFirst(), binding))
+              .find(name, call.position());
+      if (field != null) {
+        return field;
+      }
+    }
+    if (name.equals("pg_typeof")
+        && arguments.size() == 1
+        && binding.relationOf(arguments.getFirst()) != null) {
+      throw SqlException.unsupported("pg_typeof of a table's whole row");
+    }
     if (!exists
         && arguments.size() == 1
         && Types.exists(name)
@@ -124,7 +104,7 @@ final class CallBinder {
   /** An argument of any type says nothing of a parameter's, so the statement will fail. */
   private static List<Expr> withoutGuesses(String name, List<Expr> arguments, Binding binding) {
     List<Expr> checked = new ArrayList<>(arguments);
-    for (int i = ANY_TYPE_FROM.getOrDefault(name, checked.size()); i < checked.size(); i++) {
+    for (int i = FunctionNames.firstOfAnyType(name); i < checked.size(); i++) {
       if (checked.get(i) instanceof Expr.Parameter parameter && Coercions.isUntyped(parameter)) {
         binding.parameters().useUntyped(parameter.index());
         checked.set(i, Coercions.nullOf(SqlType.TEXT));

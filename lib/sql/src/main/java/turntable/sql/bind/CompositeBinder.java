@@ -209,6 +209,9 @@ final class CompositeBinder {
     }
     range.onRead().run();
     Expr row = binding.row(range.own());
+    if (whole.relation() != null) {
+      binding.noteWholeRow(row, whole.relation());
+    }
     if (!whole.optional()) {
       return row;
     }

@@ -144,6 +144,11 @@ final class ExpressionBinder {
     if (ComparisonBinder.comparison(infix.operator()) != null) {
       return ComparisonBinder.infix(infix, scope);
     }
+    if (infix.left() instanceof RowOf && infix.right() instanceof RowOf) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "could not determine interpretation of row comparison operator " + infix.operator());
+    }
     Deque<Expression> chain = new ArrayDeque<>();
     Expression first = infix;
     while (first instanceof Infix link && link.operator().equals("||")) {

@@ -79,8 +79,7 @@ final class FromBinder {
       columns.add(scope.binding().assignment("present", Exprs.TRUE));
       return rows(
           new Plan.Project(plan, columns),
-          range.with(
-              new Range.WholeRow(new Expr.Reference(columns.getLast().column()), false, false)),
+          range.with(range.wholeRow().withWitness(new Expr.Reference(columns.getLast().column()))),
           lateral,
           scope);
     }
@@ -135,14 +134,7 @@ final class FromBinder {
             scope);
       }
       case Definition.View view -> {
-        Plan plan =
-            binding
-                .slots()
-                .insideView(
-                    relation,
-                    () ->
-                        QueryBinder.bind(
-                            (Query) Parser.parseStatement(view.query()), Scope.root(binding)));
+        Plan plan = viewQuery(relation, binding);
         yield rows(
             plan,
             Range.ofRelation(
@@ -162,6 +154,14 @@ final class FromBinder {
             scope);
       }
     };
+  }
+
+  static Plan viewQuery(Relation view, Binding binding) {
+    String text = ((Definition.View) view.definition()).query();
+    return binding
+        .slots()
+        .insideView(
+            view, () -> QueryBinder.bind((Query) Parser.parseStatement(text), Scope.root(binding)));
   }
 
   /** The one row that a sequence has. */
@@ -199,7 +199,7 @@ final class FromBinder {
       }
     }
     return Range.ofRelation(relation, alias, Field.of(columns))
-        .with(new Range.WholeRow(witness, false, false));
+        .with(new Range.WholeRow(witness, false, false, relation));
   }
 
   /** The first values, under the names of these columns. */

@@ -116,6 +116,9 @@ final class QueryBinder {
         row.set(i, Coercions.exact(scope.binding(), row.get(i), type));
       }
       output.add(scope.binding().column("column" + (i + 1), type));
+      if (rows.size() == 1) {
+        scope.binding().shareFields(rows.getFirst().get(i), new Expr.Reference(output.getLast()));
+      }
     }
     return new Plan.Values(rows, output);
   }

@@ -36,9 +36,15 @@ record Range(
    *
    * @param witness a column that is never NULL in a real row
    * @param scalar whether the range is a function's single value, and no row at all
+   * @param relation the table or view whose row type it has
    */
-  record WholeRow(@Nullable Expr witness, boolean optional, boolean scalar) {
-    static final WholeRow PLAIN = new WholeRow(null, false, false);
+  record WholeRow(
+      @Nullable Expr witness, boolean optional, boolean scalar, @Nullable Relation relation) {
+    static final WholeRow PLAIN = new WholeRow(null, false, false, null);
+
+    WholeRow withWitness(@Nullable Expr column) {
+      return new WholeRow(column, optional, scalar, relation);
+    }
   }
 
   static Range of(String name, List<Column> columns) {
@@ -63,7 +69,7 @@ record Range(
         fields,
         List.of(),
         true,
-        WholeRow.PLAIN,
+        new WholeRow(null, false, false, relation),
         () -> {});
   }
 
@@ -88,7 +94,7 @@ record Range(
   }
 
   Range optional() {
-    return with(new WholeRow(wholeRow.witness(), true, wholeRow.scalar()));
+    return with(new WholeRow(wholeRow.witness(), true, wholeRow.scalar(), wholeRow.relation()));
   }
 
   List<Field> readAll() {

@@ -20,7 +20,7 @@ import turntable.sql.type.SqlType;
  * @param canFail whether some row may make it raise an error
  */
 public record RowExpression(
-    SqlType type, List<Definition.TableColumn> columns, boolean immutable, boolean canFail) {
+    Expr value, List<Definition.TableColumn> columns, boolean immutable, boolean canFail) {
 
   /** Binds a value, or with {@code condition} a boolean. */
   public static RowExpression of(
@@ -34,7 +34,7 @@ public record RowExpression(
     List<Expr> row = Field.values(scope.ranges().getFirst().fields());
     List<Definition.TableColumn> columns = WriteTarget.definition(table).columns();
     return new RowExpression(
-        value.type(),
+        value,
         Exprs.freeColumns(value).stream()
             .map(column -> columns.get(row.indexOf(new Expr.Reference(column))))
             .toList(),

@@ -133,7 +133,7 @@ final class SetFunctions {
         plan,
         List.of(
             Range.aliased(alias, fields)
-                .with(new Range.WholeRow(null, false, fields.size() == 1 && !records))),
+                .with(new Range.WholeRow(null, false, fields.size() == 1 && !records, null))),
         true);
   }
 

@@ -5,6 +5,9 @@ import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.parse.Keywords;
+import turntable.sql.schema.ObjectIds;
+import turntable.sql.type.Environment;
+import turntable.sql.type.ObjectNames;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
@@ -19,7 +22,7 @@ final class CatalogFunctions {
   /** Each describes an object, and gives NULL for an id that names none of its kind. */
   private static final List<String> OF_ABSENT_OBJECTS =
       List.of(
-          "pg_get_triggerdef or pg_get_ruledef(oid; bool): text",
+          "pg_get_triggerdef(oid; bool): text",
           "pg_get_partkeydef or pg_get_statisticsobjdef or pg_get_statisticsobjdef_columns or pg_get_partition_constraintdef(oid): text",
           "pg_get_functiondef or pg_get_function_result or pg_get_function_arguments or pg_get_function_identity_arguments(oid): text",
           "shobj_description(oid, name): text");
@@ -31,7 +34,7 @@ final class CatalogFunctions {
     r.table("pg_partition_ancestors(regclass): regclass", _ -> Collections.emptyIterator());
     r.nullAware(
         "format_type(oid, int4): text",
-        a -> a.isNull(0) ? null : formatType(a.int8(0), (Long) a.nullable(1)));
+        a -> a.isNull(0) ? null : formatType(a.int8(0), (Long) a.nullable(1), a.environment()));
 
     r.add(
         "pg_type_is_visible(oid): bool", a -> Types.ofOid(a.int4(0)) == null ? null : Boolean.TRUE);
@@ -57,10 +60,14 @@ final class CatalogFunctions {
         new Registry.Table(List.of("word"), List.of(), true, _ -> Keywords.quoted().iterator()));
   }
 
-  private static String formatType(long oid, @Nullable Long typmod) {
+  private static String formatType(long oid, @Nullable Long typmod, Environment environment) {
     SqlType type = Types.ofOid((int) oid);
     if (type == null) {
-      return oid == 0 ? "-" : "???";
+      String row =
+          ObjectIds.relationOf(oid) == oid
+              ? null
+              : environment.service(ObjectNames.class).nameOf(TypeKind.REGTYPE, oid);
+      return row != null ? row : oid == 0 ? "-" : "???";
     }
     if (typmod == null || type.isVector()) {
       return Types.displayName(type);

@@ -32,6 +32,7 @@ public enum SessionFunction {
       "pg_get_viewdef(oid; bool): text",
       "pg_get_viewdef(text; bool): text",
       "pg_get_viewdef(oid, int4): text"),
+  RULE_DEFINITION("pg_get_ruledef(oid; bool): text"),
   SERIAL_SEQUENCE("pg_get_serial_sequence(text, text): text"),
   OBJECT_DESCRIPTION("obj_description(oid; name): text"),
   COLUMN_DESCRIPTION("col_description(oid, int4): text"),

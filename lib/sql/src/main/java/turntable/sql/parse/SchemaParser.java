@@ -50,7 +50,16 @@ final class SchemaParser {
     boolean temporary =
         !(scoped ? in.expectAny("temp", "temporary") : in.acceptAny("temp", "temporary")).isEmpty();
     // An unlogged table only gives up durability, so it is made as an ordinary one.
-    in.accept("unlogged");
+    if (!temporary && in.accept("unlogged")) {
+      if (!in.at("table") && !in.at("sequence")) {
+        throw Tokens.syntaxError("only tables and sequences can be unlogged", in.position());
+      }
+      if (in.peek(1).is("pg_temp") && in.peek(2).is(".")) {
+        throw new SqlException(
+            SqlState.INVALID_TABLE_DEFINITION,
+            "only temporary relations may be created in temporary schemas");
+      }
+    }
     boolean unique = in.at("unique", "index") && in.accept("unique");
     if (orReplace && !in.at("view")) {
       throw otherObject(in, "CREATE");

@@ -6,6 +6,8 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 import turntable.sql.syntax.Statement;
 import turntable.sql.syntax.Statement.Begin;
 import turntable.sql.syntax.Statement.Commit;
@@ -205,16 +207,24 @@ final class SessionParser {
     String name = in.name();
     Set<String> options = new HashSet<>();
     while (!in.accept("cursor")) {
-      if (!in.accept("no", "scroll")) {
-        options.add(in.expectAny("binary", "scroll", "insensitive", "asensitive"));
-      }
+      options.add(
+          in.accept("no", "scroll")
+              ? "no scroll"
+              : in.expectAny("binary", "scroll", "insensitive", "asensitive"));
+    }
+    if (options.containsAll(Set.of("scroll", "no scroll"))
+        || options.containsAll(Set.of("insensitive", "asensitive"))) {
+      throw new SqlException(
+          SqlState.INVALID_CURSOR_DEFINITION, "cannot specify both of two opposite cursor options");
     }
     boolean hold = !in.accept("without", "hold") && in.accept("with", "hold");
     in.expect("for");
     return new Declare(
         name,
         options.contains("binary"),
-        options.contains("scroll"),
+        options.contains("scroll")
+            ? Boolean.TRUE
+            : options.contains("no scroll") ? Boolean.FALSE : null,
         hold,
         in.sourced(QueryParser::query));
   }

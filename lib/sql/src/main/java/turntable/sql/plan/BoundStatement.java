@@ -66,7 +66,8 @@ public record BoundStatement(
 
   /**
    * {@code slot} and {@code columnId} name the stored column that this one merely repeats, or are
-   * -1 and 0.
+   * -1 and 0. For the whole row of a table or a view, {@code rowOf} is its index among the
+   * dependencies, and else -1.
    */
-  public record ResultColumn(String name, SqlType type, int slot, int columnId) {}
+  public record ResultColumn(String name, SqlType type, int slot, int columnId, int rowOf) {}
 }

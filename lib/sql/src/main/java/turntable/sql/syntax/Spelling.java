@@ -42,16 +42,22 @@ public final class Spelling {
     if (!(node instanceof Record)) {
       return node;
     }
+    components((Record) node).forEach(pending::push);
+    return node.getClass();
+  }
+
+  /** A node's own parts but its position, with {@code Void.class} for a null. */
+  public static List<Object> components(Record node) {
+    List<Object> parts = new ArrayList<>();
     for (RecordComponent component : node.getClass().getRecordComponents()) {
       try {
         if (!component.getName().equals("position")) {
-          pending.push(
-              Objects.requireNonNullElse(component.getAccessor().invoke(node), Void.class));
+          parts.add(Objects.requireNonNullElse(component.getAccessor().invoke(node), Void.class));
         }
       } catch (ReflectiveOperationException e) {
-        throw new LinkageError("syntax records are public", e);
+        throw new LinkageError("the records of a tree are public", e);
       }
     }
-    return node.getClass();
+    return parts;
   }
 }

@@ -99,8 +99,9 @@ public sealed interface Statement
 
   sealed interface CursorCommand extends Statement {}
 
-  /** {@code scroll} is set only for an explicit SCROLL. */
-  record Declare(String name, boolean binary, boolean scroll, boolean hold, Sourced<Query> query)
+  /** {@code scroll} is null if neither SCROLL nor NO SCROLL was stated. */
+  record Declare(
+      String name, boolean binary, @Nullable Boolean scroll, boolean hold, Sourced<Query> query)
       implements CursorCommand {}
 
   enum Direction {

@@ -88,6 +88,8 @@ final class Alterations {
       case RenameColumn _ when item.kind() == Entry.Kind.VIEW ->
           throw SqlException.unsupported("renaming a view's column");
       case RenameColumn rename -> new Columns(editor, item).rename(rename);
+      case SetDefault _ when item.kind() == Entry.Kind.VIEW ->
+          throw SqlException.unsupported("a default for a view's column");
       case SetDefault set -> new Columns(editor, item).setDefault(set);
       case SetNotNull set -> new Columns(editor, item).setNotNull(set);
       case SetType set -> new Columns(editor, item).setTypes(List.of(set));

@@ -18,6 +18,8 @@ import turntable.sql.plan.BoundStatement;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Definition.Identity;
 import turntable.sql.schema.Definition.TableColumn;
+import turntable.sql.show.Definitions;
+import turntable.sql.show.Style;
 import turntable.sql.syntax.SchemaChange;
 import turntable.sql.syntax.SchemaChange.*;
 import turntable.sql.type.SqlType;
@@ -204,6 +206,14 @@ final class Columns {
             SqlState.FEATURE_NOT_SUPPORTED,
             "cannot alter type of column \"" + column.name() + "\" twice");
       }
+      for (Definition.Check check : constraints.checksOn(table(), column)) {
+        if (check.isConstraint()) {
+          draft.removeConstraint(check.name());
+          draft.addCheck(
+              new Definition.Check(
+                  check.name(), withTypesStated(check.expression(), SqlType.BOOL)));
+        }
+      }
       draft.put(retyped(column, set));
       if (set.using() != null) {
         computed.put(column.id(), "(" + set.using().text() + "\n)");
@@ -229,17 +239,14 @@ final class Columns {
           SqlState.FEATURE_NOT_SUPPORTED,
           "cannot alter type of a column used by a generated column");
     }
-    if (column.generated() && set.using() != null) {
-      throw new SqlException(
-          SqlState.INVALID_COLUMN_DEFINITION,
-          "cannot specify USING when altering type of generated column");
-    }
+
     SqlType type =
         TableDraft.storable(
             column.name(), Binder.resolveType(set.type(), editor.workspace().names()));
     if (column.isIdentity()) {
       new StoredSequences(editor)
           .retype(StoredSequences.of(table(), column, editor).getFirst(), set.type());
+
     } else if (column.generated()) {
       if (set.using() != null) {
         throw new SqlException(
@@ -257,8 +264,21 @@ final class Columns {
     return column.withType(type, null);
   }
 
+  /** Writes out the types that an expression has now, which a column's new type must not change. */
+  private String withTypesStated(String expression, SqlType type) {
+    return new Definitions(
+            new Style(false, editor.workspace().environment()), editor.workspace().names())
+        .expression(expression, type, editor.entries().asRelation(table()))
+        .orElse(expression);
+  }
+
   void addIdentity(AddIdentity add) {
     TableColumn column = column(add.column());
+    if (!List.of(SqlType.INT2, SqlType.INT4, SqlType.INT8).contains(column.type())) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "identity column type must be smallint, integer, or bigint");
+    }
     if (!column.notNull() || column.defaultExpression() != null) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,

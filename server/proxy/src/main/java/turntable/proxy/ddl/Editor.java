@@ -27,6 +27,21 @@ import turntable.sql.syntax.QualifiedName;
 
 /** Finds, creates, replaces and drops entries on behalf of a role. */
 public final class Editor {
+  private static final Set<String> PREDEFINED_ROLES =
+      Set.of(
+          "pg_checkpoint",
+          "pg_database_owner",
+          "pg_execute_server_program",
+          "pg_monitor",
+          "pg_read_all_data",
+          "pg_read_all_settings",
+          "pg_read_all_stats",
+          "pg_read_server_files",
+          "pg_signal_backend",
+          "pg_stat_scan_tables",
+          "pg_write_all_data",
+          "pg_write_server_files");
+
   private final Workspace workspace;
 
   public Editor(Workspace workspace) {
@@ -136,6 +151,9 @@ public final class Editor {
           case "session_user" -> workspace.session().sessionUser();
           default -> entries().role(name);
         };
+    if (role == null && PREDEFINED_ROLES.contains(name)) {
+      throw SqlException.unsupported("the predefined role " + name);
+    }
     if (role == null) {
       throw new SqlException(SqlState.UNDEFINED_OBJECT, "role \"" + name + "\" does not exist");
     }

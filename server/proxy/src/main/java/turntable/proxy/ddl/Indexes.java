@@ -160,7 +160,7 @@ final class Indexes {
   private IndexShape checked(IndexShape shape, Item table) {
     TableDraft.requireFewKeys(shape);
     for (IndexShape.Key key : shape.keys()) {
-      SqlType type = immutable(key.value(), false, table).type();
+      SqlType type = immutable(key.value(), false, table).value().type();
       if (type.kind() == TypeKind.RECORD) {
         TableDraft.storable(key.value().text(), type);
       }

@@ -33,7 +33,7 @@ public final class StoredSequences {
     if (!List.of(SqlType.INT2, SqlType.INT4, SqlType.INT8).contains(type)) {
       throw invalid("a sequence's type must be smallint, integer, or bigint");
     }
-    long typeMax = -1L >>> (Long.SIZE + 1 - Byte.SIZE * Types.length(type));
+    long typeMax = greatest(type);
     long increment = Objects.requireNonNullElse(options.increment(), 1L);
     long min = Objects.requireNonNullElse(options.min(), increment > 0 ? 1 : ~typeMax);
     long max = Objects.requireNonNullElse(options.max(), increment > 0 ? typeMax : -1);
@@ -59,6 +59,10 @@ public final class StoredSequences {
               + ")");
     }
     return new Sequence(start, start, increment, min, max, ownerTableId);
+  }
+
+  private static long greatest(SqlType type) {
+    return -1L >>> (Long.SIZE + 1 - Byte.SIZE * Types.length(type));
   }
 
   static List<Item> ownedBy(Item table, Editor editor) {
@@ -126,8 +130,7 @@ public final class StoredSequences {
     Sequence old = (Sequence) item.rel().definition();
     SequenceOptions stated = change.options();
     SqlType type = stated.type() == null ? old.type() : Binder.resolveType(stated.type());
-    Sequence widest =
-        define(new SequenceOptions(null, null, null, old.increment(), null, null), old.type(), 0);
+    long typeMax = greatest(old.type());
     boolean retyped = !type.equals(old.type());
     Sequence fresh =
         define(
@@ -138,14 +141,12 @@ public final class StoredSequences {
                 Objects.requireNonNullElse(stated.increment(), old.increment()),
                 limit(
                     stated.min(),
-                    old.min(),
-                    change.unlimited().contains("minvalue")
-                        || (retyped && old.min() == widest.min() && old.min() != 1)),
+                    retyped && old.min() == ~typeMax ? ~greatest(type) : old.min(),
+                    change.unlimited().contains("minvalue")),
                 limit(
                     stated.max(),
-                    old.max(),
-                    change.unlimited().contains("maxvalue")
-                        || (retyped && old.max() == widest.max() && old.max() != -1))),
+                    retyped && old.max() == typeMax ? greatest(type) : old.max(),
+                    change.unlimited().contains("maxvalue"))),
             type,
             old.ownerTableId());
     editor.replace(item, item.rel().with(fresh));

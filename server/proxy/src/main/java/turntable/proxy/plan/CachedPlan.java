@@ -23,6 +23,7 @@ import turntable.sql.plan.SessionValues;
 import turntable.sql.plan.Source;
 import turntable.sql.schema.Definition;
 import turntable.sql.type.SqlType;
+import turntable.sql.type.Types;
 
 /** A bound statement, with what must hold for it to be used. Safe for several threads. */
 public final class CachedPlan {
@@ -85,11 +86,13 @@ public final class CachedPlan {
     fields =
         bound.results().stream()
             .map(column ->
-                Field.of(
+                new Field(
                     column.name(),
                     column.type(),
+                    typeOid(column, bound),
                     column.slot() < 0 ? 0 : (int) bound.relations().get(column.slot()).id(),
-                    column.columnId()))
+                    column.columnId(),
+                    false))
             .toList();
   }
 
@@ -200,6 +203,11 @@ public final class CachedPlan {
       BoundStatement read, Resources resources, IntToLongFunction estimatedRows) {
     return Planner.prepare(
         ((Program.Read<Plan>) read.program()).query(), read.sources(), estimatedRows, resources);
+  }
+
+  private static int typeOid(BoundStatement.ResultColumn column, BoundStatement bound) {
+    long rowType = column.rowOf() < 0 ? 0 : bound.dependencies().get(column.rowOf()).rowTypeId();
+    return rowType == 0 ? Types.oid(column.type()) : (int) rowType;
   }
 
   private boolean reads(long tableId) {

@@ -13,6 +13,7 @@ import turntable.proxy.copy.CopyOut;
 import turntable.proxy.copy.ParquetCopy;
 import turntable.proxy.ddl.Editor;
 import turntable.proxy.dispatch.Result.Chunk;
+import turntable.proxy.settings.Options;
 import turntable.proxy.wire.Replies.Field;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -55,6 +56,15 @@ final class CopyCommands {
     CopyOptions options =
         CopyOptions.of(
             copy.options(), true, columns.stream().map(Definition.TableColumn::name).toList());
+    if (copy.options().stream()
+            .anyMatch(option -> option.name().equals("freeze") && Options.flag(option))
+        && !session
+            .transaction()
+            .isFresh(item.id(), name -> item.equals(editor.findRelation(name)))) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "cannot perform COPY FREEZE because the table was not created or truncated in the current subtransaction");
+    }
     CopyIn rows =
         new CopyIn(
             session.connection(), table.name(), columns, options, new StatementContext(session));

@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.proxy.dispatch.Result.Chunk;
 import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 import turntable.sql.memory.Charge;
 import turntable.sql.memory.MemoryAccount;
 
@@ -13,12 +14,27 @@ import turntable.sql.memory.MemoryAccount;
  */
 final class Cursor {
 
+  enum Scrolling {
+    ALWAYS,
+    NEVER,
+    /**
+     * Not stated, for a query that PostgreSQL can always run backward: until it has read many rows.
+     */
+    WHILE_SMALL,
+    /** Not stated, where it depends on PostgreSQL's plan or the rows are gone. */
+    UNSUPPORTED
+  }
+
   private static final int ROW_OVERHEAD_BYTES = 48;
+
+  /** What a cursor keeps unasked. Most that are read on from there only stream a large answer. */
+  private static final int SMALL_BYTES = 64 << 10;
 
   private final Answer answer;
   private final Charge memory;
   private final boolean held;
-  private final boolean scrolls;
+  private Scrolling scrolling;
+  private long keptBytes;
   private boolean keeps;
   private final List<Chunk> kept = new ArrayList<>();
 
@@ -30,12 +46,12 @@ final class Cursor {
 
   private boolean afterLast;
 
-  Cursor(Answer answer, boolean scroll, boolean held, MemoryAccount memory) {
+  Cursor(Answer answer, Scrolling scrolling, boolean held, MemoryAccount memory) {
     this.memory = memory.open("the rows of this cursor");
     this.answer = answer;
     this.held = held;
-    this.scrolls = scroll || held;
-    this.keeps = scrolls;
+    this.scrolling = held && scrolling != Scrolling.NEVER ? Scrolling.ALWAYS : scrolling;
+    this.keeps = held || scrolls();
   }
 
   Answer answer() {
@@ -47,7 +63,7 @@ final class Cursor {
   }
 
   boolean scrolls() {
-    return scrolls;
+    return scrolling == Scrolling.ALWAYS || scrolling == Scrolling.WHILE_SMALL;
   }
 
   long position() {
@@ -61,6 +77,12 @@ final class Cursor {
     if (afterLast) {
       return null;
     }
+    if (scrolling == Scrolling.WHILE_SMALL && keptBytes > SMALL_BYTES && position == kept.size()) {
+      scrolling = Scrolling.UNSUPPORTED;
+      keeps = false;
+      kept.clear();
+      memory.remove(keptBytes);
+    }
     Chunk rows =
         !keeps
             ? answer.rows().read(max)
@@ -72,7 +94,12 @@ final class Cursor {
 
   /** Moves back one row and returns it; null at the start. */
   @Nullable Chunk backward() {
-    if (!scrolls) {
+    if (scrolling == Scrolling.NEVER) {
+      throw new SqlException(
+              SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "cursor can only scan forward")
+          .with('H', "Declare it with SCROLL option to enable backward scan.");
+    }
+    if (!scrolls()) {
       throw SqlException.unsupported("moving backward in a cursor that was not declared SCROLL");
     }
     afterLast = false;
@@ -103,7 +130,9 @@ final class Cursor {
     if (row == null) {
       return false;
     }
-    memory.add((long) row.dataRows().length + ROW_OVERHEAD_BYTES);
+    long bytes = (long) row.dataRows().length + ROW_OVERHEAD_BYTES;
+    memory.add(bytes);
+    keptBytes += bytes;
     return kept.add(row);
   }
 }

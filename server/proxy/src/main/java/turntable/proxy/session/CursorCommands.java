@@ -10,9 +10,13 @@ import turntable.proxy.rows.RowSource;
 import turntable.proxy.wire.Replies.Field;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.function.Functions;
+import turntable.sql.syntax.Expression;
+import turntable.sql.syntax.FromItem;
+import turntable.sql.syntax.Query;
+import turntable.sql.syntax.Spelling;
 import turntable.sql.syntax.Statement;
 import turntable.sql.type.Environment;
-import turntable.sql.type.SqlType;
 
 /** DECLARE, FETCH, MOVE and CLOSE. */
 final class CursorCommands {
@@ -26,9 +30,9 @@ final class CursorCommands {
     this.queries = queries;
   }
 
-  Answer execute(Statement.CursorCommand command, List<SqlType> types, Call call) {
+  Answer execute(Statement.CursorCommand command, Prepared.Utility written, Call call) {
     return switch (command) {
-      case Statement.Declare declare -> declare(declare, types, call);
+      case Statement.Declare declare -> declare(declare, written, call);
       case Statement.Fetch fetch -> fetch(fetch, call);
       case Statement.Close(String name) -> {
         if (name == null) {
@@ -49,20 +53,26 @@ final class CursorCommands {
         : query.fields();
   }
 
-  private Answer declare(Statement.Declare declare, List<SqlType> types, Call call) {
+  private Answer declare(Statement.Declare declare, Prepared.Utility written, Call call) {
     if (!declare.hold() && call.last() && !session.transaction().inBlock()) {
       throw new SqlException(
           SqlState.NO_ACTIVE_SQL_TRANSACTION,
           "DECLARE CURSOR can only be used in transaction blocks");
     }
     session.portals().requireFree(declare.name());
-    Planned query = planning.plan(declare.query().text(), declare.query().tree(), types);
+    Planned query =
+        planning.plan(declare.query().text(), declare.query().tree(), written.parameters());
     Portal portal =
-        new Portal(query, call.parameters(), List.of(declare.binary()), session.cancellation());
+        new Portal(
+            query,
+            written.text(),
+            call.parameters(),
+            List.of(declare.binary()),
+            session.cancellation());
     portal.started(
         new Cursor(
             queries.run(query, portal.call(false)),
-            declare.scroll(),
+            scrolling(declare),
             declare.hold(),
             session.services().memory()));
     session.portals().put(declare.name(), portal);
@@ -70,12 +80,34 @@ final class CursorCommands {
     return Answer.done("DECLARE CURSOR");
   }
 
+  private static Cursor.Scrolling scrolling(Statement.Declare declare) {
+    if (declare.scroll() != null) {
+      return declare.scroll() ? Cursor.Scrolling.ALWAYS : Cursor.Scrolling.NEVER;
+    }
+    Query query = declare.query().tree();
+    boolean scans =
+        query.locking().isEmpty()
+            && query.body() instanceof Query.Select select
+            && !select.distinct()
+            && select.groupBy().isEmpty()
+            && select.from().size() == 1
+            && !(select.from().getFirst() instanceof FromItem.Joined)
+            && Spelling.parts(select.items()).stream()
+                .noneMatch(part ->
+                    part instanceof Expression.FunctionCall call
+                        && Functions.kind(call.name().name()) != Functions.Kind.SCALAR);
+    return scans ? Cursor.Scrolling.WHILE_SMALL : Cursor.Scrolling.UNSUPPORTED;
+  }
+
   private Answer fetch(Statement.Fetch fetch, Call call) {
     Portal portal = session.portals().get(fetch.name(), "cursor");
     if (portal.cursor() == null && portal.statement() instanceof Planned write) {
       portal.started(
           new Cursor(
-              queries.run(write, portal.call(false)), false, false, session.services().memory()));
+              queries.run(write, portal.call(false)),
+              Cursor.Scrolling.NEVER,
+              false,
+              session.services().memory()));
     }
     Cursor cursor = portal.cursor();
     List<Field> stored = cursor == null ? null : cursor.answer().fields();

@@ -62,7 +62,7 @@ final class ExtendedQuery {
     Cursor cursor =
         new Cursor(
             statements.execute(portal.statement(), portal.call(last)),
-            false,
+            Cursor.Scrolling.NEVER,
             false,
             session.services().memory());
     portal.started(cursor);
@@ -107,7 +107,10 @@ final class ExtendedQuery {
     }
     session
         .portals()
-        .put(portalName, new Portal(statement, parameters, formats, session.newCancellation()));
+        .put(
+            portalName,
+            new Portal(
+                statement, statement.text(), parameters, formats, session.newCancellation()));
     justBound = portalName;
     replies.bindComplete();
   }

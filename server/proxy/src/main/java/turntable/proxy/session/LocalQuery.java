@@ -31,6 +31,10 @@ import turntable.proxy.wire.Replies.Field;
 import turntable.sql.bind.Binder;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.parse.Parser;
+import turntable.sql.plan.Expr;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Plans;
+import turntable.sql.plan.Program;
 import turntable.sql.plan.Source;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
@@ -59,6 +63,8 @@ final class LocalQuery {
   RowSource open(List<@Nullable Object> arguments, List<Field> fields) {
     if (confirmed.plan().needsProxy()) {
       EagerThreads.giveWay();
+      Plans.anyExpression(
+          ((Program.Read<Plan>) confirmed.plan().bound().program()).query(), this::resolveName);
     }
     IntFunction<DataSource> data = slot -> sources.computeIfAbsent(slot, this::source);
     BatchStream batches =
@@ -78,6 +84,16 @@ final class LocalQuery {
                       .toList());
         },
         batches::close);
+  }
+
+  /** A literal such as {@code 't'::regclass} must name something, even if no row needs it. */
+  private boolean resolveName(Expr expr) {
+    if (expr instanceof Expr.Call(var function, var arguments)
+        && function.parameters().equals(List.of(SqlType.UNKNOWN))
+        && arguments.getFirst() instanceof Expr.Constant(String name, var _)) {
+      function.body().apply(new Object[] {name}, context);
+    }
+    return false;
   }
 
   private DataSource source(int slot) {

@@ -9,6 +9,7 @@ import turntable.sql.SqlException;
 /** A statement with its parameters, made by Bind or by DECLARE. */
 final class Portal {
   private final Prepared statement;
+  private final String text;
   private final List<@Nullable Object> parameters;
   private final List<Boolean> formats;
   private final Cancellation cancellation;
@@ -17,10 +18,12 @@ final class Portal {
 
   Portal(
       Prepared statement,
+      String text,
       List<@Nullable Object> parameters,
       List<Boolean> formats,
       Cancellation cancellation) {
     this.statement = statement;
+    this.text = text;
     this.parameters = parameters;
     this.formats = formats;
     this.cancellation = cancellation;
@@ -65,7 +68,7 @@ final class Portal {
 
   SessionInfo.CursorInfo describe(String name) {
     return new SessionInfo.CursorInfo(
-        name, statement.text(), held(), formats.contains(true), cursor != null && cursor.scrolls());
+        name, text, held(), formats.contains(true), cursor != null && cursor.scrolls());
   }
 
   void close() {

@@ -22,7 +22,14 @@ final class PreparedStatements {
   private static final int BYTES_PER_CHARACTER = 3;
 
   private final Map<String, Prepared> byName = new HashMap<>();
+  private final Map<String, String> commands = new HashMap<>();
   private final Charge memory = MemoryAccount.ofHeap().open("this session's prepared statements");
+
+  /** Keeps what a PREPARE statement made, with that statement's text. */
+  void put(String name, Prepared statement, String command) {
+    put(name, statement);
+    commands.put(name, command);
+  }
 
   void put(String name, Prepared statement) {
     if (!name.isEmpty() && byName.containsKey(name)) {
@@ -70,11 +77,15 @@ final class PreparedStatements {
         .filter(each -> !each.getKey().isEmpty())
         .map(each ->
             new SessionInfo.PreparedInfo(
-                each.getKey(), each.getValue().text(), each.getValue().parameters()))
+                each.getKey(),
+                commands.getOrDefault(each.getKey(), each.getValue().text()),
+                each.getValue().parameters(),
+                commands.containsKey(each.getKey())))
         .toList();
   }
 
   void close(String name) {
+    commands.remove(name);
     Prepared closed = byName.remove(name);
     if (closed != null) {
       memory.remove(bytesOf(closed));

@@ -22,7 +22,7 @@ final class SessionCommands {
     this.queries = queries;
   }
 
-  Answer execute(Statement.SessionCommand command, Call call) {
+  Answer execute(Statement.SessionCommand command, String text, Call call) {
     return switch (command) {
       case Statement.SetSetting set -> new SettingCommands(session).set(set, call);
       case Statement.Reset reset -> new SettingCommands(session).reset(reset);
@@ -40,7 +40,7 @@ final class SessionCommands {
                     .toList());
         planning.confirmAndFix(planned);
         planning.forgetReadPoint();
-        session.statements().put(prepare.name(), planned);
+        session.statements().put(prepare.name(), planned, text);
         yield Answer.done("PREPARE");
       }
       case Statement.Execute execute -> {

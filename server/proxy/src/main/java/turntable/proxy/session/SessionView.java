@@ -8,7 +8,6 @@ import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.Rights;
 import turntable.proxy.plan.Scope;
-import turntable.proxy.settings.Settings;
 import turntable.proxy.spi.Activity;
 import turntable.proxy.spi.SessionInfo;
 import turntable.proxy.spi.SessionSequences;
@@ -100,7 +99,7 @@ final class SessionView implements SessionInfo {
 
   @Override
   public List<Setting> settings() {
-    return Settings.list(this::setting);
+    return session.settings().list(this::setting);
   }
 
   @Override

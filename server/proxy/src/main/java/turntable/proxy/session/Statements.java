@@ -130,9 +130,9 @@ final class Statements {
       case Statement.TransactionControl control ->
           Answer.done(new TransactionCommands(session, schema::commit).execute(control, call));
       case Statement.SessionCommand command ->
-          new SessionCommands(session, planning, queries).execute(command, call);
+          new SessionCommands(session, planning, queries).execute(command, utility.text(), call);
       case Statement.CursorCommand command ->
-          new CursorCommands(session, planning, queries).execute(command, types, call);
+          new CursorCommands(session, planning, queries).execute(command, utility, call);
       case Statement.CopyFrom copy ->
           Answer.done("COPY " + new CopyCommands(session, planning, queries).load(copy, call));
       case Statement.CopyTo copy ->
@@ -144,6 +144,11 @@ final class Statements {
       case Statement.Vacuum vacuum -> schema.vacuum(vacuum, call);
       case Statement.LockTable lock -> schema.lock(lock, call);
       case Statement.AlterSystem alter -> schema.alterSystem(alter, call);
+      case SchemaChange.Truncate truncate -> {
+        Answer done = schema.change(truncate, types, call);
+        transaction.noteTruncated(truncate.tables());
+        yield done;
+      }
       case SchemaChange change -> {
         if (change instanceof SchemaChange.CreateIndex create && create.concurrently()) {
           transaction.requireAlone("CREATE INDEX CONCURRENTLY", call.last());

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.EntryChange;
@@ -15,6 +16,7 @@ import turntable.proxy.plan.CachedPlan;
 import turntable.proxy.settings.Settings;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.syntax.QualifiedName;
 
 /**
  * A session's transaction, as PostgreSQL's clients see it. Outside a block it is implicit, and
@@ -40,6 +42,7 @@ final class TransactionState {
       int deferred,
       Settings.State settings,
       long portals,
+      int truncated,
       boolean readOnly) {}
 
   private final Services services;
@@ -48,6 +51,7 @@ final class TransactionState {
   private final List<Savepoint> savepoints = new ArrayList<>();
   private final List<EntryChange> staged = new ArrayList<>();
   private final List<Deferred> atCommit = new ArrayList<>();
+  private final List<QualifiedName> truncated = new ArrayList<>();
 
   /** By sequence, the staged alterations of it, oldest first. */
   private final Map<Long, List<Long>> alterations = new HashMap<>(0);
@@ -292,6 +296,22 @@ final class TransactionState {
     return alterations.getOrDefault(sequenceId, List.of());
   }
 
+  void noteTruncated(List<QualifiedName> tables) {
+    truncated.addAll(tables);
+  }
+
+  /**
+   * Whether the table was created or truncated since the last savepoint, as COPY FREEZE requires.
+   */
+  boolean isFresh(long tableId, Predicate<QualifiedName> namesIt) {
+    Savepoint last = savepoints.isEmpty() ? null : savepoints.getLast();
+    return truncated.stream().skip(last == null ? 0 : last.truncated()).anyMatch(namesIt)
+        || staged.stream()
+            .skip(last == null ? 0 : last.staged())
+            .anyMatch(change ->
+                change instanceof EntryChange.Create create && create.entry().id() == tableId);
+  }
+
   List<Deferred> atCommit() {
     return atCommit;
   }
@@ -359,6 +379,7 @@ final class TransactionState {
     settings.endTransaction(committed);
     savepoints.clear();
     atCommit.clear();
+    truncated.clear();
     block = Block.NONE;
     queried = false;
     statements = 0;
@@ -390,6 +411,7 @@ final class TransactionState {
         atCommit.size(),
         settings.save(),
         portals.mark(),
+        truncated.size(),
         readOnly);
   }
 
@@ -398,6 +420,7 @@ final class TransactionState {
     work().rollbackTo(savepoint.work());
     unstageFrom(savepoint.staged());
     atCommit.subList(savepoint.deferred(), atCommit.size()).clear();
+    truncated.subList(savepoint.truncated(), truncated.size()).clear();
     settings.restore(savepoint.settings());
     readOnly = savepoint.readOnly();
   }

@@ -42,6 +42,13 @@ final class Checks {
   static final Check DURATION =
       (name, value) -> show(quantity(name, value, MILLISECONDS), MILLISECONDS);
   static final Check MEMORY = (name, value) -> show(quantity(name, value, KILOBYTES), KILOBYTES);
+
+  /** A bare number counts pages of 8 kB. */
+  static final Check PAGES =
+      (name, value) ->
+          MEMORY.apply(
+              name, value.matches("[0-9]{1,9}") ? 8 * Long.parseLong(value) + "kB" : value);
+
   static final Check COUNT = (name, value) -> Long.toString(quantity(name, value, List.of()));
 
   private Checks() {}

@@ -260,12 +260,12 @@ final class Parameters {
                 NO_EFFECT),
             plain("enable_partitionwise_join", "off", BOOLEAN, NO_EFFECT),
             plain("enable_partitionwise_aggregate", "off", BOOLEAN, NO_EFFECT),
-            plain("temp_buffers", "8MB", ANY, NO_EFFECT),
+            plain("temp_buffers", "8MB", Checks.PAGES, NO_EFFECT),
             plain("join_collapse_limit", "8", COUNT, NO_EFFECT),
             plain("from_collapse_limit", "8", COUNT, NO_EFFECT),
             plain("work_mem", "4MB", MEMORY, NO_EFFECT),
             plain("maintenance_work_mem", "64MB", MEMORY, NO_EFFECT),
-            plain("effective_cache_size", "4GB", ANY, NO_EFFECT),
+            plain("effective_cache_size", "4GB", Checks.PAGES, NO_EFFECT),
             plain("random_page_cost", "4", ANY, NO_EFFECT),
             plain("max_parallel_workers_per_gather", "2", COUNT, NO_EFFECT));
     return Stream.concat(switches, others).toList();

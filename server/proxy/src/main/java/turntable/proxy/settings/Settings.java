@@ -184,7 +184,7 @@ public final class Settings {
   }
 
   /** Lists every setting, with the value that {@code lookUp} gives for it. */
-  public static List<SessionInfo.Setting> list(Function<String, @Nullable String> lookUp) {
+  public List<SessionInfo.Setting> list(Function<String, @Nullable String> lookUp) {
     return Parameters.ALL.stream()
         .map(parameter -> {
           String value = requireNonNull(lookUp.apply(parameter.key()));
@@ -192,7 +192,9 @@ public final class Settings {
               parameter.name(),
               value,
               parameter.description(),
-              value.equals(parameter.initial()) ? "default" : "session");
+              value.equals(parameter.initial()) ? "default" : "session",
+              parameter.initial(),
+              initial(parameter.key()));
         })
         .toList();
   }

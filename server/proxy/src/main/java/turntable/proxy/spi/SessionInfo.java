@@ -13,10 +13,16 @@ import turntable.sql.type.SqlType;
  */
 public interface SessionInfo {
   /** {@code source} is {@code default} or {@code session}. */
-  record Setting(String name, String value, String description, String source) {}
+  record Setting(
+      String name,
+      String value,
+      String description,
+      String source,
+      String builtIn,
+      String afterReset) {}
 
   /** A named prepared statement. */
-  record PreparedInfo(String name, String text, List<SqlType> parameters) {}
+  record PreparedInfo(String name, String text, List<SqlType> parameters, boolean fromSql) {}
 
   record CursorInfo(
       String name, String text, boolean holdable, boolean binary, boolean scrollable) {}

@@ -85,7 +85,7 @@ record ColumnInfo(RelationInfo relation, TableColumn column) {
     if (sequence != null) {
       return "nextval(" + Identifiers.literal(directory.shortestName(sequence)) + "::regclass)";
     }
-    return new ExpressionText(relation, false).of(text, type());
+    return directory.show(text, type(), relation, false);
   }
 
   /** The sequence whose next value is the whole default. */

@@ -12,7 +12,7 @@ import turntable.sql.bind.Binder;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.parse.Parser;
 import turntable.sql.schema.Definition;
-import turntable.sql.schema.Relation;
+import turntable.sql.schema.ObjectIds;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.syntax.IndexShape;
 import turntable.sql.type.SqlType;
@@ -65,12 +65,12 @@ record ConstraintInfo(
     return kind == 'p' ? "PRIMARY KEY" : kind == 'u' ? "UNIQUE" : "CHECK";
   }
 
-  String definition(boolean pretty) {
-    return typeName() + " " + (kind == 'c' ? "(" + condition(pretty) + ")" : body);
+  String definition(boolean pretty, Directory directory) {
+    return typeName() + " " + (kind == 'c' ? "(" + condition(pretty, directory) + ")" : body);
   }
 
-  String condition(boolean pretty) {
-    return new ExpressionText(table, pretty).of(body, SqlType.BOOL);
+  String condition(boolean pretty, Directory directory) {
+    return directory.show(body, SqlType.BOOL, table, pretty);
   }
 
   /** A key's columns, or those that a check reads. */
@@ -78,10 +78,9 @@ record ConstraintInfo(
     if (kind != 'c') {
       return columnIds;
     }
-    Relation relation =
-        new Relation(table.id(), table.schema().name(), table.name(), table.definition());
+
     return Binder.checkConstraint(
-            Parser.parseExpression(body), relation, directory.session().namespace())
+            Parser.parseExpression(body), table.asRelation(), directory.session().namespace())
         .stream()
         .map(Definition.TableColumn::id)
         .toList();

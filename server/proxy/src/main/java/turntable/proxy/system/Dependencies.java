@@ -1,16 +1,23 @@
 package turntable.proxy.system;
 
-import java.util.Optional;
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import turntable.sql.bind.Binder;
+import turntable.sql.plan.BoundStatement;
 import turntable.sql.schema.Definition;
+import turntable.sql.schema.Definition.TableColumn;
+import turntable.sql.schema.ObjectIds;
 
 /**
  * pg_depend, with the rules and the extension that its rows name. pg_dump orders its output by
  * these.
  */
 final class Dependencies {
+  private static final long TYPE_CATALOG = 1247;
   private static final long DEFAULT_CATALOG = 2604;
   private static final long CONSTRAINT_CATALOG = 2606;
   private static final long RULE_CATALOG = 2618;
@@ -71,7 +78,9 @@ final class Dependencies {
             .map(schema -> member(ObjectIds.NAMESPACE_CATALOG, schema.id())),
         seek.relations()
             .flatMap(relation ->
-                relation.kind() == 'i' ? Stream.empty() : of(relation, seek.directory())));
+                relation.kind() == 'i'
+                    ? ofIndex(relation, seek.directory())
+                    : Stream.concat(ofAny(relation), of(relation, seek.directory()))));
   }
 
   private static boolean isOwn(SchemaInfo schema) {
@@ -80,6 +89,67 @@ final class Dependencies {
 
   private static Row member(long catalog, long id) {
     return new Row(catalog, id, EXTENSION_CATALOG, EXTENSION_ID, 0, 'e');
+  }
+
+  private static Row onColumn(long catalog, long id, RelationInfo table, int columnId, char kind) {
+    return new Row(catalog, id, ObjectIds.CLASS_CATALOG, table.id(), columnId, kind);
+  }
+
+  /** A stored relation rests on its schema, and its row type on it. */
+  private static Stream<Row> ofAny(RelationInfo relation) {
+    long rowType = TypeCatalogs.rowType(relation);
+    return Stream.of(
+            new Row(
+                ObjectIds.CLASS_CATALOG,
+                relation.id(),
+                ObjectIds.NAMESPACE_CATALOG,
+                relation.schema().id(),
+                0,
+                'n'),
+            onColumn(TYPE_CATALOG, rowType, relation, 0, 'i'))
+        .filter(row -> relation.item() != null && row.id() != 0);
+  }
+
+  private static Stream<Row> ofIndex(RelationInfo index, Directory directory) {
+    RelationInfo table = directory.tableOf(index);
+    List<Integer> columnIds = index.indexedIds();
+    return switch (requireNonNull(index.index()).kind()) {
+      case PRIMARY_KEY, UNIQUE_CONSTRAINT ->
+          Stream.concat(
+              Stream.of(
+                  new Row(
+                      ObjectIds.CLASS_CATALOG, index.id(), CONSTRAINT_CATALOG, index.id(), 0, 'i')),
+              columnIds.stream()
+                  .map(id -> onColumn(CONSTRAINT_CATALOG, index.id(), table, id, 'a')));
+      case UNIQUE, PLAIN ->
+          columnIds.stream()
+              .distinct()
+              .map(id -> onColumn(ObjectIds.CLASS_CATALOG, index.id(), table, id, 'a'));
+    };
+  }
+
+  private static Stream<Row> ofChecks(RelationInfo table, Directory directory) {
+    return ConstraintInfo.of(table, directory)
+        .filter(check -> check.kind() == 'c')
+        .flatMap(check ->
+            check.columnsUsed(directory).stream()
+                .flatMap(id ->
+                    Stream.of('a', 'n')
+                        .map(kind -> onColumn(CONSTRAINT_CATALOG, check.id(), table, id, kind))));
+  }
+
+  private static Stream<Row> ofDefault(ColumnInfo column, Directory directory) {
+    long id = ObjectIds.part(column.relation().id(), column.column().id());
+    return Stream.concat(
+        Stream.of(
+            onColumn(
+                DEFAULT_CATALOG,
+                id,
+                column.relation(),
+                column.column().id(),
+                column.column().generated() ? 'i' : 'a')),
+        Stream.ofNullable(column.sequence(directory))
+            .map(sequence -> onColumn(DEFAULT_CATALOG, id, sequence, 0, 'n')));
   }
 
   private static Stream<Row> of(RelationInfo relation, Directory directory) {
@@ -101,18 +171,11 @@ final class Dependencies {
                       column.column().id(),
                       column.hasDefault() ? 'a' : 'i'));
       case Definition.Table _ ->
-          ColumnInfo.of(relation)
-              .filter(ColumnInfo::hasDefault)
-              .flatMap(column ->
-                  Optional.ofNullable(column.sequence(directory)).stream()
-                      .map(sequence ->
-                          new Row(
-                              DEFAULT_CATALOG,
-                              ObjectIds.part(relation.id(), column.column().id()),
-                              ObjectIds.CLASS_CATALOG,
-                              sequence.id(),
-                              0,
-                              'n')));
+          Stream.concat(
+              ofChecks(relation, directory),
+              ColumnInfo.of(relation)
+                  .filter(ColumnInfo::hasDefault)
+                  .flatMap(column -> ofDefault(column, directory)));
       case Definition.View view ->
           Stream.concat(
               Stream.of(
@@ -125,17 +188,25 @@ final class Dependencies {
                       'i')),
               view.dependencies().stream()
                   .flatMap(read -> Stream.ofNullable(directory.relation(read.id())))
-                  .flatMap(read -> ofRule(ruleOf(relation), view, read, directory)));
+                  .flatMap(read -> ofRule(relation, read, directory)));
     };
   }
 
   /**
    * A view that groups may lean on a primary key, which lets it select the table's other columns.
    */
-  private static Stream<Row> ofRule(
-      long rule, Definition.View view, RelationInfo read, Directory directory) {
+  private static Stream<Row> ofRule(RelationInfo relation, RelationInfo read, Directory directory) {
+    long rule = ruleOf(relation);
+    Definition.View view = (Definition.View) relation.definition();
+    BoundStatement query = Binder.bindView(relation.asRelation(), directory.session().namespace());
+    List<Integer> columnIds =
+        read.columns().stream()
+            .map(TableColumn::id)
+            .filter(id -> query.uses(read.id(), id))
+            .toList();
     return Stream.concat(
-        Stream.of(new Row(RULE_CATALOG, rule, ObjectIds.CLASS_CATALOG, read.id(), 0, 'n')),
+        (columnIds.isEmpty() ? Stream.of(0) : columnIds.stream())
+            .map(id -> onColumn(RULE_CATALOG, rule, read, id, 'n')),
         ConstraintInfo.of(read, directory)
             .filter(key -> key.kind() == 'p' && GROUPS.matcher(view.query()).find())
             .map(key -> new Row(RULE_CATALOG, rule, CONSTRAINT_CATALOG, key.id(), 0, 'n')));

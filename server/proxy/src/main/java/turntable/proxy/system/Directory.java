@@ -2,6 +2,7 @@ package turntable.proxy.system;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.ZoneId;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -12,9 +13,15 @@ import turntable.metadata.Item;
 import turntable.metadata.Numbers;
 import turntable.metadata.Rights;
 import turntable.proxy.spi.SessionInfo;
+import turntable.sql.pack.FixedZone;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.schema.Access;
+import turntable.sql.schema.Definition;
 import turntable.sql.schema.StoredObject;
+import turntable.sql.show.Definitions;
+import turntable.sql.show.Style;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.Zones;
 
 /** Stored and system objects together, as one statement sees them. */
 @SuppressWarnings("BadInstanceof") // A pattern names a value that may be null.
@@ -148,6 +155,19 @@ record Directory(SessionInfo session, Entries entries, Layouts layouts) {
         || (!isOtherTemp(relation.schema())
             && Stream.of(Access.Privilege.values())
                 .anyMatch(privilege -> rights.allows(item, privilege)));
+  }
+
+  Definitions definitions(boolean pretty) {
+    ZoneId zone = Zones.forSession(requireNonNull(session.setting("timezone")));
+    return new Definitions(
+        new Style(pretty, new FixedZone(FixedZone.UTC, zone)), session.namespace());
+  }
+
+  /** An expression over the columns of a table or of an index's table, as PostgreSQL shows it. */
+  String show(String written, SqlType type, RelationInfo table, boolean pretty) {
+    return table.definition() instanceof Definition.Table
+        ? definitions(pretty).expression(written, type, table.asRelation()).orElse(written)
+        : written;
   }
 
   static long ownerId(Access access) {

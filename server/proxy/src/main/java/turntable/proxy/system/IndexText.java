@@ -14,7 +14,7 @@ import turntable.sql.syntax.Sourced;
 import turntable.sql.type.SqlType;
 
 /** An index's definition, as PostgreSQL shows it. */
-record IndexText(RelationInfo index, boolean pretty) {
+record IndexText(RelationInfo index, boolean pretty, Directory directory) {
 
   String statement(String tableName) {
     boolean unique = requireNonNull(index.index()).kind() != StoredObject.IndexKind.PLAIN;
@@ -63,6 +63,6 @@ record IndexText(RelationInfo index, boolean pretty) {
   }
 
   private String expression(Sourced<Expression> written) {
-    return new ExpressionText(index, pretty).of(written.text(), SqlType.TEXT);
+    return directory.show(written.text(), SqlType.TEXT, index, pretty);
   }
 }

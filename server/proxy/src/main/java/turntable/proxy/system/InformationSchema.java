@@ -59,7 +59,7 @@ final class InformationSchema {
     add.accept(
         "views",
         ofTables(new Contents<>(PER_RELATION, seek -> relations(seek, "v")), r -> r)
-            .with("view_definition", ViewText::of)
+            .with("view_definition", (r, directory) -> ViewText.of(r, false, directory))
             .constant("check_option", "NONE")
             .constant(
                 "is_updatable is_insertable_into is_trigger_updatable is_trigger_deletable is_trigger_insertable_into",
@@ -111,7 +111,10 @@ final class InformationSchema {
                 new Contents<>(
                     PER_RELATION, seek -> constraints(seek).filter(c -> c.kind() == 'c')),
                 c -> c)
-            .with("check_clause", c -> c.id() == 0 ? c.body() : "(" + c.condition(false) + ")"));
+            .with(
+                "check_clause",
+                (c, directory) ->
+                    c.id() == 0 ? c.body() : "(" + c.condition(false, directory) + ")"));
     add.accept("key_column_usage", keyColumns().with("ordinal_position", k -> k.position() + 1));
     add.accept("constraint_column_usage", keyColumns());
   }

@@ -9,7 +9,9 @@ import turntable.sql.bind.Binder;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.parse.Parser;
 import turntable.sql.schema.MissingRelations;
+import turntable.sql.schema.ObjectIds;
 import turntable.sql.syntax.QualifiedName;
+import turntable.sql.syntax.TypeName;
 import turntable.sql.type.ObjectNames;
 import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
@@ -28,6 +30,11 @@ record RegisteredNames(Directory directory) implements ObjectNames {
           directory.schema(oid) instanceof SchemaInfo schema
               ? Identifiers.quote(schema.name())
               : null;
+      case REGTYPE ->
+          directory.relation(ObjectIds.relationOf(oid)) instanceof RelationInfo relation
+                  && TypeCatalogs.rowType(relation) == oid
+              ? directory.shortestName(relation)
+              : null;
       case REGPROC ->
           TypeCatalogs.ARRAY_FUNCTIONS.entrySet().stream()
               .filter(function -> function.getValue() == oid)
@@ -42,9 +49,7 @@ record RegisteredNames(Directory directory) implements ObjectNames {
   public long oidOf(TypeKind kind, String name) {
     return switch (kind) {
       case REGCLASS -> relation(name).id();
-      case REGTYPE ->
-          Types.oid(
-              Binder.resolveType(Parser.parseTypeName(name), directory.session().namespace()));
+      case REGTYPE -> typeId(Parser.parseTypeName(name));
       case REGNAMESPACE -> schema(Parser.parseRelationName(name).toString()).id();
       default -> {
         Long oid = TypeCatalogs.ARRAY_FUNCTIONS.get(Parser.parseRelationName(name).name());
@@ -54,6 +59,16 @@ record RegisteredNames(Directory directory) implements ObjectNames {
         yield oid;
       }
     };
+  }
+
+  private long typeId(TypeName name) {
+    RelationInfo relation =
+        name.array() || Types.exists(name.name().name())
+            ? null
+            : directory.resolve(name.name().schema(), name.name().name());
+    return relation != null && TypeCatalogs.rowType(relation) != 0
+        ? TypeCatalogs.rowType(relation)
+        : Types.oid(Binder.resolveType(name, directory.session().namespace()));
   }
 
   /** Null where {@link #oidOf} would say that there is no such object. */

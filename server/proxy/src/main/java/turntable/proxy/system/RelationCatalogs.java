@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import turntable.sql.schema.Definition;
+import turntable.sql.schema.ObjectIds;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.schema.StoredObject.IndexKind;
 import turntable.sql.type.SqlArrays;
@@ -76,7 +77,7 @@ final class RelationCatalogs {
         ofKind('v')
             .named("schemaname", "viewname", r -> r)
             .with("viewowner", (r, directory) -> directory.ownerName(r))
-            .with("definition", ViewText::of));
+            .with("definition", (r, directory) -> ViewText.of(r, false, directory)));
     add.accept(
         "pg_indexes",
         new Contents<>(PER_RELATION, RelationCatalogs::indexesOf)
@@ -86,7 +87,8 @@ final class RelationCatalogs {
             .with(
                 "indexdef",
                 (r, directory) ->
-                    new IndexText(r, false).statement(directory.tableOf(r).qualifiedName())));
+                    new IndexText(r, false, directory)
+                        .statement(directory.tableOf(r).qualifiedName())));
     add.accept(
         "pg_sequences",
         ofKind('S')
@@ -197,8 +199,8 @@ final class RelationCatalogs {
                     r.shape().keys().stream()
                         .map(key -> (key.descending() ? 1L : 0L) + (key.nullsFirst() ? 2L : 0L))
                         .toList()))
-        .with("indexprs", r -> new IndexText(r, false).expressions())
-        .with("indpred", r -> new IndexText(r, false).condition());
+        .with("indexprs", (r, directory) -> new IndexText(r, false, directory).expressions())
+        .with("indpred", (r, directory) -> new IndexText(r, false, directory).condition());
   }
 
   private static Contents<ConstraintInfo> constraints() {
@@ -213,7 +215,7 @@ final class RelationCatalogs {
         .constant("confupdtype confdeltype confmatchtype", ' ')
         .with("connoinherit", c -> c.kind() != 'c')
         .with("conkey", (c, directory) -> longs(c.columnsUsed(directory)))
-        .with("conbin", c -> c.kind() == 'c' ? c.condition(false) : null);
+        .with("conbin", (c, directory) -> c.kind() == 'c' ? c.condition(false, directory) : null);
   }
 
   private static Contents<RelationInfo> ofKind(char kind) {

@@ -8,10 +8,14 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.metadata.Item;
+import turntable.sql.SqlException;
+import turntable.sql.bind.RowExpression;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.parse.Parser;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Definition.TableColumn;
+import turntable.sql.schema.Namespace;
+import turntable.sql.schema.Relation;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.syntax.IndexShape;
 import turntable.sql.type.SqlType;
@@ -77,11 +81,7 @@ record RelationInfo(
     List<TableColumn> keys = new ArrayList<>();
     for (int columnId : indexedIds()) {
       TableColumn key = column(columnId);
-      SqlType type =
-          key != null
-              ? key.type()
-              : new ExpressionText(this, false)
-                  .typeOf(shape.keys().get(keys.size()).value().tree());
+      SqlType type = key != null ? key.type() : typeOf(shape.keys().get(keys.size()));
       keys.add(
           new TableColumn(
               keys.size() + 1,
@@ -95,8 +95,19 @@ record RelationInfo(
     return keys;
   }
 
+  /** Text, if the stored expression names a column that is gone. */
+  private SqlType typeOf(IndexShape.Key key) {
+    try {
+      return RowExpression.of(key.value().tree(), false, asRelation(), Namespace.EMPTY)
+          .value()
+          .type();
+    } catch (SqlException _) {
+      return SqlType.TEXT;
+    }
+  }
+
   /** For an index, those of its table. */
-  List<TableColumn> ownColumns() {
+  private List<TableColumn> ownColumns() {
     return switch (definition) {
       case Definition.Table table -> table.columns();
       case Definition.View view -> view.columns();
@@ -133,6 +144,10 @@ record RelationInfo(
   boolean forcesRowSecurity() {
     return stored() instanceof StoredObject.Rel rel
         && rel.options().contains(StoredObject.Rel.FORCED_ROW_SECURITY);
+  }
+
+  Relation asRelation() {
+    return new Relation(id, schema.name(), name, definition);
   }
 
   String qualifiedName() {

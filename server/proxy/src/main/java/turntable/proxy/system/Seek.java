@@ -11,6 +11,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import turntable.kernel.Restriction;
 import turntable.sql.function.LikePrefix;
+import turntable.sql.schema.ObjectIds;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Texts;
 import turntable.sql.type.TypeCodec;

@@ -3,9 +3,11 @@ package turntable.proxy.system;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
+import turntable.proxy.settings.Kind;
 import turntable.proxy.spi.Activity;
 import turntable.proxy.spi.SessionInfo;
 import turntable.sql.schema.StoredObject;
@@ -77,7 +79,15 @@ final class ServerCatalogs {
         "pg_settings",
         new Contents<>(Contents.FEW, seek -> seek.directory().session().settings().stream())
             .with("name", SessionInfo.Setting::name)
-            .with("setting", SessionInfo.Setting::value)
+            .with("setting", s -> Kind.of(s.name()).inUnits(s.value()))
+            .with("boot_val", s -> Kind.of(s.name()).inUnits(s.builtIn()))
+            .with("reset_val", s -> Kind.of(s.name()).inUnits(s.afterReset()))
+            .with("vartype", ofKind(Kind::type))
+            .with("unit", ofKind(Kind::unit))
+            .with("context", ofKind(Kind::context))
+            .with("min_val", ofKind(Kind::min))
+            .with("max_val", ofKind(Kind::max))
+            .with("enumvals", ofKind(Kind::choices))
             .with("short_desc", SessionInfo.Setting::description)
             .with("source", SessionInfo.Setting::source)
             .constant("pending_restart", false));
@@ -105,6 +115,7 @@ final class ServerCatalogs {
                 seek -> seek.directory().session().preparedStatements().stream())
             .with("name", SessionInfo.PreparedInfo::name)
             .with("statement", SessionInfo.PreparedInfo::text)
+            .with("from_sql", SessionInfo.PreparedInfo::fromSql)
             .with(
                 "parameter_types",
                 prepared ->
@@ -117,6 +128,13 @@ final class ServerCatalogs {
             .with("is_holdable", SessionInfo.CursorInfo::holdable)
             .with("is_binary", SessionInfo.CursorInfo::binary)
             .with("is_scrollable", SessionInfo.CursorInfo::scrollable));
+  }
+
+  private static Contents.Getter<SessionInfo.Setting> ofKind(Function<Kind, Object> fact) {
+    return (setting, _) -> {
+      Object value = fact.apply(Kind.of(setting.name()));
+      return value.equals("") || value.equals(List.of()) ? null : value;
+    };
   }
 
   private static Stream<RoleInfo> roles(Seek seek) {

@@ -13,6 +13,7 @@ import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.function.Arguments;
 import turntable.sql.function.SessionFunction;
+import turntable.sql.schema.ObjectIds;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 
@@ -58,14 +59,15 @@ record SessionFunctions(Directory directory, Catalog catalog, long startTime)
       // The catalogs hold expressions in their plain form already.
       case EXPRESSION ->
           a.count() > 2 && a.bool(2) && directory.relation(a.int8(1)) instanceof RelationInfo table
-              ? new ExpressionText(table, true).of(a.text(0), SqlType.TEXT)
+              ? directory.show(a.text(0), SqlType.TEXT, table, true)
               : a.text(0);
       case CONSTRAINT_DEFINITION -> constraintDefinition(a.int8(0), a.count() > 1 && a.bool(1));
       case INDEX_DEFINITION -> indexDefinition(a);
       case VIEW_DEFINITION ->
           names.relation(a.get(0)) instanceof RelationInfo view
-              ? ViewText.of(view, directory)
+              ? ViewText.of(view, a.count() > 1 && !Boolean.FALSE.equals(a.get(1)), directory)
               : null;
+      case RULE_DEFINITION -> ruleDefinition(a.int8(0), a.count() > 1 && a.bool(1));
       case SERIAL_SEQUENCE ->
           serialSequence(RegisteredNames.column(names.relation(a.text(0)), a.text(1)));
       case OBJECT_DESCRIPTION -> description(a);
@@ -116,9 +118,21 @@ record SessionFunctions(Directory directory, Catalog catalog, long startTime)
     return Optional.ofNullable(directory.relation(ObjectIds.relationOf(oid))).stream()
         .flatMap(relation -> ConstraintInfo.of(directory.tableOf(relation), directory))
         .filter(constraint -> constraint.id() == oid)
-        .map(constraint -> constraint.definition(pretty))
+        .map(constraint -> constraint.definition(pretty, directory))
         .findFirst()
         .orElse(null);
+  }
+
+  /** The only rules are those that stand for views. */
+  private @Nullable String ruleDefinition(long oid, boolean pretty) {
+    RelationInfo view = directory.relation(ObjectIds.relationOf(oid));
+    String query = view == null || view.id() == oid ? null : ViewText.of(view, pretty, directory);
+    return view == null || query == null
+        ? null
+        : "CREATE RULE \"_RETURN\" AS\n    ON SELECT TO "
+            + (pretty ? directory.shortestName(view) : view.qualifiedName())
+            + " DO INSTEAD "
+            + query;
   }
 
   private @Nullable String indexDefinition(Arguments a) {
@@ -127,7 +141,7 @@ record SessionFunctions(Directory directory, Catalog catalog, long startTime)
       return null;
     }
     boolean pretty = a.count() > 2 && a.bool(2);
-    IndexText text = new IndexText(index, pretty);
+    IndexText text = new IndexText(index, pretty, directory);
     RelationInfo table = directory.tableOf(index);
     long key = a.int8Or(1, 0);
     return key != 0

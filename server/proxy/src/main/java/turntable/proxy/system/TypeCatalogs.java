@@ -113,9 +113,7 @@ final class TypeCatalogs {
 
   /** Zero for a relation that has none. */
   static long rowType(RelationInfo relation) {
-    return relation.item() != null && "rv".indexOf(relation.kind()) >= 0
-        ? ObjectIds.part(relation.id(), 0)
-        : 0;
+    return relation.kind() == 'i' ? 0 : relation.asRelation().rowTypeId();
   }
 
   private static Stream<TypeInfo> typesIn(Seek seek) {

@@ -15,22 +15,45 @@ import turntable.sql.plan.BoundStatement;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Definition.Dependency;
 import turntable.sql.schema.Definition.TableColumn;
+import turntable.sql.schema.MissingRelations;
+import turntable.sql.show.Definitions;
 import turntable.sql.syntax.FromItem;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.Query;
 
 /**
- * A view's query as it was written, changed only where it would now mean something else to this
- * session. pg_dump relies on that.
+ * A view's query as PostgreSQL shows it. Failing that, it is as it was written, changed only where
+ * it would now mean something else to this session. pg_dump relies on that.
  */
 record ViewText(Definition.View view, Directory directory) {
   /** A star of columns, or a join by whatever columns match. */
   private static final Pattern TAKES_ALL_COLUMNS = Pattern.compile("(?i)(?<!\\()\\*|\\bnatural\\b");
 
-  static @Nullable String of(RelationInfo relation, Directory directory) {
-    return relation.definition() instanceof Definition.View view
-        ? " " + new ViewText(view, directory).query(relation.name()) + ";"
-        : null;
+  static @Nullable String of(RelationInfo relation, boolean pretty, Directory directory) {
+    if (!(relation.definition() instanceof Definition.View view)) {
+      return null;
+    }
+    ViewText text = new ViewText(view, directory);
+    return directory
+            .definitions(pretty)
+            .view(relation.asRelation(), text::source)
+            .orElseGet(() -> " " + text.query(relation.name()))
+        + ";";
+  }
+
+  private Definitions.Source source(QualifiedName name) {
+    Dependency read = dependency(name);
+    RelationInfo now = read == null ? null : directory.relation(read.id());
+    if (read == null || now == null) {
+      throw MissingRelations.error(name);
+    }
+    return new Definitions.Source(
+        directory.shortestName(now),
+        now.name(),
+        now.columns(),
+        read.columns().isEmpty()
+            ? now.columns().stream().collect(Collectors.toMap(TableColumn::id, TableColumn::name))
+            : read.columns());
   }
 
   private String query(String viewName) {

@@ -14,17 +14,14 @@ import turntable.sql.type.Types;
 /** Writes the server's messages. They are held until a flush, or until enough have gathered. */
 public final class Replies {
   /** One column of a RowDescription. */
-  public record Field(String name, SqlType type, int tableOid, int columnNumber, boolean binary) {
-    public static Field of(String name, SqlType type, int tableOid, int columnNumber) {
-      return new Field(name, type, tableOid, columnNumber, false);
-    }
-
+  public record Field(
+      String name, SqlType type, int typeOid, int tableOid, int columnNumber, boolean binary) {
     public static Field of(String name, SqlType type) {
-      return of(name, type, 0, 0);
+      return new Field(name, type, Types.oid(type), 0, 0, false);
     }
 
     public Field inFormat(boolean isBinary) {
-      return new Field(name, type, tableOid, columnNumber, isBinary);
+      return new Field(name, type, typeOid, tableOid, columnNumber, isBinary);
     }
   }
 
@@ -113,7 +110,7 @@ public final class Replies {
       string(field.name());
       out.writeInt(field.tableOid())
           .writeShort(field.columnNumber())
-          .writeInt(Types.oid(field.type()))
+          .writeInt(field.typeOid())
           .writeShort(Types.length(field.type()))
           .writeInt(Math.max(-1, field.type().typmod()))
           .writeShort(field.binary() ? 1 : 0);

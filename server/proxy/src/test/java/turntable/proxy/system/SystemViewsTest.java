@@ -256,6 +256,7 @@ class SystemViewsTest {
         java.lang.reflect.Proxy.newProxyInstance(
             type.getClassLoader(),
             new Class<?>[] {type},
-            (_, method, _) -> answers.get(method.getName())));
+            (_, method, _) ->
+                method.getName().equals("setting") ? "UTC" : answers.get(method.getName())));
   }
 }

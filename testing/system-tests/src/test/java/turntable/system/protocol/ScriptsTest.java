@@ -38,6 +38,7 @@ final class ScriptsTest {
       strings = {
         "tables",
         "definitions",
+        "shown",
         "views",
         "transactions",
         "settings",

@@ -1,12 +1,12 @@
-package turntable.proxy.system;
+package turntable.sql.schema;
 
 /**
  * Ids for the parts of a table that are not entries, such as CHECK constraints: the table's id and
  * a number, in one oid.
  */
-final class ObjectIds {
-  static final long CLASS_CATALOG = 1259;
-  static final long NAMESPACE_CATALOG = 2615;
+public final class ObjectIds {
+  public static final long CLASS_CATALOG = 1259;
+  public static final long NAMESPACE_CATALOG = 2615;
   private static final long PART = 1L << 31;
   private static final int NUMBER_BITS = 7;
   private static final int NUMBER_MASK = (1 << NUMBER_BITS) - 1;
@@ -14,13 +14,13 @@ final class ObjectIds {
   private ObjectIds() {}
 
   /** Zero, which names nothing, when the two do not fit. */
-  static long part(long relationId, int number) {
+  public static long part(long relationId, int number) {
     return number > NUMBER_MASK || relationId >= (PART >> NUMBER_BITS)
         ? 0
         : PART | (relationId << NUMBER_BITS) | number;
   }
 
-  static long relationOf(long oid) {
+  public static long relationOf(long oid) {
     return (oid & PART) == 0 ? oid : (oid - PART) >> NUMBER_BITS;
   }
 }

@@ -1,0 +1,52 @@
+package turntable.sql.bind;
+
+import java.util.Map;
+
+/** What a call's name alone says. */
+public final class FunctionNames {
+  private static final Map<String, String> SYNONYMS =
+      Map.of(
+          "current_timestamp",
+          "now",
+          "user",
+          "current_user",
+          "current_role",
+          "current_user",
+          "current_catalog",
+          "current_database");
+
+  private static final Map<String, Integer> ANY_TYPE_FROM =
+      Map.of(
+          "concat",
+          0,
+          "concat_ws",
+          1,
+          "format",
+          1,
+          "json_build_array",
+          0,
+          "jsonb_build_array",
+          0,
+          "json_build_object",
+          0,
+          "jsonb_build_object",
+          0,
+          "num_nulls",
+          0,
+          "num_nonnulls",
+          0,
+          "pg_typeof",
+          0);
+
+  private FunctionNames() {}
+
+  /** The name under which the function library knows a built-in function. */
+  public static String inLibrary(String name) {
+    return SYNONYMS.getOrDefault(name, name);
+  }
+
+  /** The index from which its arguments may have any type; the largest int if none may. */
+  public static int firstOfAnyType(String name) {
+    return ANY_TYPE_FROM.getOrDefault(name, Integer.MAX_VALUE);
+  }
+}

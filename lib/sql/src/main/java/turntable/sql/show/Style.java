@@ -1,0 +1,113 @@
+package turntable.sql.show;
+
+import java.util.List;
+import turntable.sql.function.Casts;
+import turntable.sql.function.ScalarFunction;
+import turntable.sql.parse.Identifiers;
+import turntable.sql.show.Shown.Form;
+import turntable.sql.syntax.Expression;
+import turntable.sql.type.Environment;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeCodec;
+import turntable.sql.type.TypeKind;
+import turntable.sql.type.Types;
+
+/**
+ * How constants, casts and parentheses are written.
+ *
+ * @param pretty whether to leave out the parentheses that PostgreSQL's pretty form does
+ * @param session gives the zone in which times are shown
+ */
+public record Style(boolean pretty, Environment session) {
+
+  Shown literal(Expression.Literal literal) {
+    return switch (literal.kind()) {
+      case STRING -> new Shown(literal.text(), SqlType.UNKNOWN, Form.CONSTANT);
+      case BOOLEAN -> constant(literal.text(), SqlType.BOOL);
+      case NUMBER -> constant(literal.text(), Expression.Literal.numberType(literal.text()));
+      case NULL -> new Shown("NULL", SqlType.UNKNOWN, Form.NULL);
+    };
+  }
+
+  /** A constant goes without its type only where reading it back would give that type. */
+  private Shown constant(String written, SqlType type) {
+    TypeCodec codec = Types.codec(type.kind() == TypeKind.INTERVAL ? type : type.unmodified());
+    String text =
+        Casts.literalVolatility(written, type).compareTo(ScalarFunction.Volatility.ZONED) > 0
+            ? written
+            : type.equals(SqlType.BOOL)
+                ? codec.fromText(written, session).toString()
+                : codec.toText(codec.fromText(written, session), session);
+    boolean bare =
+        type.equals(SqlType.BOOL)
+            || (!text.startsWith("-")
+                && (type.equals(SqlType.INT4)
+                    || (type.equals(SqlType.NUMERIC) && text.contains("."))));
+    return new Shown(
+        bare ? text : Identifiers.literal(text) + "::" + typeName(type), type, Form.CONSTANT);
+  }
+
+  /** Converts an operand, which may keep its own modifier. */
+  Shown convert(Shown value, SqlType type) {
+    return value.type().unmodified().equals(type) ? value : cast(value, type);
+  }
+
+  Shown cast(Shown value, SqlType type) {
+    if (value.isUntyped()) {
+      return value.form() == Form.NULL
+          ? new Shown("NULL::" + typeName(type), type, Form.CONSTANT)
+          : constant(value.text(), type);
+    }
+    if (value.type().equals(type)) {
+      return value;
+    }
+    // Only a cast that calls a function closes its operand.
+    boolean relabels =
+        Types.category(type.element()) == 'S' || Types.category(value.type().element()) == 'S';
+    return new Shown(
+        (pretty ? operand(value) : "(" + value.text() + ")") + "::" + typeName(type),
+        type,
+        relabels && !value.form().isClosed() ? Form.LOOSE : relabels ? Form.CLOSED : Form.CALL);
+  }
+
+  /** Gives an untyped constant this type, and leaves any other conversion unsaid. */
+  Shown typed(Shown value, SqlType type) {
+    return value.isUntyped() ? cast(value, type.unmodified()) : value;
+  }
+
+  /** Converts the branches of a CASE or the like to their common type. */
+  List<Shown> unify(List<Shown> values) {
+    SqlType type = commonType(values).unmodified();
+    return values.stream().map(value -> convert(value, type)).toList();
+  }
+
+  static SqlType commonType(List<Shown> values) {
+    return Casts.commonType(types(values), "this");
+  }
+
+  static List<SqlType> types(List<Shown> values) {
+    return values.stream().map(Shown::type).toList();
+  }
+
+  static String typeName(SqlType type) {
+    return type.element().equals(SqlType.of(TypeKind.BPCHAR))
+        ? "bpchar" + (type.array() ? "[]" : "")
+        : Types.displayName(type);
+  }
+
+  Shown compound(String text, SqlType type, Form form) {
+    return new Shown(pretty ? text : "(" + text + ")", type, form);
+  }
+
+  /**
+   * In parentheses, unless it is closed or one of {@code bare}. The plain form has them already.
+   */
+  String operand(Shown shown, Form... bare) {
+    if (shown.isUntyped()) {
+      throw Shown.unhandled();
+    }
+    return !pretty || shown.form().isClosed() || List.of(bare).contains(shown.form())
+        ? shown.text()
+        : "(" + shown.text() + ")";
+  }
+}
