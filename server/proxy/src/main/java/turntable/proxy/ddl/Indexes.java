@@ -7,6 +7,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
+import turntable.engineapi.LockMode;
 import turntable.metadata.Item;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -62,6 +63,12 @@ final class Indexes {
       return;
     }
     if (!create.unique()) {
+      editor
+          .workspace()
+          .lock(
+              table,
+              create.concurrently() ? LockMode.SHARE_UPDATE_EXCLUSIVE : LockMode.SHARE,
+              false);
       addPlain(table, create.name(), shape);
     } else if (shape.where() != null
         || shape.keys().stream().anyMatch(key -> key.column() == null)) {

@@ -19,6 +19,7 @@ import turntable.catalog.api.Engine;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.EntryUpdates;
+import turntable.catalog.api.LockTrace;
 import turntable.catalog.api.Outcome;
 import turntable.catalog.api.Outcome.Committed;
 import turntable.catalog.api.Outcome.Reason;
@@ -116,6 +117,32 @@ class CatalogStateTest {
     rejected(commit(stale), Reason.FENCE);
     committed(commit(resealed(stale, head(1).route(), Long.MAX_VALUE)), 3);
     assertThat(state.totals().rejections()).isEqualTo(Map.of(Reason.FENCE, 2L));
+  }
+
+  @Test
+  void aForcedFlipToTheOwnerDistrustsEarlierWork() {
+    Part earlier = part(head(1), 5);
+    run(new Command.ForceFlip(id(), new long[] {1}, A));
+    rejected(commit(resealed(earlier, head(1).route(), Long.MAX_VALUE)), Reason.DISTRUSTED);
+  }
+
+  private Outcome commitLocks(long tenure, long since) {
+    LockTrace trace = new LockTrace(1, head(1).definedAt(), 1, tenure, since, true);
+    return run(new Command.WriteUnderLocks(new Commit(id(), List.of(), List.of()), List.of(trace)));
+  }
+
+  @Test
+  void locksAreRefusedOnceACommitUnderAnotherTenureHasFollowedThem() {
+    long granted = state.position();
+    committed(commitLocks(7, granted));
+    committed(commitLocks(7, granted));
+    rejected(commitLocks(8, granted), Reason.LOCKS);
+    committed(commitLocks(8, state.position()));
+    rejected(commitLocks(7, granted), Reason.LOCKS);
+
+    long reclaimed = state.position();
+    committed(commit(part(head(1), 5)), 1);
+    rejected(commitLocks(8, reclaimed), Reason.LOCKS);
   }
 
   @Test

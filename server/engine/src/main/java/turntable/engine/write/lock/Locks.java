@@ -3,7 +3,9 @@ package turntable.engine.write.lock;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -48,6 +50,12 @@ public final class Locks {
     final Region region;
     final CompletableFuture<Void> gone = new CompletableFuture<>();
     volatile boolean granted;
+
+    /**
+     * The keys that may be in its way: those locked when it was announced, and those that others
+     * were let through to since. Any other locker has seen the claim.
+     */
+    final Deque<RowKey> suspects = new ArrayDeque<>();
 
     Claim(Holder holder, int step, Region region) {
       this.holder = holder;
@@ -124,9 +132,10 @@ public final class Locks {
       int step,
       boolean patient,
       Waiting waiting) {
+    Set<Claim> apart = claims.isEmpty() ? null : new HashSet<>();
     while (true) {
       long version = claimsVersion;
-      Claim claim = key == null ? null : claimOver(key, mode, holder);
+      Claim claim = key == null ? null : claimOver(key, mode, holder, apart);
       // One who holds keys passes a claim that is still waiting, as it may be waiting for them.
       if (claim != null && (claim.granted || !holder.holdsKeys)) {
         if (claim.granted && !patient && !claim.holder.leaving) {
@@ -143,7 +152,7 @@ public final class Locks {
         }
         requireOpen(holder);
         if (claim != null) {
-          setClaims(claims);
+          claim.suspects.add(requireNonNull(key));
         }
         lock = key == null ? table : keys.computeIfAbsent(key, Lock::new);
         if (lock.obstacle(holder, mode) == null && lock.ahead(holder, mode).isEmpty()) {
@@ -212,12 +221,18 @@ public final class Locks {
     }
   }
 
-  private @Nullable Claim claimOver(RowKey key, LockMode mode, Holder holder) {
+  /** {@code apart} collects the claims that are not in the way, which spares testing them again. */
+  private @Nullable Claim claimOver(
+      RowKey key, LockMode mode, Holder holder, @Nullable Set<Claim> apart) {
     for (Claim claim : claims) {
-      if (claim.holder != holder
-          && claim.region.covers(key)
-          && claim.region.modeAt(key).blocks(mode)) {
+      if (claim.holder == holder || (apart != null && apart.contains(claim))) {
+        continue;
+      }
+      if (claim.region.covers(key) && claim.region.modeAt(key).blocks(mode)) {
         return claim;
+      }
+      if (apart != null) {
+        apart.add(claim);
       }
     }
     return null;
@@ -239,11 +254,11 @@ public final class Locks {
         return false;
       }
       Deadline giveUp = Deadline.after(patience);
-      Lock.Hold obstacle = obstacleOrGrant(claim);
+      Lock.Hold obstacle = obstacleOrGrant(claim, waiting);
       while (obstacle != null
           && patient
           && Futures.awaitFor(endOf(obstacle), giveUp.remainingNanos())) {
-        obstacle = obstacleOrGrant(claim);
+        obstacle = obstacleOrGrant(claim, waiting);
       }
       if (obstacle == null) {
         return true;
@@ -272,6 +287,11 @@ public final class Locks {
                 .findFirst()
                 .orElse(null);
         if (unknown == null) {
+          keys.forEach((key, lock) -> {
+            if (lock.obstacleToClaim(claim.holder, LockMode.CHANGE_KEY) != null) {
+              claim.suspects.add(key);
+            }
+          });
           setClaims(Stream.concat(claims.stream(), Stream.of(claim)).toList());
           return null;
         }
@@ -283,36 +303,31 @@ public final class Locks {
     }
   }
 
-  private Lock.@Nullable Hold obstacleOrGrant(Claim claim) {
+  private Lock.@Nullable Hold obstacleOrGrant(Claim claim, Waiting waiting) {
     while (true) {
-      long version;
-      List<Lock> held;
-      synchronized (this) {
-        version = claimsVersion;
-        held =
-            keys.values().stream()
-                .filter(lock -> lock.obstacleToClaim(claim.holder, LockMode.CHANGE_KEY) != null)
-                .toList();
-      }
-      for (Lock lock : held) {
-        RowKey key = requireNonNull(lock.key);
-        if (claim.region.covers(key)) {
-          LockMode mode = claim.region.modeAt(key);
-          synchronized (this) {
-            Lock.Hold obstacle = lock.obstacleToClaim(claim.holder, mode);
-            if (obstacle != null) {
-              return obstacle;
-            }
-          }
-        }
-      }
+      RowKey key;
       synchronized (this) {
         requireOpen(claim.holder);
-        if (version == claimsVersion) {
+        do {
+          key = claim.suspects.poll();
+        } while (key != null && !keys.containsKey(key));
+        if (key == null) {
           claim.granted = true;
           claim.holder.holdsKeys = true;
           setClaims(claims);
           return null;
+        }
+      }
+      waiting.giveWay();
+      if (claim.region.covers(key)) {
+        LockMode mode = claim.region.modeAt(key);
+        synchronized (this) {
+          Lock lock = keys.get(key);
+          Lock.Hold obstacle = lock == null ? null : lock.obstacleToClaim(claim.holder, mode);
+          if (obstacle != null) {
+            claim.suspects.addFirst(key);
+            return obstacle;
+          }
         }
       }
     }

@@ -43,4 +43,7 @@ public interface Waiting {
 
   /** Waits for the event, or fails it and throws if the wait must end. */
   void until(CompletableFuture<Void> event, Cause cause);
+
+  /** For long work between waits. It throws if the request is cancelled. */
+  default void giveWay() {}
 }

@@ -59,7 +59,17 @@ public final class Waits {
   }
 
   public Waiting of(Job job, long tableId) {
-    return (event, cause) -> await(new Wait(job, tableId, event, cause));
+    return new Waiting() {
+      @Override
+      public void until(CompletableFuture<Void> event, Cause cause) {
+        await(new Wait(job, tableId, event, cause));
+      }
+
+      @Override
+      public void giveWay() {
+        job.checkCancelled();
+      }
+    };
   }
 
   private void await(Wait wait) {
