@@ -88,11 +88,13 @@ final class AggregateBinder {
   }
 
   static AggregateFunction plain(String name, FunctionCall call, List<Expr> arguments) {
+    // PostgreSQL looks for the function with the sort keys as its last arguments.
+    if (call.withinGroup() && arguments.size() + call.order().size() == 1) {
+      throw notOrderedSet(name);
+    }
     AggregateFunction function = Functions.aggregate(name, Coercions.types(arguments));
     if (call.withinGroup()) {
-      throw new SqlException(
-          SqlState.WRONG_OBJECT_TYPE,
-          name + " is not an ordered-set aggregate, so it cannot have WITHIN GROUP");
+      throw notOrderedSet(name);
     }
     if (arguments.isEmpty() && !call.star()) {
       throw new SqlException(
@@ -102,8 +104,18 @@ final class AggregateBinder {
     return function;
   }
 
+  private static SqlException notOrderedSet(String name) {
+    return new SqlException(
+        SqlState.WRONG_OBJECT_TYPE,
+        name + " is not an ordered-set aggregate, so it cannot have WITHIN GROUP");
+  }
+
   private static AggregateFunction orderedSet(
       String name, FunctionCall call, List<Expr> direct, List<SortKey> order) {
+    if (!call.withinGroup() && direct.size() == (name.equals("mode") ? 1 : 2)) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE, "WITHIN GROUP is required for ordered-set aggregate " + name);
+    }
     if (!call.withinGroup() || order.size() != 1) {
       throw new SqlException(
           SqlState.UNDEFINED_FUNCTION,

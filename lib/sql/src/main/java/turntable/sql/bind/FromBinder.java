@@ -43,11 +43,20 @@ final class FromBinder {
   }
 
   Rows list(List<FromItem> items) {
+    return list(items, List.of());
+  }
+
+  /** A lateral item also sees the ranges {@code before} the list. */
+  Rows list(List<FromItem> items, List<Range> before) {
     Rows rows = null;
     scope.binding().descend(items.size());
     for (FromItem item : items) {
       rows =
-          rows == null ? item(item, List.of()) : JoinBinder.cross(rows, item(item, rows.ranges()));
+          rows == null
+              ? item(item, before)
+              : JoinBinder.cross(
+                  rows,
+                  item(item, Stream.concat(before.stream(), rows.ranges().stream()).toList()));
     }
     scope.binding().ascend(items.size());
     return rows != null ? rows : new Rows(ONE_ROW, List.of(), false);

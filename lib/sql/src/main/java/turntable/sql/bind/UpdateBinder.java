@@ -1,5 +1,6 @@
 package turntable.sql.bind;
 
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +10,7 @@ import turntable.sql.SqlState;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
+import turntable.sql.plan.Plans;
 import turntable.sql.plan.Program;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Definition;
@@ -47,7 +49,12 @@ final class UpdateBinder {
     Rows rows = target.scan(old, level);
     List<Range> others = List.of();
     if (!from.isEmpty()) {
-      Rows joined = new FromBinder(level).list(from);
+      Rows joined = new FromBinder(level).list(from, rows.ranges());
+      if (!Collections.disjoint(Plans.freeColumns(joined.plan()), old.columns())) {
+        throw new SqlException(
+            SqlState.INVALID_COLUMN_REFERENCE,
+            "invalid reference to FROM-clause entry for table \"" + target.relation().name() + '"');
+      }
       others = joined.ranges();
       rows = JoinBinder.cross(rows, joined);
     }

@@ -115,9 +115,9 @@ public record CopyOptions(
             header,
             oneByte("quote", quote),
             oneByte("escape", text(given, "escape", quote)),
-            positions(given.get("force_quote"), columns),
-            positions(given.get("force_not_null"), columns),
-            positions(given.get("force_null"), columns),
+            positions(given.get("force_quote"), columns, loading),
+            positions(given.get("force_not_null"), columns, loading),
+            positions(given.get("force_null"), columns, loading),
             charset(text(given, "encoding", "UTF8")));
     options.requireUnambiguous();
     return options;
@@ -215,7 +215,8 @@ public record CopyOptions(
     return (byte) value.charAt(0);
   }
 
-  private static BitSet positions(Statement.@Nullable Option option, List<String> columns) {
+  private static BitSet positions(
+      Statement.@Nullable Option option, List<String> columns, boolean loading) {
     BitSet positions = new BitSet();
     for (String name : option == null ? List.<String>of() : option.values()) {
       if (name.equals("*")) {
@@ -224,7 +225,8 @@ public record CopyOptions(
         positions.set(columns.indexOf(name));
       } else {
         throw new SqlException(
-            SqlState.UNDEFINED_COLUMN, "column \"" + name + "\" is not among those copied");
+            loading ? SqlState.INVALID_COLUMN_REFERENCE : SqlState.UNDEFINED_COLUMN,
+            "column \"" + name + "\" is not among those copied");
       }
     }
     return positions;

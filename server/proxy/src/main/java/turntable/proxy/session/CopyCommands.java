@@ -53,6 +53,11 @@ final class CopyCommands {
                     table, columns.stream().map(Definition.TableColumn::name).toList()),
                 List.of(),
                 List.of()));
+    for (Statement.Option option : copy.options()) {
+      if (option.name().startsWith("force_n")) {
+        option.values().forEach(name -> Editor.column(item, name));
+      }
+    }
     CopyOptions options =
         CopyOptions.of(
             copy.options(), true, columns.stream().map(Definition.TableColumn::name).toList());

@@ -28,6 +28,8 @@ import turntable.proxy.rows.RowSource;
 import turntable.proxy.session.Planning.Confirmed;
 import turntable.proxy.spi.SessionInfo;
 import turntable.proxy.wire.Replies.Field;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 import turntable.sql.bind.Binder;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.parse.Parser;
@@ -91,7 +93,14 @@ final class LocalQuery {
     if (expr instanceof Expr.Call(var function, var arguments)
         && function.parameters().equals(List.of(SqlType.UNKNOWN))
         && arguments.getFirst() instanceof Expr.Constant(String name, var _)) {
-      function.body().apply(new Object[] {name}, context);
+      try {
+        function.body().apply(new Object[] {name}, context);
+      } catch (SqlException e) {
+        // What only PostgreSQL has is refused when a row needs it.
+        if (e.state() != SqlState.FEATURE_NOT_SUPPORTED) {
+          throw e;
+        }
+      }
     }
     return false;
   }
