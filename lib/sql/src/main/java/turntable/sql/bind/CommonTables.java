@@ -291,7 +291,7 @@ final class CommonTables {
 
   /**
    * Gives a query the definitions that it reads. One that is read in one place goes there, so that
-   * filters can reach it.
+   * filters can reach it, unless it is MATERIALIZED.
    */
   Plan around(Plan query) {
     Plan plan = query;
@@ -299,7 +299,7 @@ final class CommonTables {
       Plan definition = requireNonNull(table.plan);
       int uses = uses(plan, table.id);
       Plan inlined =
-          uses == 1 && !outer.binding().isVolatile(definition)
+          uses == 1 && !table.written.materialized() && !outer.binding().isVolatile(definition)
               ? inline(plan, table.id, definition)
               : plan;
       if (uses > 0) {

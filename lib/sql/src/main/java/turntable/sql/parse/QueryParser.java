@@ -94,16 +94,14 @@ final class QueryParser {
     String name = in.name();
     List<String> columns = in.columnNames();
     in.expect("as");
-    if (!in.accept("not", "materialized")) {
-      in.accept("materialized");
-    }
+    boolean materialized = !in.accept("not", "materialized") && in.accept("materialized");
     in.expect("(");
     in.descend();
     Statement.Plannable query = ModificationParser.plannable(in);
     in.ascend();
     in.expect(")");
     in.refuse("SEARCH or CYCLE in WITH", "search", "cycle");
-    return new CommonTable(name, columns, query, position);
+    return new CommonTable(name, columns, materialized, query, position);
   }
 
   private static Query unions(Tokens in) {

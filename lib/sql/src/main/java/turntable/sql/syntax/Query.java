@@ -48,7 +48,11 @@ public record Query(
   public record With(boolean recursive, List<CommonTable> tables) {}
 
   public record CommonTable(
-      String name, List<String> columns, Statement.Plannable query, int position) {}
+      String name,
+      List<String> columns,
+      boolean materialized,
+      Statement.Plannable query,
+      int position) {}
 
   /** FOR UPDATE or one of its weaker forms; {@code tables} is empty for all of them. */
   public record Locking(

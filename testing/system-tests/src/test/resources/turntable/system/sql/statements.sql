@@ -220,6 +220,7 @@ SELECT coalesce(a.c, 7), coalesce(b.c, 7) FROM (SELECT id, 1 AS c FROM t) a FULL
 SELECT coalesce(c, 7), count(*) FROM (SELECT 1 AS c FROM t) a GROUP BY ROLLUP (c)
 SELECT coalesce(c, 7) FROM (SELECT 1 AS c UNION ALL SELECT NULL) a
 WITH RECURSIVE r(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM r WHERE i < 3) SELECT i + 1 FROM r
+WITH c AS MATERIALIZED (SELECT 0 AS z FROM t) SELECT 1 / z FROM c, u WHERE u.id < z
 
 -- A full join tests the rest of its condition only where the keys match.
 SELECT a.id, b.id FROM (SELECT * FROM t WHERE k = 1) a FULL JOIN u b ON a.k = b.k AND (1 / b.k, b.s) IN (SELECT x.k, x.s FROM t x)
