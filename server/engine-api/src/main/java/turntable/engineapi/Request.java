@@ -36,6 +36,7 @@ public record Request(long id, long owner, Address caller, Work work, Terms term
           case Recall _ -> "recall an answer";
           case LockTable _ -> "lock a table";
           case Reclaim _ -> "reclaim locks";
+          case Fold fold -> "fold " + fold.parts().size() + " parts";
           case Seal seal -> "seal in epoch " + seal.target().head().route().epoch();
         };
   }
@@ -97,6 +98,20 @@ public record Request(long id, long owner, Address caller, Work work, Terms term
       Definition.Table definition,
       LockTrace held,
       long version,
+      List<StagedPart> parts)
+      implements Work {}
+
+  /**
+   * Makes one part, whose rows are in files, of a transaction's last parts for a table.
+   *
+   * @param target a read point at which the parts' locks were held, under {@code tenure}
+   * @param first whether no earlier part has changed a row
+   */
+  public record Fold(
+      Target target,
+      Definition.Table definition,
+      long tenure,
+      boolean first,
       List<StagedPart> parts)
       implements Work {}
 

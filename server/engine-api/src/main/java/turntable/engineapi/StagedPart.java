@@ -1,5 +1,6 @@
 package turntable.engineapi;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,7 @@ public record StagedPart(
   public static final String LOCK = "lock";
 
   private static final byte[] NO_BYTES = {};
+  private static final int OVERHEAD_BYTES = 512;
 
   public enum Kind {
     /** Its expectations list the keys that it writes. */
@@ -87,5 +89,25 @@ public record StagedPart(
         operation,
         shape,
         grant);
+  }
+
+  /** What the parts did together. Locks are named only if nothing else was done. */
+  public static String operationOf(List<StagedPart> parts) {
+    List<String> operations =
+        parts.stream()
+            .map(StagedPart::operation)
+            .filter(name -> !name.equals(LOCK))
+            .distinct()
+            .toList();
+    return operations.isEmpty()
+        ? LOCK
+        : operations.size() == 1 ? operations.getFirst() : "transaction";
+  }
+
+  public long bytes() {
+    return (long) change.length
+        + expectations.length
+        + (grant == null ? 0 : grant.keys().length)
+        + OVERHEAD_BYTES;
   }
 }

@@ -138,7 +138,7 @@ public final class EngineNode implements AutoCloseable {
       case Request.Write write ->
           write.draft() != null || write.supply() != null || startsHeavily(write.call());
       case Request.Seal seal -> isLarge(seal.parts());
-      case Request.Recall _, Request.LockTable _, Request.Reclaim _ -> true;
+      case Request.Recall _, Request.LockTable _, Request.Reclaim _, Request.Fold _ -> true;
     };
   }
 
@@ -190,6 +190,7 @@ public final class EngineNode implements AutoCloseable {
       case Request.LockTable lock -> CompletableFuture.completedFuture(writer.lockTable(job, lock));
       case Request.Reclaim reclaim ->
           CompletableFuture.completedFuture(writer.reclaim(job, reclaim));
+      case Request.Fold fold -> CompletableFuture.completedFuture(writer.fold(job, fold));
       case Request.Seal seal -> CompletableFuture.completedFuture(writer.seal(job, seal));
     };
   }

@@ -10,6 +10,7 @@ import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.BatchStream;
 import turntable.kernel.vector.Batches;
 import turntable.kernel.vector.Vector;
+import turntable.sql.memory.WorkMemory;
 import turntable.sql.schema.Definition;
 import turntable.table.cache.FileStore;
 import turntable.table.cache.Preloader;
@@ -197,6 +198,7 @@ public final class StoredTables implements Tables, AutoCloseable {
     int count = RunMerger.countToMerge(layers);
     List<Layer> runs = new ArrayList<>(layers.subList(count, layers.size()));
     if (count > 0) {
+      WorkMemory.expect(RunMerger.workingBytes(layers.subList(0, count)));
       runs.addAll(
           0,
           Failures.translate(() ->

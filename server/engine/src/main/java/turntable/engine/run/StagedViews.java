@@ -19,7 +19,6 @@ import turntable.table.Tables;
  */
 public final class StagedViews {
   private static final Duration KEPT_FOR = Duration.ofSeconds(30);
-  private static final int PART_OVERHEAD_BYTES = 512;
 
   /** A part and those before it. */
   private record Run(@Nullable Run earlier, StagedPart part, int length, long bytes) {}
@@ -58,7 +57,7 @@ public final class StagedViews {
             : lay(base, partsOf(run));
     view = lay(view, table.parts());
     for (StagedPart part : table.parts()) {
-      long bytes = part.change().length + part.expectations().length + (long) PART_OVERHEAD_BYTES;
+      long bytes = part.bytes();
       run =
           run == null
               ? new Run(null, part, 1, bytes)
@@ -69,6 +68,11 @@ public final class StagedViews {
       byLastPart.put(run.part().id(), new Cached(run, base.version(), base.definition(), view));
     }
     return view;
+  }
+
+  /** For parts that will not be laid over anything again. */
+  public void forget(List<StagedPart> parts) {
+    parts.forEach(part -> byLastPart.invalidate(part.id()));
   }
 
   private static List<StagedPart> partsOf(@Nullable Run last) {

@@ -30,6 +30,9 @@ public final class Changes {
   /** History is read in slices of this many versions, so that little of it is in memory at once. */
   private static final int VERSIONS_AT_ONCE = 10_000;
 
+  /** Each holds some pages in memory. */
+  private static final int RUNS_MERGED_AT_ONCE = 16;
+
   private final Tables tables;
   private final long tableId;
   private final Layout layout;
@@ -205,6 +208,19 @@ public final class Changes {
     return combined.size() == 1 ? combined.getFirst() : new Change.Several(combined);
   }
 
+  /** As {@link #combine}, but as a few runs of files, which stay few as more is merged in. */
+  public Change merge(List<Change> changes, long position) {
+    List<Change> next = new ArrayList<>();
+    int runs = 0;
+    for (Change leaf : changes.stream().flatMap(Changes::leaves).toList()) {
+      next.add(leaf);
+      if (leaf instanceof Change.Files && ++runs % RUNS_MERGED_AT_ONCE == 0) {
+        next = new ArrayList<>(List.of(tables.merge(tableId, position, next, layout.definition())));
+      }
+    }
+    return tables.merge(tableId, position, next, layout.definition());
+  }
+
   private void endRun(Map<RowKey, Row> run, List<Change> combined, long position) {
     if (!run.isEmpty()) {
       combined.add(of(List.copyOf(run.values()), position));
@@ -247,7 +263,7 @@ public final class Changes {
         .orElse(Long.MAX_VALUE);
   }
 
-  private static Stream<Change> leaves(Change change) {
+  public static Stream<Change> leaves(Change change) {
     return change instanceof Change.Several(List<Change> changes)
         ? changes.stream().flatMap(Changes::leaves)
         : Stream.of(change);

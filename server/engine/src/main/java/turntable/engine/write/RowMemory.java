@@ -1,55 +1,42 @@
 package turntable.engine.write;
 
-import java.util.concurrent.atomic.AtomicLong;
-import turntable.sql.SqlException;
-import turntable.sql.SqlState;
+import turntable.sql.memory.Charge;
+import turntable.sql.memory.MemoryAccount;
 
-/** Bounds the memory of all the writes on a node that hold their rows in it. */
-public final class RowMemory {
+/** The memory of the rows that one write holds. */
+public final class RowMemory implements AutoCloseable {
   /** Locks, keys and boxed values make a row about this much larger than its columns. */
-  private static final int ROW_OVERHEAD_BYTES = 1_000;
+  public static final int ROW_OVERHEAD_BYTES = 1_000;
 
-  /** Each write gets this much without asking, so that a large one cannot fail the short ones. */
-  private static final long FREE_BYTES = 8 << 20;
+  /** This much is not counted, so that a short write is never refused. */
+  private static final long FREE_BYTES = 128 << 10;
 
-  private final AtomicLong available;
+  private final Charge charge =
+      MemoryAccount.ofHeap().open("the rows that the statement locks or returns");
+  private long used;
 
-  RowMemory(long bytes) {
-    this.available = new AtomicLong(bytes);
+  /** Adds rows that could go to files instead. On false, they should. */
+  boolean addOrSpill(long rows, long bytes) {
+    long more = grow(rows, bytes);
+    return more <= 0 || charge.addOrSpill(more);
   }
 
-  /** One write's share. */
-  public final class Share implements AutoCloseable {
-    private long used;
-    private long taken;
-
-    /** Returns false if there is no room for these too. */
-    boolean add(long rows, long bytes) {
-      used += bytes + rows * ROW_OVERHEAD_BYTES;
-      long more = used - FREE_BYTES - taken;
-      taken += Math.max(0, more);
-      return more <= 0 || available.addAndGet(-more) >= 0;
-    }
-
-    public void require(long rows, long bytes) {
-      if (!add(rows, bytes)) {
-        throw exhausted();
-      }
-    }
-
-    @Override
-    public void close() {
-      if (taken > 0) {
-        available.addAndGet(taken);
-      }
-      used = 0;
-      taken = 0;
+  public void require(long rows, long bytes) {
+    long more = grow(rows, bytes);
+    if (more > 0) {
+      charge.add(more);
     }
   }
 
-  static SqlException exhausted() {
-    return new SqlException(
-            SqlState.OUT_OF_MEMORY, "out of memory: the statement locks or returns too many rows")
-        .with('H', "Split it into smaller ones.");
+  /** Returns what the charge then lacks. */
+  private long grow(long rows, long bytes) {
+    used += bytes + rows * ROW_OVERHEAD_BYTES;
+    return used - FREE_BYTES - charge.bytes();
+  }
+
+  @Override
+  public void close() {
+    charge.close();
+    used = 0;
   }
 }

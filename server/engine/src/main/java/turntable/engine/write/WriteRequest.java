@@ -15,7 +15,6 @@ import turntable.catalog.api.LockTrace;
 import turntable.catalog.api.Outcome;
 import turntable.catalog.api.Part;
 import turntable.catalog.api.TableHead;
-import turntable.engine.run.AgainException;
 import turntable.engine.write.bulk.BulkDraft;
 import turntable.engine.write.bulk.CatchUp;
 import turntable.engine.write.bulk.ChunkedWrite;
@@ -29,7 +28,6 @@ import turntable.engineapi.Draft;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.LockMode;
 import turntable.engineapi.Reply;
-import turntable.engineapi.Request;
 import turntable.engineapi.StagedPart;
 import turntable.engineapi.Values;
 import turntable.kernel.vector.Batch;
@@ -43,8 +41,8 @@ final class WriteRequest {
   /** A write of more rows takes no row locks, if it can do without. */
   private static final int MAX_SHORT_ROWS = 4_096;
 
-  /** A write that cannot, and has more rows than this, asks for a lock on the table. */
-  private static final int MAX_ROW_LOCKS = 500_000;
+  /** A write that cannot, and has more rows than this, goes on in chunks. */
+  private static final int MAX_ROW_LOCKS = 65_536;
 
   /**
    * Work that took longer is worth saving at the proxy, and the route that it came with may be out
@@ -57,10 +55,9 @@ final class WriteRequest {
   private final WriteRun run;
   private final @Nullable Locking locking;
 
-  private final RowMemory.Share memory;
+  private final RowMemory memory = new RowMemory();
 
-  WriteRequest(WriteRun run, @Nullable Locking locking, RowMemory memory) {
-    this.memory = memory.new Share();
+  WriteRequest(WriteRun run, @Nullable Locking locking) {
     this.run = run;
     this.locking = locking;
   }
@@ -91,27 +88,24 @@ final class WriteRequest {
   }
 
   private CompletableFuture<Reply> compute(boolean mayStream) {
-    // Under REPEATABLE READ, a table lock would show rows newer than the snapshot.
-    boolean mayChunk =
-        ChunkedWrite.suits(run.program()) && run.request().mode() != Request.Mode.REPEATABLE_READ;
+    boolean mayChunk = ChunkedWrite.suits(run.program());
+    int maxHeld = locking == null ? ChunkedWrite.CHUNK_ROWS : MAX_ROW_LOCKS;
     List<Batch> batches = new ArrayList<>();
     try (BatchStream stream = run.open()) {
       long rows = 0;
       for (Batch batch = stream.next(); batch != null; batch = stream.next()) {
         batches.add(batch);
         rows += batch.size();
-        boolean fits = memory.add(batch.size(), Batches.bytes(batch));
+        boolean fits = memory.addOrSpill(batch.size(), Batches.bytes(batch));
         if (mayStream && (!fits || rows > MAX_SHORT_ROWS)) {
           return now(stream(batches, stream));
         }
-        if (mayChunk && locking == null && (!fits || rows > ChunkedWrite.CHUNK_ROWS)) {
+        if (mayChunk && (!fits || rows > maxHeld)) {
           return now(inChunks(batches, stream));
         }
-        if (mayChunk && (!fits || rows > MAX_ROW_LOCKS)) {
-          throw new AgainException(Reply.Why.TOO_MANY_LOCKS);
-        }
+
         if (!fits) {
-          throw RowMemory.exhausted();
+          memory.require(0, 0);
         }
       }
     } catch (BulkDraft.KeysChange _) {
@@ -158,7 +152,7 @@ final class WriteRequest {
 
   private Reply inChunks(List<Batch> first, BatchStream rest) {
     memory.close();
-    ChunkedWrite write = new ChunkedWrite(run, memory);
+    ChunkedWrite write = new ChunkedWrite(run, locking, memory);
     first.forEach(write::add);
     for (Batch batch = rest.next(); batch != null; batch = rest.next()) {
       write.add(batch);

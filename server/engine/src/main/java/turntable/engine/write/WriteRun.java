@@ -158,7 +158,7 @@ public record WriteRun(
         program,
         layout,
         changes,
-        new Execution.View(table, table, false),
+        new Execution.View(view.committed(), table, true),
         stamp);
   }
 

@@ -11,6 +11,7 @@ import turntable.engine.run.Execution;
 import turntable.engine.run.Job;
 import turntable.engine.run.PlannedQuery;
 import turntable.engine.run.Services;
+import turntable.engine.write.bulk.Folding;
 import turntable.engine.write.chain.Head;
 import turntable.engine.write.chain.Version;
 import turntable.engine.write.lock.Holder;
@@ -19,6 +20,7 @@ import turntable.engine.write.lock.Regrant;
 import turntable.engine.write.lock.Waits;
 import turntable.engine.write.seal.Sealing;
 import turntable.engineapi.EngineProtocol;
+import turntable.engineapi.Grant;
 import turntable.engineapi.LockMode;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
@@ -41,7 +43,7 @@ import turntable.table.Snapshot;
 public final class Writer {
   private final Services services;
   private final Waits waits;
-  private final RowMemory memory = new RowMemory(Runtime.getRuntime().maxMemory() / 3);
+
   private final Transactions transactions;
 
   public Writer(Services services, Address self) {
@@ -59,7 +61,7 @@ public final class Writer {
     Definition.Table definition = (Definition.Table) table.definition();
     if (request.mode() == Request.Mode.ALONE || request.mode() == Request.Mode.REPLACE) {
       Changes changes = new Changes(services.tables(), table.id(), new Layout(definition));
-      return new WriteRequest(start(job, request, execution, changes), null, memory).reply();
+      return new WriteRequest(start(job, request, execution, changes), null).reply();
     }
     LockMode tableMode =
         programOf(execution).command().locksOnly() ? LockMode.ROW_SHARE : LockMode.ROW_EXCLUSIVE;
@@ -72,7 +74,7 @@ public final class Writer {
         throw new AgainException(Reply.Why.TABLE_WAS_LOCKED);
       }
       WriteRun run = start(job, request, execution, locking.writer().changes());
-      CompletableFuture<Reply> reply = new WriteRequest(run, locking, memory).reply();
+      CompletableFuture<Reply> reply = new WriteRequest(run, locking).reply();
       keepLocks = reply.getNow(null) instanceof Reply.Written written && written.staged() != null;
       return reply;
     } finally {
@@ -167,6 +169,20 @@ public final class Writer {
     }
     writer.follow(point);
     return new Reply.Reclaimed(writer.locks().tenureOf(holder), point.position(), table.version());
+  }
+
+  public Reply fold(Job job, Request.Fold request) {
+    services.staged().forget(request.parts());
+    Folding folding = new Folding(services, job, request);
+    Grant last = request.parts().getLast().grant();
+    if (last == null) {
+      return new Reply.Written(0, Reply.Rows.NONE, folding.alone());
+    }
+    Locking locking =
+        locking(job, last.step(), LockMode.ROW_EXCLUSIVE, request.target(), request.definition());
+    return locking.writer().locks().tenureOf(locking.holder()) == request.tenure()
+        ? new Reply.Written(0, Reply.Rows.NONE, folding.locked(locking))
+        : new Reply.Again(Reply.Why.TENURE_ENDED);
   }
 
   public Reply seal(Job job, Request.Seal request) {

@@ -3,6 +3,8 @@ package turntable.proxy.dispatch;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,8 +23,23 @@ import turntable.sql.schema.Definition;
 
 /** A transaction's parts for one table, and its locks there. */
 final class StagedTable {
+  /** A part whose rows are in files costs each statement as much as this many bytes of rows. */
+  private static final long BYTES_PER_RUN = 64 << 10;
+
+  private static final int MAX_ROWS_IN_LOG = 1_000;
+
+  /**
+   * What goes with a part.
+   *
+   * @param writtenAs the table's definition, with the transaction's changes up to then
+   * @param weight what folding the parts up to it would gain, in bytes
+   * @param runStart the index of the first part that it could be folded with
+   */
+  private record Note(int step, Definition.Table writtenAs, long weight, int runStart) {}
+
   private final Definition.Table definition;
   private final List<StagedPart> parts = new ArrayList<>();
+  private final List<Note> notes = new ArrayList<>();
 
   /** For each node, how many of the parts it was last known to have. */
   private final Map<Member, Integer> cached = new HashMap<>(0);
@@ -129,7 +146,74 @@ final class StagedTable {
     return part.grant() != null && part.grant().table().covers(LockMode.EXCLUSIVE);
   }
 
-  void add(StagedPart part) {
+  void add(int step, Definition.Table writtenAs, StagedPart part, boolean folded) {
+    Note last = notes.isEmpty() ? null : notes.getLast();
+    boolean joins = last != null && canFold(part) && canFold(parts.getLast());
+    boolean inFiles =
+        part.kind() == StagedPart.Kind.BULK || Math.abs(part.rowDelta()) > MAX_ROWS_IN_LOG;
+    // What a fold leaves in memory is sent and read again by the next.
+    long weight =
+        folded
+            ? BYTES_PER_RUN / 4 - (part.bytes() - part.change().length)
+            : part.bytes() + (inFiles ? BYTES_PER_RUN : 0);
+    notes.add(
+        new Note(
+            step,
+            writtenAs,
+            weight + (last == null ? 0 : last.weight()),
+            joins ? requireNonNull(last).runStart() : parts.size()));
+    add(part);
+  }
+
+  /** Not one that empties the table, or locks it in a way that writes do not. */
+  private static boolean canFold(StagedPart part) {
+    return part.kind() != StagedPart.Kind.REPLACE
+        && (part.grant() == null
+            || part.grant().table() == LockMode.ROW_EXCLUSIVE
+            || part.grant().table() == LockMode.ROW_SHARE);
+  }
+
+  /** The last parts after a step, if they are worth folding; otherwise none. */
+  List<StagedPart> foldable(int afterStep, long leastBytes) {
+    int from = Math.max(notes.getLast().runStart(), countThrough(afterStep));
+    long weight = notes.getLast().weight() - (from == 0 ? 0 : notes.get(from - 1).weight());
+    List<StagedPart> last = parts.subList(from, parts.size());
+    boolean worthIt =
+        weight >= leastBytes
+            && canFold(parts.getLast())
+            && (last.size() > 1 || parts.getLast().bytes() >= leastBytes)
+            && last.stream()
+                .anyMatch(
+                    part -> part.grant() == null || part.grant().table() == LockMode.ROW_EXCLUSIVE);
+    return worthIt ? List.copyOf(last) : List.of();
+  }
+
+  private int countThrough(int step) {
+    int index =
+        Collections.binarySearch(
+            notes, new Note(step, definition, 0, 0), Comparator.comparingInt(Note::step));
+    return index < 0 ? -index - 1 : index + 1;
+  }
+
+  boolean changesNoRowBefore(int lastParts) {
+    return parts.subList(0, parts.size() - lastParts).stream()
+        .allMatch(part -> part.kind() == StagedPart.Kind.LOCKS);
+  }
+
+  void neverFoldPresentParts() {
+    Note last = notes.removeLast();
+    notes.add(new Note(last.step(), last.writtenAs(), last.weight(), parts.size()));
+  }
+
+  int lastStep() {
+    return notes.getLast().step();
+  }
+
+  Definition.Table lastDefinition() {
+    return notes.getLast().writtenAs();
+  }
+
+  private void add(StagedPart part) {
     if (part.kind() == StagedPart.Kind.REPLACE) {
       firstVisible = parts.size();
       emptied = true;
@@ -141,7 +225,8 @@ final class StagedTable {
     parts.add(part);
   }
 
-  void removeLast() {
+  StagedPart removeLast() {
+    notes.removeLast();
     StagedPart part = parts.removeLast();
     cached.clear();
     if (part.kind() == StagedPart.Kind.REPLACE || excludesOthers(part)) {
@@ -152,6 +237,7 @@ final class StagedTable {
       lock = null;
       kept.forEach(this::add);
     }
+    return part;
   }
 
   /**

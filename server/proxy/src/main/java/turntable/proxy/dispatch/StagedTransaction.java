@@ -33,6 +33,9 @@ final class StagedTransaction implements Transaction {
   private Deadline lastPositionStale = Deadline.after(Duration.ZERO);
   private boolean over;
 
+  /** The step of the latest savepoint that may still be gone back to. */
+  private int lastSavepoint;
+
   StagedTransaction(Links links, Isolation isolation) {
     this.links = links;
     this.repeatable = isolation == Isolation.REPEATABLE_READ;
@@ -101,9 +104,12 @@ final class StagedTransaction implements Transaction {
 
   private Result write(
       Statement statement, Invocation invocation, ReadPoint point, Request.Mode mode) {
-    Savepoint before = savepoint();
+    Savepoint before = new Savepoint(owner.step());
     RetryBudget budget = links.patienceLeft();
     try {
+      new Folder(links, owner, work)
+          .beforeWrite(requireNonNull(statement.target()).id(), lastSavepoint, budget);
+      work.requireMemory();
       Writing.Done done =
           new Writing(links, statement, invocation, scopeAt(point), mode, owner, budget).run();
       if (done.staged() != null) {
@@ -146,7 +152,7 @@ final class StagedTransaction implements Transaction {
 
   /** The write gets a new read point, which shows all that was committed before the lock. */
   Result writeUnderTableLock(Statement statement, Invocation invocation, ReadPoint bound) {
-    Savepoint before = savepoint();
+    Savepoint before = new Savepoint(owner.step());
     try {
       Relation target = requireNonNull(statement.target());
       lockTable(
@@ -241,7 +247,18 @@ final class StagedTransaction implements Transaction {
 
   @Override
   public Savepoint savepoint() {
-    return new Savepoint(owner.step());
+    try {
+      new Folder(links, owner, work).beforeSavepoint(lastSavepoint);
+    } catch (LockLostException lost) {
+      throw lost.error();
+    }
+    lastSavepoint = owner.step();
+    return new Savepoint(lastSavepoint);
+  }
+
+  @Override
+  public void releaseAfter(@Nullable Savepoint kept) {
+    lastSavepoint = kept == null ? 0 : kept.step();
   }
 
   @Override
@@ -252,19 +269,21 @@ final class StagedTransaction implements Transaction {
 
   @Override
   public long commit() {
-    RetryBudget budget = new RetryBudget();
     try {
-      return commitOnce(budget);
+      return commitOnce();
     } catch (LockLostException lost) {
       throw lost.error();
     }
   }
 
-  private long commitOnce(RetryBudget budget) {
+  private long commitOnce() {
     try {
-      return work.isEmpty() || over
-          ? 0
-          : new Committing(links, owner, work, budget, lastPosition, lastPositionStale).commit();
+      if (work.isEmpty() || over) {
+        return 0;
+      }
+      new Folder(links, owner, work).beforeCommit();
+      return new Committing(links, owner, work, new RetryBudget(), lastPosition, lastPositionStale)
+          .commit();
     } finally {
       rollback();
     }
@@ -273,6 +292,7 @@ final class StagedTransaction implements Transaction {
   @Override
   public void rollback() {
     over = true;
+    work.releaseMemory();
     owner.abort();
   }
 }

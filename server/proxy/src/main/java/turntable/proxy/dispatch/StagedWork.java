@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.EntryChange;
@@ -17,6 +18,8 @@ import turntable.engineapi.Grant;
 import turntable.engineapi.LockMode;
 import turntable.engineapi.Request;
 import turntable.engineapi.StagedPart;
+import turntable.sql.memory.Charge;
+import turntable.sql.memory.MemoryAccount;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.StoredObject;
 
@@ -24,7 +27,12 @@ import turntable.sql.schema.StoredObject;
  * All that a transaction has staged, with the step that staged each piece so that it can be undone.
  */
 final class StagedWork {
-  private record Undo(int step, Runnable action) {}
+  /** {@code partOf} is the table whose part it takes back, or 0. */
+  private record Undo(int step, long partOf, Runnable action) {
+    Undo(int step, Runnable action) {
+      this(step, 0, action);
+    }
+  }
 
   private final Map<Long, StagedTable> tables = new HashMap<>(4);
   private final List<EntryChange> changes = new ArrayList<>();
@@ -40,6 +48,13 @@ final class StagedWork {
   private final Set<Long> watched = new LinkedHashSet<>(4);
 
   private final List<Undo> undo = new ArrayList<>();
+
+  /** The tables that have had parts added since {@link #takeGrown}. */
+  private final Set<Long> grown = new LinkedHashSet<>(4);
+
+  private final Charge memory =
+      MemoryAccount.ofHeap().open("the rows that the transaction has written");
+  private long bytes;
 
   boolean isEmpty() {
     return undo.isEmpty();
@@ -149,16 +164,62 @@ final class StagedWork {
     long id = target.head().id();
     StagedTable table = tables.computeIfAbsent(id, _ -> new StagedTable(target, definition));
     table.update(target.head(), target.position());
-    table.add(part);
-    undo.add(
-        new Undo(
-            step,
-            () -> {
-              table.removeLast();
-              if (table.parts().isEmpty()) {
-                tables.remove(id);
-              }
-            }));
+    table.add(step, definition, part, false);
+    bytes += part.bytes();
+    grown.add(id);
+    undo.add(new Undo(step, id, () -> removeLastPartOf(id)));
+  }
+
+  private void removeLastPartOf(long id) {
+    StagedTable table = requireNonNull(tables.get(id));
+    bytes -= table.removeLast().bytes();
+    if (table.parts().isEmpty()) {
+      tables.remove(id);
+    }
+  }
+
+  /** The folded part has the step of the last that it replaces. */
+  void replaceLast(StagedTable table, int count, StagedPart folded) {
+    int step = table.lastStep();
+    Definition.Table definition = table.lastDefinition();
+    int from = undo.size();
+    for (int left = count; left > 0; left--) {
+      bytes -= table.removeLast().bytes();
+      do {
+        from--;
+      } while (undo.get(from).partOf() != table.id());
+    }
+    undo.subList(from, undo.size())
+        .removeIf(each -> each.partOf() == table.id() && each.step() != step);
+    table.add(step, definition, folded, true);
+    bytes += folded.bytes();
+  }
+
+  List<StagedTable> takeGrown() {
+    List<StagedTable> taken = grown.stream().map(tables::get).filter(Objects::nonNull).toList();
+    grown.clear();
+    return taken;
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  boolean isShortOfMemory() {
+    return bytes > memory.bytes() && !memory.addOrSpill(bytes - memory.bytes());
+  }
+
+  /** Charges the node for the parts, or throws. {@link #releaseMemory} must follow in the end. */
+  void requireMemory() {
+    if (bytes > memory.bytes()) {
+      memory.add(bytes - memory.bytes());
+    } else {
+      memory.remove(memory.bytes() - bytes);
+    }
+  }
+
+  void releaseMemory() {
+    memory.close();
   }
 
   void add(int step, EntryChange change) {

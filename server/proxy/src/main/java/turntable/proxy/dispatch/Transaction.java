@@ -1,5 +1,6 @@
 package turntable.proxy.dispatch;
 
+import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.ReadPoint;
 import turntable.engineapi.LockMode;
@@ -42,6 +43,9 @@ public interface Transaction extends Runner {
   long rewrite(Statement insert, Invocation invocation, ReadPoint point);
 
   Savepoint savepoint();
+
+  /** Says that no savepoint after this one, or with null none at all, will be gone back to. */
+  void releaseAfter(@Nullable Savepoint kept);
 
   /** Drops what was staged since the savepoint, and frees the locks taken since. */
   void rollbackTo(Savepoint savepoint);

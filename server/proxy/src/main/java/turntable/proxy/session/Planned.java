@@ -55,7 +55,15 @@ final class Planned implements Prepared {
     this.query =
         !(plan.bound().program() instanceof Program.Write<Plan> write)
             || write.command().locksOnly();
-    this.fields = plan.writes() && plan.fields().isEmpty() ? null : plan.fields();
+    this.fields = answersWithRows(plan) ? plan.fields() : null;
+  }
+
+  /** A SELECT does, even if it has no columns. */
+  private static boolean answersWithRows(CachedPlan plan) {
+    return !plan.fields().isEmpty()
+        || !(plan.bound().program() instanceof Program.Write<Plan> write)
+        || write.command().locksOnly()
+        || write.enclosed();
   }
 
   @Override

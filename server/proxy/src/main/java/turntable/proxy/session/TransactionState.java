@@ -328,12 +328,14 @@ final class TransactionState {
   void release(String name) {
     readOnly = savepoints.get(indexOf(name)).readOnly();
     savepoints.subList(indexOf(name), savepoints.size()).clear();
+    work().releaseAfter(savepoints.isEmpty() ? null : savepoints.getLast().work());
   }
 
   void rollbackTo(String name) {
     savepoints.subList(indexOf(name) + 1, savepoints.size()).clear();
     undoTo(savepoints.getLast());
     block = Block.OPEN;
+    work().releaseAfter(savepoints.getLast().work());
   }
 
   /** Gives an action that undoes whatever is staged from now on. */

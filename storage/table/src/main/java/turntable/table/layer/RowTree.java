@@ -109,7 +109,7 @@ public final class RowTree {
     return size;
   }
 
-  long bytes() {
+  public long bytes() {
     return bytes;
   }
 

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import turntable.sql.memory.MemoryAccount;
 import turntable.table.cache.FileStore;
 import turntable.table.format.Schema;
 import turntable.table.format.Segment;
@@ -26,6 +27,9 @@ public record RunMerger(FileStore store, long tableId, long position, Schema sch
   /** A run or file this small is cheaper to rewrite than to keep apart. */
   private static final int TINY_ROWS = 8192;
 
+  private static final long GUESSED_ROW_BYTES = 200;
+  private static final int COPIES_OF_A_FILE = 4;
+
   /**
    * How many of these layers, from the newest, should become one run. Rows in memory always must.
    */
@@ -41,6 +45,22 @@ public record RunMerger(FileStore store, long tableId, long position, Schema sch
       above += layer.rows();
     }
     return count;
+  }
+
+  /**
+   * About how much heap merging these layers takes: a file's rows, gathered, copied and encoded.
+   */
+  public static long workingBytes(List<? extends Layer> layers) {
+    long rows = 0;
+    long rowBytes = GUESSED_ROW_BYTES;
+    for (Layer layer : layers) {
+      rows += layer.rows();
+      if (layer instanceof MemoryLayer memory) {
+        rowBytes = Math.max(rowBytes, memory.tree().bytes() / Math.max(1, memory.rows()));
+      }
+    }
+    long fileBytes = Math.min(Math.min(rows, RunWriter.FILE_ROWS) * rowBytes, RunWriter.FILE_BYTES);
+    return Math.min(COPIES_OF_A_FILE * fileBytes, MemoryAccount.ofHeap().largestCharge() / 2);
   }
 
   /**

@@ -2,6 +2,7 @@ package turntable.system.transactions;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,6 +19,121 @@ class LargeWritesTest extends TwoClients {
     assertThat(one.run(load.formatted("least(g, 9000)", "NULL"))).isEqualTo("error 23505");
     assertThat(one.run(load.formatted("g", "0"))).isEqualTo("error 23505");
     assertThat(one.run(load.formatted("g", "NULL"))).isEqualTo("9001 rows");
+  }
+
+  private static final String BATCH =
+      "INSERT INTO t SELECT g, 'u' || g, 0 FROM generate_series(%d, %d) g";
+
+  private void insertInBatches(int from, int to, String... between) {
+    for (int first = from; first < to; first += 500) {
+      one.must(between);
+      one.must(BATCH.formatted(first, first + 499));
+    }
+  }
+
+  private void assertLocked(String write) {
+    assertThat(other.run(write)).as(write).isEqualTo("error 55P03");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT 1", "SAVEPOINT b; RELEASE b", "SAVEPOINT b"})
+  void aTransactionOfManyBatchesKeepsItsRowsAndLocks(String between) {
+    other.must(
+        "CREATE TABLE t (id int PRIMARY KEY, u text UNIQUE, v int)",
+        BATCH.formatted(-5, -1),
+        "SET lock_timeout = 30");
+    one.must(
+        "BEGIN",
+        "UPDATE t SET v = 1 WHERE id = -1",
+        "DELETE FROM t WHERE id = -2",
+        "SELECT FROM t WHERE id = -3 FOR UPDATE");
+    insertInBatches(0, 5_000, between);
+    one.must("DELETE FROM t WHERE id < 2000 AND id >= 0");
+    insertInBatches(5_000, 12_000, between);
+    one.must("SAVEPOINT s");
+    insertInBatches(12_000, 20_000, between);
+    one.must("ROLLBACK TO s");
+    for (String engine : List.of("a", "b")) {
+      other.must("ALTER TABLE t SET ENGINE " + engine);
+      for (int id : new int[] {-1, -2, -3}) {
+        assertLocked("UPDATE t SET v = 9 WHERE id = " + id);
+      }
+      assertLocked("INSERT INTO t VALUES (7, 'came and went', 0)");
+      assertLocked("INSERT INTO t VALUES (3000, 'new', 0)");
+      assertLocked("INSERT INTO t VALUES (99999, 'u6000', 0)");
+      other.must("UPDATE t SET v = v + 10 WHERE id = -4");
+    }
+    other.must(BATCH.formatted(15_000, 15_000));
+    assertThat(one.must("SELECT count(*), sum(v) FROM t")).isEqualTo("10005|21");
+    one.must("COMMIT");
+    assertThat(other.must("SELECT count(*), sum(v) FROM t")).isEqualTo("10005|21");
+  }
+
+  @Test
+  void oneWhoWaitsForARowStillWaitsOnceItIsInFiles() {
+    other.must("CREATE TABLE t (id int PRIMARY KEY, u text, v int)", BATCH.formatted(-1, -1));
+    one.must("BEGIN", "UPDATE t SET v = 1");
+    CompletableFuture<String> doubling = other.start("UPDATE t SET v = v * 2 RETURNING v");
+    insertInBatches(0, 15_000);
+    assertThat(doubling).isNotDone();
+    one.must("COMMIT");
+    assertThat(doubling.join()).isEqualTo("2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {6_000, 60_000})
+  void aLoadThatIsDeletedAgainKeepsItsKeys(int rows) {
+    other.must("CREATE TABLE t (id int PRIMARY KEY, u text, v int)", "SET lock_timeout = 30");
+    one.must("BEGIN", BATCH.formatted(-rows, -1), "DELETE FROM t");
+    insertInBatches(0, 10_000);
+    assertLocked("INSERT INTO t VALUES (-7)");
+    assertThat(one.must("COMMIT", "SELECT count(*), min(id) FROM t")).isEqualTo("10000|0");
+  }
+
+  @Test
+  void batchesIntoANewTableFollowItsColumns() {
+    one.must("BEGIN", "CREATE TABLE t (id int PRIMARY KEY, u text, v int)");
+    insertInBatches(0, 15_000);
+    one.must("ALTER TABLE t ADD w int DEFAULT 2", "SAVEPOINT s", "ALTER TABLE t DROP w");
+    insertInBatches(15_000, 30_000);
+    one.must("ROLLBACK TO s");
+    insertInBatches(15_000, 30_000);
+    assertThat(one.must("COMMIT", "SELECT count(u), sum(w) FROM t")).isEqualTo("30000|60000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO t SELECT g, 'u' || g, 0 FROM generate_series(1, 80000) g ON CONFLICT (id) DO UPDATE SET v = t.v + 1 WHERE t.id % 2 = 0",
+        "MERGE INTO t USING generate_series(1, 80000) g ON id = g WHEN MATCHED THEN UPDATE SET v = v + 1 - id % 2 WHEN NOT MATCHED THEN INSERT VALUES (g, 'u' || g, 0)"
+      })
+  void aHugeUpsertLocksOnlyItsOwnRows(String upsert) {
+    other.must(
+        "CREATE TABLE t (id int PRIMARY KEY, u text UNIQUE, v int)",
+        BATCH.formatted(0, 70_000),
+        "SET lock_timeout = 30");
+    one.must("BEGIN", upsert);
+    for (String engine : List.of("a", "b")) {
+      other.must("ALTER TABLE t SET ENGINE " + engine, "UPDATE t SET v = v + 1 WHERE id = 0");
+      for (int id : new int[] {1, 2, 69_999}) {
+        assertLocked("DELETE FROM t WHERE id = " + id);
+      }
+      assertLocked("INSERT INTO t VALUES (-1, 'u75000', 0)");
+    }
+    assertThat(one.must("COMMIT", "SELECT count(*), sum(v) FROM t")).isEqualTo("80001|35002");
+  }
+
+  @Test
+  void aHugeUpsertLosesNoOtherUpdate() {
+    other.must("CREATE TABLE t (id int PRIMARY KEY, u text, v int)", BATCH.formatted(1, 80_000));
+    CompletableFuture<String> upsert =
+        one.start(BATCH.formatted(1, 80_000) + " ON CONFLICT (id) DO UPDATE SET v = t.v + 1");
+    int others = 0;
+    while (!upsert.isDone()) {
+      other.must("UPDATE t SET v = v + 1 WHERE id = " + (80_000 - others++ % 80_000));
+    }
+    assertThat(upsert.join()).isEqualTo("80000 rows");
+    assertThat(one.must("SELECT sum(v) FROM t")).isEqualTo(String.valueOf(80_000 + others));
   }
 
   @Test

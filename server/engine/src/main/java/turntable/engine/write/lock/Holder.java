@@ -1,16 +1,23 @@
 package turntable.engine.write.lock;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import turntable.engineapi.LockMode;
 import turntable.engineapi.StagedPart;
 import turntable.net.Address;
+import turntable.sql.memory.Charge;
+import turntable.sql.memory.MemoryAccount;
 
 /** One transaction's locks in one table. The monitor of the table's {@link Locks} guards it. */
 public final class Holder {
   /** A step's use of a hold. Each step has its own, so steps can be freed in any order. */
   record Use(int step, Lock.Hold hold) {}
+
+  /** How much larger a key is with its lock than as a grant lists it. */
+  private static final int LOCK_GROWTH = 9;
 
   final long transaction;
   final Address caller;
@@ -23,11 +30,13 @@ public final class Holder {
 
   final List<CompletableFuture<Void>> waits = new ArrayList<>(0);
 
+  final Charge memory = MemoryAccount.ofHeap().open("the rows that the transaction has locked");
   volatile boolean holdsKeys;
   volatile boolean leaving;
   volatile boolean mayRedefine;
   volatile boolean keepsWritersOff;
   boolean ended;
+  private long keptBytes;
 
   public Holder(long transaction, Address caller) {
     this.transaction = transaction;
@@ -57,6 +66,32 @@ public final class Holder {
         mayRedefine = true;
       }
     }
+  }
+
+  /** It never fails, as locks must pass on at a flip even if the account is full. */
+  void keep(StagedPart part) {
+    kept.add(part.locksOnly());
+    keptBytes += bytesOf(part);
+    memory.tryAdd(Math.max(0, keptBytes - memory.bytes()));
+  }
+
+  /** Throws if there is no memory for these keys beside those that it keeps. */
+  void requireRoomFor(byte[] keys) {
+    memory.add(Math.max(0, keptBytes + (long) LOCK_GROWTH * keys.length - memory.bytes()));
+  }
+
+  void forgetKept(int first, int last) {
+    kept.removeIf(part -> {
+      int step = requireNonNull(part.grant()).step();
+      boolean forgotten = step >= first && step <= last;
+      keptBytes -= forgotten ? bytesOf(part) : 0;
+      return forgotten;
+    });
+    memory.remove(Math.max(0, memory.bytes() - keptBytes));
+  }
+
+  private static long bytesOf(StagedPart part) {
+    return (long) LOCK_GROWTH * requireNonNull(part.grant()).keys().length;
   }
 
   /** Takes out the uses of steps {@code first} to {@code last}. */

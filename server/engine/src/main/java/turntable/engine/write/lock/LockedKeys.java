@@ -12,19 +12,19 @@ import turntable.engineapi.LockMode;
 import turntable.engineapi.Values;
 
 /** Keys and their modes, as a {@link Grant} carries them. */
-final class LockedKeys {
+public final class LockedKeys {
   private static final List<LockMode> MODES = List.of(LockMode.values());
 
   private LockedKeys() {}
 
-  static byte[] encode(Map<RowKey, LockMode> keys) {
+  public static byte[] encode(Map<RowKey, LockMode> keys) {
     List<@Nullable Object[]> rows = new ArrayList<>(keys.size());
     keys.forEach((key, mode) ->
         rows.add(new Object[] {(long) key.constraint(), key.values(), (long) MODES.indexOf(mode)}));
     return Values.encodeRows(rows.iterator(), Integer.MAX_VALUE);
   }
 
-  static Map<RowKey, LockMode> decode(byte[] bytes, Layout layout) {
+  public static Map<RowKey, LockMode> decode(byte[] bytes, Layout layout) {
     Map<RowKey, LockMode> keys = new LinkedHashMap<>();
     for (@Nullable Object[] row : Values.decodeRows(bytes)) {
       keys.put(

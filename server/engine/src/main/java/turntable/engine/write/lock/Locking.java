@@ -1,6 +1,9 @@
 package turntable.engine.write.lock;
 
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import turntable.engine.run.Job;
 import turntable.engine.write.OpenTransaction;
 import turntable.engine.write.TableWriter;
 import turntable.engine.write.chain.Version;
@@ -18,6 +21,8 @@ public record Locking(
     int step,
     LockMode tableMode,
     Waiting waiting) {
+  private static final long TRADE_RETRY_NANOS = 1_000_000;
+
   public boolean lockTable(boolean patient) {
     return writer.locks().acquire(holder, null, tableMode, step, patient, waiting);
   }
@@ -53,7 +58,23 @@ public record Locking(
         .locks()
         .keep(
             holder,
-            tenure -> part.with(new Grant(step, tenure, tableMode, encoded, beyondRows, sawNewer)));
+            tenure -> {
+              holder.requireRoomFor(encoded);
+              return part.with(new Grant(step, tenure, tableMode, encoded, beyondRows, sawNewer));
+            });
+  }
+
+  /** See {@link Locks#trade}. It goes from {@code firstStep} to this one. */
+  public void trade(
+      int firstStep,
+      Locks.Region region,
+      Map<RowKey, LockMode> listed,
+      @Nullable StagedPart part,
+      Job job) {
+    while (!writer.locks().trade(holder, firstStep, step, region, listed, part)) {
+      job.checkCancelled();
+      LockSupport.parkNanos(TRADE_RETRY_NANOS);
+    }
   }
 
   public void releaseStep() {

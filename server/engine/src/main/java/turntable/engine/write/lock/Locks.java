@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -364,10 +365,53 @@ public final class Locks {
     spare.forEach(this::release);
   }
 
+  /**
+   * Trades the keys and claims of steps {@code first} to {@code last} for one claim and the listed
+   * keys, which must lock no less. So nothing is waited for, and no waiter is let in. It does
+   * nothing, and returns false, while another's claim is waiting for keys: that would miss the new
+   * one.
+   *
+   * @param part stands for those steps from now on; null if the last is still running
+   */
+  synchronized boolean trade(
+      Holder holder,
+      int first,
+      int last,
+      Region region,
+      Map<RowKey, LockMode> listed,
+      @Nullable StagedPart part) {
+    requireOpen(holder);
+    if (claims.stream().anyMatch(claim -> !claim.granted && claim.holder != holder)) {
+      return false;
+    }
+    List<Holder.Use> uses = holder.remove(first, last);
+    listed.forEach((key, mode) -> keys.computeIfAbsent(key, Lock::new).grant(holder, mode, last));
+    Set<LockMode> onTable = EnumSet.noneOf(LockMode.class);
+    for (Holder.Use use : uses) {
+      Lock.Hold hold = use.hold();
+      if (hold.lock.key == null ? onTable.add(hold.mode) : hold.lock.queueLength() > 0) {
+        holder.add(last, hold);
+      } else {
+        release(hold);
+      }
+    }
+    Claim traded = new Claim(holder, last, region);
+    traded.granted = true;
+    holder.holdsKeys = true;
+    setClaims(Stream.concat(claims.stream(), Stream.of(traded)).toList());
+    withdraw(claim ->
+        claim != traded && claim.holder == holder && claim.step >= first && claim.step <= last);
+    holder.forgetKept(first, last);
+    if (part != null) {
+      holder.keep(part);
+    }
+    return true;
+  }
+
   /** Notes that a step has ended well. {@code withTenure} makes its part. */
   synchronized StagedPart keep(Holder holder, LongFunction<StagedPart> withTenure) {
     StagedPart part = withTenure.apply(tenureOf(holder));
-    holder.kept.add(part.locksOnly());
+    holder.keep(part);
     return part;
   }
 
@@ -384,10 +428,7 @@ public final class Locks {
   /** Frees what was locked in steps {@code first} to {@code last}. */
   public synchronized void release(Holder holder, int first, int last) {
     holder.remove(first, last).forEach(use -> release(use.hold()));
-    holder.kept.removeIf(part -> {
-      int step = requireNonNull(part.grant()).step();
-      return step >= first && step <= last;
-    });
+    holder.forgetKept(first, last);
     withdraw(claim -> claim.holder == holder && claim.step >= first && claim.step <= last);
   }
 

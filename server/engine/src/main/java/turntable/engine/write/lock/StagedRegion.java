@@ -1,5 +1,6 @@
 package turntable.engine.write.lock;
 
+import org.jspecify.annotations.Nullable;
 import turntable.engine.write.Changes;
 import turntable.engine.write.Layout;
 import turntable.engine.write.TableWriter;
@@ -11,7 +12,7 @@ import turntable.table.Row;
 import turntable.table.Snapshot;
 
 /** The keys that a BULK part writes, on any node. */
-final class StagedRegion implements Locks.Region {
+public final class StagedRegion implements Locks.Region {
   private final Changes changes;
   private final Layout layout;
   private final Change change;
@@ -19,10 +20,18 @@ final class StagedRegion implements Locks.Region {
   private final Snapshot after;
 
   StagedRegion(TableWriter writer, StagedPart part) {
+    this(
+        writer,
+        writer.changes().decode(part.change()),
+        new Version(part.baseVersion(), part.basePosition()));
+  }
+
+  /** At {@code base}, the keys must have been locked already. */
+  public StagedRegion(TableWriter writer, Change change, Version base) {
     this.changes = writer.changes();
     this.layout = writer.layout();
-    this.change = changes.decode(part.change());
-    this.before = changes.at(new Version(part.baseVersion(), part.basePosition()));
+    this.change = change;
+    this.before = changes.at(base);
     this.after = before.with(change);
   }
 
@@ -39,14 +48,23 @@ final class StagedRegion implements Locks.Region {
 
   @Override
   public LockMode modeAt(RowKey key) {
+    return modeOf(key.findIn(before), key.findIn(after));
+  }
+
+  /** Whether a claim on it locks the key at least so. */
+  public boolean locks(RowKey key, LockMode mode) {
     Row old = key.findIn(before);
     Row row = key.findIn(after);
+    return RowKey.stampOf(old) != RowKey.stampOf(row) && modeOf(old, row).covers(mode);
+  }
+
+  private LockMode modeOf(@Nullable Row old, @Nullable Row row) {
     return old != null && row != null && layout.keys(old).equals(layout.keys(row))
         ? LockMode.CHANGE
         : LockMode.CHANGE_KEY;
   }
 
-  boolean writtenBetween(long version, Version through) {
+  public boolean writtenBetween(long version, Version through) {
     return changes.anyMeeting(
         change, version, through, row -> layout.keys(row).stream().anyMatch(this::covers));
   }

@@ -111,21 +111,8 @@ public final class Sealing {
         keys,
         Changes.oldestFilePosition(change),
         rowDelta,
-        operation(),
+        StagedPart.operationOf(parts),
         parts.getLast().shape(),
         services.tables().encode(change, request.after()));
-  }
-
-  /** Locks are named only if nothing else was done. */
-  private String operation() {
-    List<String> operations =
-        parts.stream()
-            .map(StagedPart::operation)
-            .filter(name -> !name.equals(StagedPart.LOCK))
-            .distinct()
-            .toList();
-    return operations.isEmpty()
-        ? StagedPart.LOCK
-        : operations.size() == 1 ? operations.getFirst() : "transaction";
   }
 }
