@@ -1,0 +1,47 @@
+# One account of memory for each node
+
+**Problem.** 250 clients on one 85 ms dashboard ended all four engines. So did one recursive query, which the proxy sent to each in
+turn. One 30 MB `jsonb` value ended a proxy.
+
+**How we knew.** The limits added up to more than the heap: 40% for tables, 20% for plans, 25% for operators and 33% for written rows.
+Each operator also had 4 MiB without asking, and values had only PostgreSQL's kind of limit, 256 MB, whatever the heap.
+
+## Options
+
+| | Why, or why not |
+| --- | --- |
+| Catch `OutOfMemoryError` and fail the statement | Not built. It strikes whichever thread allocates next, perhaps a writer between two steps. |
+| Watch the heap, and cancel the largest statement | Not built. One allocation can pass the limit between two looks, and a virtual thread has no allocation counter. |
+| A fixed number of statements at each engine | Not built. Short statements would queue behind heavy ones, and a few 40-minute reads would close the engine. |
+| Separate pools (891571a) | Each must be small, or together they are too large. |
+| **One account, with turns for heavy statements** (2738f0a) | Light statements never touch it. Long ones cost only what they hold. |
+
+Nobody knows beforehand that a statement is heavy, and by the time it shows, it holds a batch or two. A thousand such waiters would
+fill a small heap. So a query remembers its last runs and waits before it starts, and only so many may wait part-way.
+
+Operators and values first had separate charges, on paper. A statement with a turn could then have queued for a value behind
+statements waiting for its turn. With one charge, the account can see that only waiters could make room, and refuses one at once.
+
+## What the soak found
+
+`SoakTest`, 1,000 clients, `--memory 8000`, on eight cores of a busy machine. The waits show only the order of the causes.
+
+| Change | Nodes dead | Short reads, p50 |
+| --- | --- | --- |
+| The account (2738f0a) | both proxies | |
+| Witness checks confined, and large parameters not kept for them (c23c25e) | none | 301 ms |
+| Work on megabytes leaves the pool of short statements (b6f6fbc) | none | 361 ms |
+| That pool sized by the node's share of the cores; work under way goes first (9bcf23b) | none | 7 to 39 ms |
+
+The guess was that clients' messages had ended the proxies. The heap dumps showed the drift checks: a witness ran with the client's own
+parameters, 30 rounds of `repeat(t, 900000)`, and kept each answer. They would also have counted one side's `53200` as drift.
+
+Sampling the threads that held a short statement's processor for over 15 ms put nine tenths of that time in one place, a long write
+testing every row lock of its table, again after each other claim.
+
+## `--memory`
+
+The heaps came to 10,600 MB for `--memory 8000`, since each catalog member's least heap was added on top. Now the least heaps come out
+of the total, and an eighth is left for what lies outside them. In the soak an engine with 534 MB of heap was resident at 900 MB, while
+catalog members and blob nodes stayed far under theirs, and all thirteen nodes at 6,800 MB. Nothing enforces that sum: a cap on direct
+buffers would fail whichever connection asked next.
