@@ -39,10 +39,10 @@ public final class Spelling {
       list.forEach(pending::push);
       return List.class;
     }
-    if (!(node instanceof Record)) {
+    if (!(node instanceof Record record)) {
       return node;
     }
-    components((Record) node).forEach(pending::push);
+    components(record).forEach(pending::push);
     return node.getClass();
   }
 
