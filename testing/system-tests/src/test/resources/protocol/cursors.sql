@@ -39,3 +39,22 @@ DECLARE gone CURSOR FOR SELECT 1;
 ROLLBACK TO s;
 FETCH gone;
 ROLLBACK;
+
+-- A table cannot be changed under the session's own open cursor.
+CREATE TABLE scanned AS SELECT 1 AS a;
+BEGIN;
+DECLARE scan CURSOR WITH HOLD FOR TABLE scanned;
+SAVEPOINT s;
+DROP TABLE scanned;
+ROLLBACK TO s;
+TRUNCATE scanned;
+ROLLBACK TO s;
+ALTER TABLE scanned ADD b int;
+ROLLBACK TO s;
+CREATE INDEX ON scanned (a);
+ROLLBACK TO s;
+ALTER TABLE scanned RENAME a TO b;
+SELECT FROM scanned FOR UPDATE;
+COMMIT;
+DROP TABLE scanned;
+FETCH ALL scan;

@@ -101,7 +101,11 @@ final class SavedRows implements DataSource {
         bytes += Batches.bytes(batch);
       }
       BatchStream held = Batches.stream(first);
-      stored = store(() -> held.next() instanceof Batch batch ? batch : rows.next());
+      stored =
+          store(() -> {
+            Batch batch = held.next();
+            return batch != null ? batch : rows.next();
+          });
     }
   }
 

@@ -44,6 +44,15 @@ final class Alterations {
       throw SqlException.unsupported("SET ENGINE together with other changes");
     }
     Item before = named(alter);
+    if (!alter.alterations().stream()
+        .allMatch(each ->
+            each instanceof RenameTo
+                || each instanceof RenameColumn
+                || each instanceof RenameConstraint
+                || each instanceof SetSchema
+                || each instanceof SetEngine)) {
+      editor.workspace().requireNoCursorOn(before, "ALTER TABLE");
+    }
     List<SetType> retypes =
         alter.alterations().stream()
             .filter(SetType.class::isInstance)

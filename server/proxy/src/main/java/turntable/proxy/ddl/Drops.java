@@ -39,6 +39,7 @@ public final class Drops {
       }
     }
     for (Item item : named) {
+      editor.workspace().requireNoCursorOn(item, "DROP TABLE");
       if (item.object() instanceof StoredObject.Index index) {
         dropIndex(item, index, editor);
       } else {

@@ -55,6 +55,7 @@ final class Indexes {
   void create(CreateIndex create) {
     Item table = editor.table(create.table());
     editor.rights().requireOwner(table);
+    editor.workspace().requireNoCursorOn(table, "CREATE INDEX");
     editor.rights().require(editor.get(table.parent()), Access.Privilege.CREATE);
     IndexMethods.check(create.shape(), create.unique());
     IndexShape shape = checked(create.shape(), table);

@@ -105,6 +105,7 @@ public final class SchemaChanges {
     List<Item> tables = truncate.tables().stream().map(editor::table).distinct().toList();
     tables.forEach(table -> editor.rights().require(table, Privilege.TRUNCATE));
     for (Item table : tables) {
+      editor.workspace().requireNoCursorOn(table, "TRUNCATE");
       editor.workspace().truncate(table);
       if (truncate.restartIdentity()) {
         for (Item sequence : StoredSequences.ownedBy(table, editor)) {

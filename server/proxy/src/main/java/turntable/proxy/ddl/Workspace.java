@@ -49,6 +49,8 @@ public interface Workspace {
   /** After a wait. Throws StalePlanException if another session has changed the entry. */
   void requireUnchanged(Item item);
 
+  void requireNoCursorOn(Item table, String command);
+
   /** Takes effect at once, or at the commit for a table that is new in this transaction. */
   void flip(Item table, Engine to, boolean force);
 

@@ -2,6 +2,7 @@ package turntable.proxy.session;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import turntable.engineapi.StatementText;
 import turntable.proxy.plan.CachedPlan;
@@ -32,6 +33,7 @@ final class Planned implements Prepared {
   private Recipe recipe;
   private List<@Nullable Object> literals;
   private final boolean query;
+  private long[] tableIds;
   private List<SqlType> boundParameters;
   private @Nullable List<Field> fields;
 
@@ -52,6 +54,7 @@ final class Planned implements Prepared {
     this.literals = literals;
     this.plan = plan;
     this.boundParameters = plan.parameters();
+    this.tableIds = plan.statement().tableIds();
     this.query =
         !(plan.bound().program() instanceof Program.Write<Plan> write)
             || write.command().locksOnly();
@@ -104,6 +107,10 @@ final class Planned implements Prepared {
     return query;
   }
 
+  boolean reads(long tableId) {
+    return LongStream.of(tableIds).anyMatch(id -> id == tableId);
+  }
+
   boolean hasLiterals() {
     return !literals.isEmpty();
   }
@@ -138,6 +145,7 @@ final class Planned implements Prepared {
     plan = fresh.plan;
     boundParameters = fresh.boundParameters;
     fields = fresh.fields;
+    tableIds = fresh.tableIds;
   }
 
   private List<Field> shape() {

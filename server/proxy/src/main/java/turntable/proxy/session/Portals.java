@@ -73,6 +73,16 @@ final class Portals {
         .toList();
   }
 
+  /** A cursor that is held from an earlier transaction has all its rows, and does not count. */
+  boolean anyReads(long tableId) {
+    return byName.values().stream()
+        .anyMatch(each ->
+            each.number() >= openedBeforeTransaction
+                && each.portal().statement() instanceof Planned query
+                && query.isQuery()
+                && query.reads(tableId));
+  }
+
   long mark() {
     return opened;
   }

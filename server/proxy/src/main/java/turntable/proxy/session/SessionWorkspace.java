@@ -22,6 +22,7 @@ import turntable.proxy.rows.RowFormat;
 import turntable.proxy.session.Planned.Recipe;
 import turntable.proxy.spi.SessionInfo;
 import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 import turntable.sql.bind.Binder;
 import turntable.sql.memory.WorkMemory;
 import turntable.sql.plan.BoundStatement;
@@ -144,11 +145,24 @@ final class SessionWorkspace implements Workspace {
   @Override
   public void requireUnchanged(Item item) {
     long definedAt = item.entry().definedAt();
-    if (definedAt != 0
-        && !(session.services().mirror().confirmed(Services.deadline()).byId(item.id())
-                instanceof Item now
-            && now.entry().definedAt() == definedAt)) {
-      throw new StalePlanException();
+    if (definedAt != 0) {
+      Item now = session.services().mirror().confirmed(Services.deadline()).byId(item.id());
+      if (now == null || now.entry().definedAt() != definedAt) {
+        throw new StalePlanException();
+      }
+    }
+  }
+
+  @Override
+  public void requireNoCursorOn(Item table, String command) {
+    if (session.portals().anyReads(table.id())) {
+      throw new SqlException(
+          SqlState.OBJECT_IN_USE,
+          "cannot "
+              + command
+              + " \""
+              + table.name()
+              + "\" because it is being used by active queries in this session");
     }
   }
 
