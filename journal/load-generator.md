@@ -9,7 +9,9 @@ were idle in their transactions for 1.5 to 6 s. One phase that was offered 25,00
 
 - Each client's thread recomputed its dashboard's answer, over up to 100,000 rows, before it was free again. After any stall thousands of
   those threads were runnable at once, and a thread in the middle of a transfer had to wait among them with its row lock held. This is from
-  reading the code; the idle sessions were not reproduced.
+  reading the code, and was the first guess.
+- What reproduced the idle sessions, on virtual machines, was the generator's heap. It stalled whole for 3 to 4 s in page faults while ZGC first
+  grew it. With the heap touched at the start, its worst lateness fell from 3,480 ms to 6.
 - The arrival times were drawn at the rate of the moment of drawing. A generator that was behind drew an earlier phase at a later phase's rate.
 - Once it reported its own lateness, it showed two locks of its own. These runs were 20,000/s against PostgreSQL on a machine that was full.
 
