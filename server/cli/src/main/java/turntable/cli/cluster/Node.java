@@ -53,6 +53,11 @@ public final class Node implements AutoCloseable {
   /** The rest of the heap is for running queries, and is the collector's room to work. */
   private static final double TABLE_CACHE_SHARE = 0.4;
 
+  /**
+   * Set aside first, or in a small heap a full cache and a full account leave the collector none.
+   */
+  private static final long UNCACHED_MB = 256;
+
   private static final Duration MAX_FLEET_WAIT = Duration.ofSeconds(5);
   private static final Duration FLEET_POLL = Duration.ofMillis(10);
 
@@ -264,10 +269,7 @@ public final class Node implements AutoCloseable {
   private StoredTables tables(Catalog catalog, BlobStore store) {
     return own(
         new StoredTables(
-            catalog,
-            store,
-            StoredTables.Settings.defaults(
-                (long) (((long) self.memoryMb() << 20) * TABLE_CACHE_SHARE))));
+            catalog, store, StoredTables.Settings.defaults(tableCacheBytes(self.memoryMb()))));
   }
 
   /** Waits until the node is closed, or has stopped itself, as on a full disk. */
@@ -290,5 +292,9 @@ public final class Node implements AutoCloseable {
         LOG.warn("could not close {}", part, e);
       }
     }
+  }
+
+  private static long tableCacheBytes(long heapMb) {
+    return (long) ((Math.max(heapMb / 2, heapMb - UNCACHED_MB) << 20) * TABLE_CACHE_SHARE);
   }
 }
