@@ -19,6 +19,13 @@ class LargeWritesTest extends TwoClients {
     assertThat(one.run(load.formatted("least(g, 9000)", "NULL"))).isEqualTo("error 23505");
     assertThat(one.run(load.formatted("g", "0"))).isEqualTo("error 23505");
     assertThat(one.run(load.formatted("g", "NULL"))).isEqualTo("9001 rows");
+
+    one.must("DELETE FROM t WHERE id > 100", "UPDATE t SET id = -id");
+    for (int row : new int[] {5, 9001}) {
+      assertThat(one.run(load.formatted("CASE g WHEN " + row + " THEN 7 ELSE g + 100 END", "NULL")))
+          .isEqualTo("error 23505");
+    }
+    assertThat(one.run(load.formatted("g + 100", "NULL"))).isEqualTo("9001 rows");
   }
 
   private static final String BATCH =

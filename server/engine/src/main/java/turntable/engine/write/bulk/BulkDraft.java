@@ -44,6 +44,12 @@ public final class BulkDraft implements AutoCloseable {
     }
   }
 
+  /**
+   * Looking up a unique value costs a step for each file, so a longer load sorts the table's values
+   * with its own.
+   */
+  private static final long MAX_ROWS_LOOKED_UP = 250_000;
+
   private final WriteRun run;
   private final Layout layout;
   private final ChangeWriter writer;
@@ -58,6 +64,7 @@ public final class BulkDraft implements AutoCloseable {
   /** For supplied rows: how many came before each run of consecutive ids. */
   private final NavigableMap<Long, Long> rowsBefore = new TreeMap<>();
 
+  private boolean sortsStoredValues;
   private long rows;
 
   public BulkDraft(WriteRun run) {
@@ -119,6 +126,13 @@ public final class BulkDraft implements AutoCloseable {
               Arrays.copyOfRange(batch.columns(), start, batch.columns().length), batch.size()),
           rows);
       if (uniqueKeys != null) {
+        Snapshot target = run.view().own();
+        if (!sortsStoredValues
+            && layout.constraints() > 1
+            && rows > Math.min(MAX_ROWS_LOOKED_UP, target.estimatedRows())) {
+          sortsStoredValues = true;
+          uniqueKeys.addStored(target, run.job());
+        }
         requireVacant(fields);
         uniqueKeys.add(fields);
       } else {
@@ -167,7 +181,8 @@ public final class BulkDraft implements AutoCloseable {
     boolean mayCollide = !targetEmpty && (layout.constraints() > 1 || layout.hasPrimaryKey());
     for (int i = 0; mayCollide && i < fields.size(); i++) {
       for (RowKey key : layout.keys(layout.row(fields, i, false))) {
-        if ((!key.primary() || layout.hasPrimaryKey()) && key.findIn(run.view().own()) != null) {
+        if ((key.primary() ? layout.hasPrimaryKey() : !sortsStoredValues)
+            && key.findIn(run.view().own()) != null) {
           throw run.blame(Constraints.duplicate(run, key), rows + i);
         }
       }

@@ -1,16 +1,21 @@
 package turntable.engine.write.bulk;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
+import turntable.engine.run.Job;
 import turntable.engine.write.Layout;
 import turntable.engine.write.WriteRun;
 import turntable.kernel.vector.Batch;
+import turntable.kernel.vector.BatchStream;
 import turntable.kernel.vector.Batches;
 import turntable.kernel.vector.Vector;
+import turntable.kernel.vector.Vectors;
 import turntable.sql.SqlException;
 import turntable.sql.schema.Definition;
+import turntable.sql.type.SqlType;
 import turntable.table.ChangeWriter;
 import turntable.table.Snapshot;
 
@@ -62,6 +67,32 @@ final class UniqueKeys implements AutoCloseable {
                 false);
       } catch (SqlException error) {
         throw blame.apply(error, sorter.writer());
+      }
+    }
+  }
+
+  /**
+   * Takes the rows that the table holds already. They get the id 0, so a new row is always blamed.
+   */
+  void addStored(Snapshot table, Job job) {
+    int columns = table.definition().columns().size();
+    int[] wanted =
+        sorters.stream()
+            .flatMapToInt(sorter -> IntStream.of(sorter.fields()))
+            .filter(field -> field < columns)
+            .distinct()
+            .toArray();
+    for (BatchStream stream : table.scan(wanted, List.of(), 1)) {
+      try (stream) {
+        for (Batch batch = stream.next(); batch != null; batch = stream.next()) {
+          job.checkCancelled();
+          Vector[] fields = new Vector[columns + 2];
+          Arrays.fill(fields, Vectors.constant(SqlType.INT8, 0L, batch.size()));
+          for (int i = 0; i < wanted.length; i++) {
+            fields[wanted[i]] = batch.columns()[i];
+          }
+          add(new Batch(fields, batch.size()));
+        }
       }
     }
   }
