@@ -59,14 +59,15 @@ cpu_by_role() {
   done
 }
 
-# bench NAME OPTION...: runs `turntable bench`, keeps $WORK/NAME.{txt,json,csv}, and prints a summary
+# bench NAME OPTION...: runs `turntable bench`, keeps $WORK/NAME.{txt,json,csv,slowest}, and prints a summary
 # with the cores that each role kept busy from the first timed second until the audit.
 bench() {
   local out=$WORK/$1 line status=0
   echo "# $1"
   shift
   rm -f "$out".{json,cpu-from,cpu-until}
-  "$benchmarks/../../turntable" bench --json "$out.json" --timeline "$out.csv" "$@" 2>&1 | tee "$out.txt" |
+  "$benchmarks/../../turntable" bench --json "$out.json" --timeline "$out.csv" --slowest "$out.slowest" "$@" 2>&1 |
+    tee "$out.txt" |
     while read -r line; do
       case $line in
         Before* | Steady*) [ -f "$out.cpu-from" ] || cpu_by_role >"$out.cpu-from" ;;

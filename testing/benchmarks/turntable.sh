@@ -43,6 +43,7 @@ fi
 cp -a "$WORK/loaded" "$WORK/cluster"
 sync
 start_cluster "$WORK/cluster"
+cp "$WORK"/cluster/run/*.pid "$WORK/cluster/logs"
 
 status=0
 destination=b

@@ -121,6 +121,9 @@ public final class Bench {
     if (options.timeline != null) {
       Files.write(options.timeline, timeline());
     }
+    if (options.slowest != null) {
+      Files.write(options.slowest, slowest(nearFlip));
+    }
     if (options.histograms != null) {
       Files.write(options.histograms, Histograms.of(samples, nearFlip));
     }
@@ -285,6 +288,32 @@ public final class Bench {
                       flips.get(sample.otherTable() - 1).stream())
                   .anyMatch(flip -> Math.abs(flip - sample.dueMicros()) <= FLIP_WINDOW_MICROS);
     }
+  }
+
+  private List<String> slowest(Predicate<Samples.Sample> nearFlip) {
+    List<String> lines =
+        new ArrayList<>(List.of("phase,due_us,wait_us,late_us,kind,table,near_flip"));
+    for (Period period : periods) {
+      Predicate<Samples.Sample> timed =
+          sample -> sample.isShort() && period.test(sample.dueMicros());
+      double p99Micros = samples.waits(timed).p99() * 1_000;
+      samples.forEach(sample -> {
+        if (timed.test(sample) && sample.waitMicros() >= p99Micros) {
+          lines.add(
+              String.format(
+                  Locale.ROOT,
+                  "%s,%d,%d,%d,%s,%d,%b",
+                  period.name(),
+                  sample.dueMicros(),
+                  sample.waitMicros(),
+                  sample.lateMicros(),
+                  sample.kind(),
+                  sample.table(),
+                  nearFlip.test(sample)));
+        }
+      });
+    }
+    return lines;
   }
 
   private List<String> timeline() {

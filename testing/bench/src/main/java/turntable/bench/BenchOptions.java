@@ -102,6 +102,12 @@ public final class BenchOptions {
   @Nullable Path timeline;
 
   @Option(
+      names = "--slowest",
+      description =
+          "Write the slowest hundredth of each phase's short statements to this CSV file.")
+  @Nullable Path slowest;
+
+  @Option(
       names = "--share",
       paramLabel = "K/N",
       description =
