@@ -94,7 +94,8 @@ final class Elections {
    * agree.
    */
   void gone(Address member) {
-    if (new Seat(member).equals(state.leader())) {
+    // A leader calls itself too, and that connection may break.
+    if (state.role() != RaftRole.LEADER && new Seat(member).equals(state.leader())) {
       clock.advance(TickClock.SILENCE_TICKS);
       node.leader(null);
     }

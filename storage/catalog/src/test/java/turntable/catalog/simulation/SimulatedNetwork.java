@@ -18,7 +18,7 @@ import turntable.net.Transport;
 
 /**
  * A network that is worse than TCP: besides one-way cuts, it loses, repeats and delays single
- * messages, and may deliver one to a later run of its addressee.
+ * messages, breaks connections, and may deliver one to a later run of its addressee.
  */
 final class SimulatedNetwork {
   private static final Duration LONGEST_DELAY = Duration.ofSeconds(3);
@@ -142,7 +142,9 @@ final class SimulatedNetwork {
           new Link(address, to),
           () -> {
             Endpoint target = endpoints.get(to);
-            if (target == null
+            if (world.oneIn(troubleOneIn)) {
+              answer.accept(null, Reason.DISCONNECTED);
+            } else if (target == null
                 || target.process.isDead()
                 || !target.handlers.containsKey(method.name())) {
               answer.accept(null, Reason.NOT_SENT);
