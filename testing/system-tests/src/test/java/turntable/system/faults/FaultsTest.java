@@ -47,6 +47,8 @@ class FaultsTest {
         .contains("3 faults")
         .containsPattern("\"fence\":[1-9]")
         .containsPattern("transfer +[1-9]")
+        .containsPattern("under lock: table +[1-9]")
+        .containsPattern("order +[1-9]")
         .containsPattern("read tables +[1-9]");
   }
 }

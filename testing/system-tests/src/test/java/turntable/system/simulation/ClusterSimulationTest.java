@@ -36,6 +36,9 @@ class ClusterSimulationTest {
               "error 40P01",
               "UNKNOWN",
               "SWEEP=",
+              "MUTEX=",
+              "REBUILD=",
+              "calm runs",
               "LOSE_DATA")
           .doesNotContain("deleted=0", "over=0");
     }

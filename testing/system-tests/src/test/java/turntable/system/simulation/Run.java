@@ -30,7 +30,6 @@ final class Run {
 
   private static final Duration PATIENCE = Duration.ofSeconds(30);
   private static final Duration CALM = Duration.ofSeconds(3);
-  private static final boolean ALL_LOCKS = System.getenv("ALL_LOCKS") != null;
   private static final int CLIENTS_PER_PROXY = 3;
 
   private final World world;
@@ -63,7 +62,7 @@ final class Run {
   /** Random work through random faults, or one time in eight through nothing but planned flips. */
   static Report stormy(long seed) {
     World world = new World(seed);
-    boolean calm = ALL_LOCKS && world.oneIn(8);
+    boolean calm = world.oneIn(8);
     Cluster.Shape shape =
         new Cluster.Shape(world.oneIn(16), world.oneIn(4), world.oneIn(2) && !calm);
     List<Script.Kind> kinds =
@@ -77,8 +76,6 @@ final class Run {
       kinds.add(Script.Kind.SWEEP);
     }
     kinds.removeIf(kind -> calm && kind == Script.Kind.FORCE_FLIP);
-    kinds.removeIf(kind ->
-        !ALL_LOCKS && kind.name().matches("MUTEX|READ_INSIDE|ORDER|REBUILD|RESTART_SEQUENCE"));
     Weather weather = calm ? Weather.mild(world) : Weather.any(world);
     Run run = new Run(world, weather, shape, kinds, world.anyOf(List.of(30, 100, 200)));
     run.calm = calm;

@@ -30,7 +30,6 @@ public final class Workload implements AutoCloseable {
   private static final Duration ALTER_PAUSE = Duration.ofMillis(500);
   private static final Duration REDEFINE_PAUSE = Duration.ofMillis(300);
   private static final Duration SILENCE = Duration.ofSeconds(1);
-  private static final boolean ALL_LOCKS = System.getenv("ALL_LOCKS") != null;
   private static final int IDS_PER_MUTEX = 40;
   private static final List<String> ENGINES = List.of("auto", "a", "b");
 
@@ -83,7 +82,6 @@ public final class Workload implements AutoCloseable {
     List<Writes.Kind> small =
         Stream.of(Writes.Kind.values())
             .filter(kind -> !label(kind).contains("batch"))
-            .filter(kind -> ALL_LOCKS || !kind.name().matches("ORDER|READ_INSIDE"))
             .toList();
     List<Writes.Kind> large =
         Stream.of(Writes.Kind.values()).filter(kind -> label(kind).contains("batch")).toList();
@@ -108,14 +106,12 @@ public final class Workload implements AutoCloseable {
                   ? write(any(large, random), random)
                   : read(Reads.Kind.READ_BATCHES, random));
     }
-    for (int i = 0; ALL_LOCKS && i < Math.max(2, settings.clients() / 4); i++) {
+    for (int i = 0; i < Math.max(2, settings.clients() / 4); i++) {
       launch(
           CLIENT_PAUSE,
           random -> session -> new Writes(session, keys, random).guardedBy(busyMutex()));
     }
-    if (ALL_LOCKS) {
       launch(REDEFINE_PAUSE, random -> session -> List.of(redefine(session, random)));
-    }
     Stream.concat(Stream.of(Ledger.values()).map(Ledger::table), Mutex.TABLES.stream())
         .forEach(table ->
             launch(

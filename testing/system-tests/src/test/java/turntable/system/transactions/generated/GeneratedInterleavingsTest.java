@@ -10,12 +10,10 @@ import java.util.Locale;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import turntable.system.Postgres;
 
 /** Its properties are described in docs/simulation.md. */
-@EnabledIfSystemProperty(named = "interleavings.count", matches = ".*")
 class GeneratedInterleavingsTest {
   private static final int AT_ONCE = Integer.getInteger("interleavings.atOnce", 24);
   private static final int SHRUNK = Integer.getInteger("interleavings.shrunk", 5);
