@@ -29,6 +29,7 @@ final class Run {
   private static final Duration STEP = Duration.ofMillis(50);
 
   private static final Duration PATIENCE = Duration.ofSeconds(30);
+  private static final Duration JOINING = Duration.ofSeconds(1);
   private static final Duration CALM = Duration.ofSeconds(3);
   private static final int CLIENTS_PER_PROXY = 3;
 
@@ -79,6 +80,8 @@ final class Run {
     Weather weather = calm ? Weather.mild(world) : Weather.any(world);
     Run run = new Run(world, weather, shape, kinds, world.anyOf(List.of(30, 100, 200)));
     run.calm = calm;
+    // An engine that joins takes over tables, and locks do not follow them.
+    world.runFor(calm ? JOINING : Duration.ZERO);
     return run.run((_, cluster) -> {
       if (calm) {
         run.journal.count("calm runs");

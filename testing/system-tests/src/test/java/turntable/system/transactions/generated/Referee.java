@@ -68,11 +68,16 @@ final class Referee {
     }
   }
 
-  /** Turntable has answered while PostgreSQL waits for the blockers. */
+  /**
+   * Turntable has answered while PostgreSQL waits for the blockers. Some errors may come at once,
+   * since they hold for the committed rows and change nothing.
+   */
   void didNotWait(Session session, Set<Session> blockers) {
     Answer actual = session.actual().join();
     Statement statement = session.statement();
-    if (isAllowedRefusal(session, actual) || isDuplicateEitherWay(statement, actual, blockers)) {
+    if (isAllowedRefusal(session, actual)
+        || isDuplicateEitherWay(statement, actual, blockers)
+        || actual.isError(Answer.CHECK_VIOLATION)) {
       session.cancelOnOracle();
       accept(session);
       return;
@@ -82,6 +87,8 @@ final class Referee {
         throw parted("readers take no lock");
       } else if (statement.startsWith("ALTER SEQUENCE") && !blocker.transaction.altersSequence()) {
         throw parted("a sequence was restarted without waiting for those that had drawn");
+      } else if (blocker.transaction.undidReleasedSavepoint()) {
+        throw parted("PostgreSQL waited on for a savepoint that was released and then undone");
       } else if (!blocker.transaction.mayHaveLostLocks()) {
         throw differs(session, "waits", actual.isError());
       } else if (blocker.isBusy()) {
@@ -156,6 +163,7 @@ final class Referee {
     boolean hadFailed = session.transaction.failed;
     if (actual.isError(Answer.REFUSED)
         || actual.isError(Answer.ALREADY_FAILED)
+        || actual.isError(Answer.DUPLICATE_TABLE)
         || actual.isError(Answer.UNSUPPORTED)
         || statement.sql().equals("ROLLBACK")
         || statement.startsWith("SAVEPOINT", "RELEASE")
@@ -254,8 +262,11 @@ final class Referee {
     }
     boolean othersWait = sessions.stream().anyMatch(other -> other != session && other.isBusy());
     if (sessions.stream().anyMatch(each -> each.transaction.mayHaveLostLocks())
-        && (statement.neverWaitsForRows() || othersWait)) {
+        && (statement.neverWaits() || othersWait)) {
       return parted("a lock was lost, and no wait shows who took it");
+    }
+    if (statement.startsWith("LOCK") && statement.neverWaits() && othersWait) {
+      return parted("a holder's NOWAIT went ahead of those that wait for it");
     }
     return wrong(session, expected);
   }

@@ -57,7 +57,7 @@ record Statement(int session, String sql) implements Step {
     return locksTable() || contains("INSERT", "DELETE", "SET id", "SET u");
   }
 
-  boolean neverWaitsForRows() {
+  boolean neverWaits() {
     return contains("NOWAIT", "SKIP LOCKED");
   }
 

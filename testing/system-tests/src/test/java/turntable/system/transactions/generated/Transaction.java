@@ -32,6 +32,7 @@ final class Transaction {
   boolean failed;
 
   private final List<Transaction> passed = new ArrayList<>();
+  private final Set<String> changedSinceSnapshot = new HashSet<>();
   private final Set<String> lockedSinceSnapshot = new HashSet<>();
   private final Set<String> redefinedSinceSnapshot = new HashSet<>();
   private boolean mayHaveLostLocks;
@@ -58,7 +59,17 @@ final class Transaction {
   }
 
   boolean altersSequence() {
-    return statements.stream().anyMatch(statement -> statement.startsWith("ALTER SEQUENCE"));
+    return lastStarting("ALTER SEQUENCE") > lastStarting("ROLLBACK TO");
+  }
+
+  /** PostgreSQL's waiters for the rows of a released savepoint go on to wait for the whole. */
+  boolean undidReleasedSavepoint() {
+    return lastStarting("RELEASE") >= 0
+        && (failed || lastStarting("ROLLBACK TO") == statements.size() - 1);
+  }
+
+  private int lastStarting(String prefix) {
+    return statements.stream().map(each -> each.startsWith(prefix)).toList().lastIndexOf(true);
   }
 
   boolean locksWhole(String table) {
@@ -86,6 +97,7 @@ final class Transaction {
   void sawCommit(Transaction other) {
     if (keepsSnapshot()) {
       for (Statement statement : other.statements) {
+        changedSinceSnapshot.addAll(statement.targets());
         if (statement.mayOnlyLock()) {
           lockedSinceSnapshot.addAll(statement.targets());
         }
@@ -102,12 +114,13 @@ final class Transaction {
 
   /**
    * Whether 40001 is allowed where PostgreSQL goes on: after a lock may have been lost, and under
-   * REPEATABLE READ for a table that was redefined, or had rows locked, since the snapshot. A
+   * REPEATABLE READ for a table that was redefined, or had rows locked, since the snapshot, or that changed before this redefines it. A
    * planned flip is no reason.
    */
   boolean mayBeRefused(Statement statement) {
     return mayHaveLostLocks
         || meetsNewDefinition(statement)
+        || (statement.redefines() && !Collections.disjoint(changedSinceSnapshot, statement.targets()))
         || !Collections.disjoint(lockedSinceSnapshot, statement.targets());
   }
 }
