@@ -110,6 +110,11 @@ final class CatalogMember implements Box.Program {
     }
   }
 
+  @Override
+  public String toString() {
+    return replica == null ? "starting" : replica.standing().toString();
+  }
+
   private final class TimedDisk implements Disk {
     private final Disk files;
 

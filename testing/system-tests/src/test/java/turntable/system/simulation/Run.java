@@ -171,7 +171,7 @@ final class Run {
         return true;
       }
     }
-    journal.trouble("waited in vain for " + what + "; under way: " + underWay.keySet());
+    journal.trouble("waited in vain for " + what + "; under way: " + underWay.keySet() + "; catalog: " + cluster.members.values());
     cluster.boxes.stream()
         .filter(box -> !box.process().stacks().isEmpty())
         .forEach(box -> journal.trouble(box.address + " is at " + box.process().stacks()));
