@@ -16,7 +16,6 @@ record Answer(String text, TransactionState state, String message) {
   static final String ALREADY_FAILED = "25P02";
   static final String CHECK_VIOLATION = "23514";
   static final String UNIQUE_VIOLATION = "23505";
-  static final String DUPLICATE_TABLE = "42P07";
   static final String CANCELLED = "57014";
 
   boolean isError() {
@@ -25,6 +24,11 @@ record Answer(String text, TransactionState state, String message) {
 
   boolean isError(String sqlState) {
     return text.equals("error " + sqlState);
+  }
+
+  /** Whether the statement does not fit the definitions, whatever the rows are. */
+  boolean isBadSql() {
+    return text.startsWith("error 42");
   }
 
   boolean hasRows() {

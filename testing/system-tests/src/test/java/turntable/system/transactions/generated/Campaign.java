@@ -116,10 +116,10 @@ final class Campaign {
             return parties == 0;
           }
         };
-    try (LockWaits waits = new LockWaits(tested)) {
+    try (LockWaits waits = new LockWaits(tested); Stalls stalls = new Stalls()) {
       Runnable worker =
           () -> {
-            try (Stage stage = new Stage(tested, oracle, waits, crashes::arriveAndAwaitAdvance)) {
+            try (Stage stage = new Stage(tested, oracle, waits, stalls, crashes::arriveAndAwaitAdvance)) {
               for (T item = queue.poll(); item != null; item = queue.poll()) {
                 action.accept(stage, item);
               }

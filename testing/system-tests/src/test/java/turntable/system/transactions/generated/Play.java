@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -71,6 +72,7 @@ final class Play {
             referee.note(step);
             crash.run();
             tally.add("crashes");
+            busy(_ -> true).forEach(Session::mayStartOver);
             sessions.forEach(session -> session.transaction.enginesCrashed());
             settle();
           }
@@ -91,8 +93,9 @@ final class Play {
     return sessions.get(statement.session() - 1);
   }
 
+  /** The latest first, since its statement is what ends the waits of the others. */
   private List<Session> busy(Predicate<Session> test) {
-    return sessions.stream().filter(Session::isBusy).filter(test).toList();
+    return sessions.stream().filter(Session::isBusy).filter(test).sorted(Comparator.comparing(Session::sentAt).reversed()).toList();
   }
 
   private void send(Statement statement) {
@@ -117,6 +120,7 @@ final class Play {
     settle();
     if (session.isBusy()) {
       tally.add("waits");
+      session.transaction.snapshotMayBeLater |= !hadSnapshot && statement.redefines();
       referee.note("#   " + statement.session() + " waits");
       if (rivals.stream().anyMatch(Session::isBusy)) {
         cancel(session);
@@ -162,6 +166,7 @@ final class Play {
     }
     boolean locked = sessions.stream().anyMatch(each -> each.transaction.locks(flip.table()));
     tally.add((flip.force() ? "forced flips" : "flips") + (locked ? " of a locked table" : ""));
+    busy(each -> each.statement().tables().contains(flip.table())).forEach(Session::mayStartOver);
     if (flip.force()) {
       sessions.forEach(session -> session.transaction.forcedOff(flip.table()));
     }
@@ -172,7 +177,7 @@ final class Play {
     Answer actual = watcher.tested.run(sql);
     Answer expected = watcher.oracle.run(sql);
     if (!actual.matches(expected)) {
-      throw referee.wrong("at the end, " + sql, actual.toString(), expected.toString());
+      throw referee.endsDifferently(sql, actual, expected);
     }
   }
 

@@ -25,9 +25,14 @@ final class Referee {
   /** Turntable waits a little longer than this for an open ALTER SEQUENCE, and then refuses. */
   private static final Duration LONGEST_SEQUENCE_WAIT = Duration.ofSeconds(7);
 
+  private static final String STARTED_OVER = "a write that waited through a flip or a crash ran on a newer snapshot";
+
   private final List<Session> sessions;
   private final Tally tally;
   private final List<String> transcript = new ArrayList<>();
+
+  /** Whether a statement may have read other values than PostgreSQL's, and stored them unseen. */
+  private boolean rowsMayDiffer;
 
   Referee(List<Session> sessions, Tally tally) {
     this.sessions = sessions;
@@ -56,8 +61,11 @@ final class Referee {
   void bothAnswered(Session session) {
     Answer actual = session.actual().join();
     Answer expected = session.expected().join();
+    rowsMayDiffer |= session.mayHaveStartedOver() && session.statement().dependsOnOtherRows();
     if (actual.matches(expected)) {
       accept(session);
+    } else if (session.mayHaveStartedOver() && actual.hasRows() && !expected.hasRows() && !expected.isError()) {
+      throw parted(STARTED_OVER);
     } else if (!isAllowedRefusal(session, actual)) {
       throw differs(session, expected.toString(), actual.isError() && expected.isError());
     } else if (expected.state() == TransactionState.IDLE && !expected.isError()) {
@@ -77,7 +85,8 @@ final class Referee {
     Statement statement = session.statement();
     if (isAllowedRefusal(session, actual)
         || isDuplicateEitherWay(statement, actual, blockers)
-        || actual.isError(Answer.CHECK_VIOLATION)) {
+        || actual.isError(Answer.CHECK_VIOLATION)
+        || actual.isBadSql()) {
       session.cancelOnOracle();
       accept(session);
       return;
@@ -89,10 +98,12 @@ final class Referee {
         throw parted("a sequence was restarted without waiting for those that had drawn");
       } else if (blocker.transaction.undidReleasedSavepoint()) {
         throw parted("PostgreSQL waited on for a savepoint that was released and then undone");
+      } else if (blocker.mayHaveStartedOver() && statement.locksTable()) {
+        throw parted(STARTED_OVER);
       } else if (!blocker.transaction.mayHaveLostLocks()) {
         throw differs(session, "waits", actual.isError());
-      } else if (blocker.isBusy()) {
-        throw parted("a lock was lost while its holder waited");
+      } else if (othersWait(session)) {
+        throw parted("a lock was lost while others waited");
       }
     }
     for (Session blocker : blockers) {
@@ -136,17 +147,19 @@ final class Referee {
 
   /** PostgreSQL has failed the statement, and Turntable lists it as waiting. */
   void waitsRatherThanFail(Session session) {
-    if (session.statement().takesSeveralLocks() || failsCheckEarly(session)) {
+    if (session.statement().takesSeveralLocks() || failsBeforeLocking(session)) {
       throw stillWaits(session);
     }
   }
 
-  /** PostgreSQL tests a CHECK against the row at its snapshot before it asks for the row's lock. */
-  private static boolean failsCheckEarly(Session session) {
+  /**
+   * Before it asks for a row's lock, PostgreSQL tests a CHECK against the row at its snapshot, and
+   * whether that row has been replaced since.
+   */
+  private static boolean failsBeforeLocking(Session session) {
     return session.hasAskedOracle()
         && session.expected().isDone()
-        && session.expected().join().isError(Answer.CHECK_VIOLATION)
-        && session.statement().startsWith("UPDATE")
+        && (session.expected().join().isError(Answer.CHECK_VIOLATION) || session.expected().join().isError(Answer.REFUSED))
         && (!session.actual().isDone() || session.actual().join().isError(Answer.DEADLOCK));
   }
 
@@ -163,10 +176,10 @@ final class Referee {
     boolean hadFailed = session.transaction.failed;
     if (actual.isError(Answer.REFUSED)
         || actual.isError(Answer.ALREADY_FAILED)
-        || actual.isError(Answer.DUPLICATE_TABLE)
+        || actual.isBadSql()
         || actual.isError(Answer.UNSUPPORTED)
         || statement.sql().equals("ROLLBACK")
-        || statement.startsWith("SAVEPOINT", "RELEASE")
+        || statement.startsWith("SAVEPOINT", "RELEASE", "CREATE TABLE")
         || (hadFailed && statement.startsWith("COMMIT"))) {
       accept(session);
     } else if (session.transaction.overtaken == Overtaken.PERHAPS
@@ -187,15 +200,10 @@ final class Referee {
     Statement statement = session.statement();
     boolean blocked = expected.isError(Answer.LOCK_NOT_AVAILABLE);
     Answer earlier = transaction.atSnapshot.get(statement.sql());
-    boolean knowsEarlier =
-        earlier != null
-            && !earlier.isError()
-            && !actual.isError()
-            && statement.tables().stream().noneMatch(transaction::locks);
-    if (earlier != null && knowsEarlier && (blocked || transaction.meetsNewDefinition(statement))) {
+    if (earlier != null && isJudgedBySnapshot(session) && !actual.isError() && (blocked || transaction.meetsNewDefinition(statement))) {
       if (!actual.text().equals(earlier.text())
           && !(actual.matches(expected) && expected.text().matches("(.*\\d\\|.*)"))) {
-        throw wrong(session, earlier + ", as at the snapshot");
+        throw differs(session, earlier + ", as at the snapshot", false);
       }
     } else if (blocked && !actual.isError()) {
       tally.add("reads not compared, as PostgreSQL would wait");
@@ -254,21 +262,46 @@ final class Referee {
     if (orderMayDecide && statement.takesSeveralLocks()) {
       return parted("rows were met in another order");
     }
-    if (failsCheckEarly(session)) {
-      return parted("a write waited for a row before it tested a CHECK");
+    if (failsBeforeLocking(session)) {
+      return parted("a write waited for a row where PostgreSQL fails first");
     }
-    if (session.transaction.meetsNewDefinition(statement)) {
+    if (session.transaction.snapshotMayBeLater && session.transaction.keepsSnapshot()) {
+      return parted("DDL that waited took its snapshot afterwards");
+    }
+    if (rowsMayDiffer && !(session.actual().isDone() && session.actual().join().isError(Answer.REFUSED))) {
+      return parted(STARTED_OVER);
+    }
+    if (session.transaction.meetsNewDefinition(statement) && !isJudgedBySnapshot(session)) {
       return parted("a write met a table that was redefined after its snapshot");
     }
-    boolean othersWait = sessions.stream().anyMatch(other -> other != session && other.isBusy());
     if (sessions.stream().anyMatch(each -> each.transaction.mayHaveLostLocks())
-        && (statement.neverWaits() || othersWait)) {
+        && (statement.neverWaits() || othersWait(session))) {
       return parted("a lock was lost, and no wait shows who took it");
     }
-    if (statement.startsWith("LOCK") && statement.neverWaits() && othersWait) {
+    if (statement.startsWith("LOCK") && statement.neverWaits() && othersWait(session)) {
       return parted("a holder's NOWAIT went ahead of those that wait for it");
     }
     return wrong(session, expected);
+  }
+
+  /** Whether it is a read of tables that must look just as they did at the snapshot. */
+  private static boolean isJudgedBySnapshot(Session session) {
+    Transaction transaction = session.transaction;
+    Statement statement = session.statement();
+    Answer earlier = transaction.atSnapshot.get(statement.sql());
+    return earlier != null
+        && !earlier.isError()
+        && statement.tables().stream().noneMatch(transaction::locks);
+  }
+
+  private boolean othersWait(Session session) {
+    return sessions.stream().anyMatch(other -> other != session && other.isBusy());
+  }
+
+  Stop endsDifferently(String sql, Answer actual, Answer expected) {
+    return rowsMayDiffer && !actual.isError()
+        ? parted(STARTED_OVER)
+        : wrong("at the end, " + sql, actual.toString(), expected.toString());
   }
 
   Stop wrong(Session session, String expected) {

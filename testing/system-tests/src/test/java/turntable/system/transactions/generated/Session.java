@@ -13,6 +13,7 @@ final class Session {
   Transaction transaction = new Transaction();
 
   private long sentAt;
+  private boolean mayHaveStartedOver;
   private @Nullable CompletableFuture<Answer> actual;
   private @Nullable CompletableFuture<Answer> expected;
 
@@ -24,6 +25,7 @@ final class Session {
   void send(Statement statement) {
     transaction.statements.add(statement);
     sentAt = System.nanoTime();
+    mayHaveStartedOver = false;
     actual = tested.start(statement.sql());
   }
 
@@ -34,6 +36,19 @@ final class Session {
   void answered() {
     actual = null;
     expected = null;
+  }
+
+  /** A statement that waits through a flip or a crash is run again, on a newer snapshot. */
+  void mayStartOver() {
+    mayHaveStartedOver = true;
+  }
+
+  boolean mayHaveStartedOver() {
+    return isBusy() && mayHaveStartedOver;
+  }
+
+  long sentAt() {
+    return sentAt;
   }
 
   Duration waited() {

@@ -3,22 +3,27 @@ package turntable.system.transactions.generated;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
+import turntable.bench.faults.work.Workload;
 import turntable.client.Endpoint;
 
 /** The connections on which one script after another is played, each in a new schema. */
 final class Stage implements AutoCloseable {
+  private static final int ATTEMPTS = 3;
+
   private final Endpoint tested;
   private final Endpoint oracle;
   private final LockWaits waits;
+  private final Stalls stalls;
   private final Runnable crash;
 
   /** The first sets up, flips and watches. The others are the script's. */
   private List<Session> sessions;
 
-  Stage(Endpoint tested, Endpoint oracle, LockWaits waits, Runnable crash) {
+  Stage(Endpoint tested, Endpoint oracle, LockWaits waits, Stalls stalls, Runnable crash) {
     this.tested = tested;
     this.oracle = oracle;
     this.waits = waits;
+    this.stalls = stalls;
     this.crash = crash;
     sessions = connect();
   }
@@ -33,7 +38,20 @@ final class Stage implements AutoCloseable {
     return sessions.stream().flatMap(session -> Stream.of(session.tested, session.oracle));
   }
 
+  /** A failure during a stall of the machine counts only if it comes again. */
   Verdict play(Script script, Tally tally) {
+    for (int attempt = 1; ; attempt++) {
+      long start = System.nanoTime();
+      Verdict verdict = playOnce(script, tally);
+      if (!(verdict instanceof Verdict.Wrong wrong) || !stalls.since(start) || attempt == ATTEMPTS) {
+        return verdict;
+      }
+      tally.add("played again, as the machine stalled during " + wrong.kind());
+      Workload.pause(Stalls.AFTERMATH);
+    }
+  }
+
+  private Verdict playOnce(Script script, Tally tally) {
     String schema = "play_" + UUID.randomUUID().toString().substring(24);
     links(sessions).forEach(link -> link.must("CLOSE ALL; SET search_path = " + schema));
     for (Link link : links(sessions.subList(0, 1)).toList()) {

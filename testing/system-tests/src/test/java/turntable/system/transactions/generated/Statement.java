@@ -48,13 +48,13 @@ record Statement(int session, String sql) implements Step {
     return startsWith("ALTER TABLE", "TRUNCATE", "DROP", "CREATE INDEX");
   }
 
-  /** Whether it can lock a row and leave it unchanged. */
-  boolean mayOnlyLock() {
-    return !onlyReads() && contains(" FOR ", "ON CONFLICT");
-  }
-
   boolean mayMoveKeys() {
     return locksTable() || contains("INSERT", "DELETE", "SET id", "SET u");
+  }
+
+  /** Whether it reads rows beside the one with a given key. */
+  boolean dependsOnOtherRows() {
+    return takesSeveralLocks() || tables().size() > 1 || contains("(SELECT", "MERGE", "u = ");
   }
 
   boolean neverWaits() {

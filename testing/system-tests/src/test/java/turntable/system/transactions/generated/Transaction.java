@@ -31,9 +31,11 @@ final class Transaction {
   /** Whether an error has ended it, so that COMMIT rolls back. */
   boolean failed;
 
+  /** If its first statement is DDL that waits, Turntable takes the snapshot after the wait. */
+  boolean snapshotMayBeLater;
+
   private final List<Transaction> passed = new ArrayList<>();
   private final Set<String> changedSinceSnapshot = new HashSet<>();
-  private final Set<String> lockedSinceSnapshot = new HashSet<>();
   private final Set<String> redefinedSinceSnapshot = new HashSet<>();
   private boolean mayHaveLostLocks;
 
@@ -98,9 +100,6 @@ final class Transaction {
     if (keepsSnapshot()) {
       for (Statement statement : other.statements) {
         changedSinceSnapshot.addAll(statement.targets());
-        if (statement.mayOnlyLock()) {
-          lockedSinceSnapshot.addAll(statement.targets());
-        }
         if (statement.redefines()) {
           redefinedSinceSnapshot.addAll(statement.tables());
         }
@@ -114,13 +113,12 @@ final class Transaction {
 
   /**
    * Whether 40001 is allowed where PostgreSQL goes on: after a lock may have been lost, and under
-   * REPEATABLE READ for a table that was redefined, or had rows locked, since the snapshot, or that changed before this redefines it. A
-   * planned flip is no reason.
+   * REPEATABLE READ where a table's rows and its definition are of different times. A planned flip is
+   * no reason.
    */
   boolean mayBeRefused(Statement statement) {
     return mayHaveLostLocks
         || meetsNewDefinition(statement)
-        || (statement.redefines() && !Collections.disjoint(changedSinceSnapshot, statement.targets()))
-        || !Collections.disjoint(lockedSinceSnapshot, statement.targets());
+        || (statement.redefines() && !Collections.disjoint(changedSinceSnapshot, statement.targets()));
   }
 }
