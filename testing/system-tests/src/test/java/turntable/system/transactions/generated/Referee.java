@@ -27,6 +27,8 @@ final class Referee {
 
   private static final String STARTED_OVER = "a write that waited through a flip or a crash ran on a newer snapshot";
 
+  private static final String LOST_PLACE = "a wait for a table lost its place in the queue at a flip";
+
   private final List<Session> sessions;
   private final Tally tally;
   private final List<String> transcript = new ArrayList<>();
@@ -98,8 +100,8 @@ final class Referee {
         throw parted("a sequence was restarted without waiting for those that had drawn");
       } else if (blocker.transaction.undidReleasedSavepoint()) {
         throw parted("PostgreSQL waited on for a savepoint that was released and then undone");
-      } else if (blocker.mayHaveStartedOver() && statement.locksTable()) {
-        throw parted(STARTED_OVER);
+      } else if (blocker.mayHaveStartedOver() && (statement.locksTable() || blocker.statement().locksTable())) {
+        throw parted(LOST_PLACE);
       } else if (!blocker.transaction.mayHaveLostLocks()) {
         throw differs(session, "waits", actual.isError());
       } else if (othersWait(session)) {
@@ -113,7 +115,7 @@ final class Referee {
           blocker.transaction,
           statement.locksTable()
               ? !actual.isError()
-              : actual.hasRows() && !statement.contains("DO NOTHING", "_seq"));
+              : actual.hasRows() && !statement.contains("DO NOTHING", "_seq") && !(statement.startsWith("SELECT") && actual.state() == TransactionState.IDLE));
       blocker.oracle.run("ROLLBACK");
     }
   }
@@ -128,7 +130,7 @@ final class Referee {
         && blockers.stream()
             .flatMap(blocker -> blocker.transaction.statements.stream())
             .filter(theirs -> theirs.targets().equals(statement.targets()))
-            .noneMatch(Statement::mayMoveKeys);
+            .anyMatch(theirs -> theirs.contains("SET v", "SET u"));
   }
 
   private static boolean involvesReader(Statement statement, Transaction blocker) {
@@ -264,6 +266,15 @@ final class Referee {
     }
     if (failsBeforeLocking(session)) {
       return parted("a write waited for a row where PostgreSQL fails first");
+    }
+    if (expected.startsWith("error " + Answer.REFUSED) && statement.neverWaits() && sessions.stream().anyMatch(other -> other != session && statement.targets().stream().anyMatch(other.transaction::locks))) {
+      return parted("a row that had changed since the snapshot was passed over as locked");
+    }
+    if (expected.startsWith("error " + Answer.DEADLOCK) && sessions.stream().anyMatch(Session::mayHaveStartedOver)) {
+      return parted(LOST_PLACE);
+    }
+    if (session.transaction.maySeeKeyTwice(statement)) {
+      return parted("PostgreSQL showed a key twice, as the snapshot had it and as added since");
     }
     if (session.transaction.snapshotMayBeLater && session.transaction.keepsSnapshot()) {
       return parted("DDL that waited took its snapshot afterwards");

@@ -48,8 +48,12 @@ record Statement(int session, String sql) implements Step {
     return startsWith("ALTER TABLE", "TRUNCATE", "DROP", "CREATE INDEX");
   }
 
-  boolean mayMoveKeys() {
-    return locksTable() || contains("INSERT", "DELETE", "SET id", "SET u");
+  boolean mayAddKey() {
+    return contains("INSERT", "SET id");
+  }
+
+  boolean mayRemoveKey() {
+    return contains("DELETE", "SET id");
   }
 
   /** Whether it reads rows beside the one with a given key. */

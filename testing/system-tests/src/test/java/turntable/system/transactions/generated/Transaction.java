@@ -35,6 +35,7 @@ final class Transaction {
   boolean snapshotMayBeLater;
 
   private final List<Transaction> passed = new ArrayList<>();
+  private final Set<String> lostKeysSinceSnapshot = new HashSet<>();
   private final Set<String> changedSinceSnapshot = new HashSet<>();
   private final Set<String> redefinedSinceSnapshot = new HashSet<>();
   private boolean mayHaveLostLocks;
@@ -100,11 +101,22 @@ final class Transaction {
     if (keepsSnapshot()) {
       for (Statement statement : other.statements) {
         changedSinceSnapshot.addAll(statement.targets());
+ if (statement.mayRemoveKey()) {
+ lostKeysSinceSnapshot.addAll(statement.targets());
+}
         if (statement.redefines()) {
           redefinedSinceSnapshot.addAll(statement.tables());
         }
       }
     }
+  }
+
+  /** Whether it has added a key to a table from which another has removed one since the snapshot. */
+  boolean maySeeKeyTwice(Statement statement) {
+    return statements.subList(0, statements.size() - 1).stream()
+        .filter(Statement::mayAddKey)
+        .flatMap(earlier -> earlier.targets().stream())
+        .anyMatch(table -> lostKeysSinceSnapshot.contains(table) && statement.tables().contains(table));
   }
 
   boolean meetsNewDefinition(Statement statement) {
