@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.postgresql.core.TransactionState;
 import turntable.system.transactions.generated.Transaction.Overtaken;
 
@@ -270,8 +271,12 @@ final class Referee {
     if (expected.startsWith("error " + Answer.REFUSED) && statement.neverWaits() && sessions.stream().anyMatch(other -> other != session && statement.targets().stream().anyMatch(other.transaction::locks))) {
       return parted("a row that had changed since the snapshot was passed over as locked");
     }
-    if (expected.startsWith("error " + Answer.DEADLOCK) && sessions.stream().anyMatch(Session::mayHaveStartedOver)) {
-      return parted(LOST_PLACE);
+    if (expected.startsWith("error " + Answer.DEADLOCK)
+        && sessions.stream().anyMatch(other -> other != session && (other.mayHaveStartedOver() || isVictim(other)))) {
+      return parted("PostgreSQL chose its own victim among two that raised their table locks");
+    }
+    if (expected.startsWith("error XX000")) {
+      return parted("PostgreSQL had an internal error");
     }
     if (session.transaction.maySeeKeyTwice(statement)) {
       return parted("PostgreSQL showed a key twice, as the snapshot had it and as added since");
@@ -303,6 +308,11 @@ final class Referee {
     return earlier != null
         && !earlier.isError()
         && statement.tables().stream().noneMatch(transaction::locks);
+  }
+
+  private static boolean isVictim(Session session) {
+    return session.isBusy()
+        && session.actual().thenApply(answer -> answer.isError(Answer.DEADLOCK)).completeOnTimeout(false, 1, TimeUnit.SECONDS).join();
   }
 
   private boolean othersWait(Session session) {
