@@ -80,8 +80,11 @@ final class Run {
     Weather weather = calm ? Weather.mild(world) : Weather.any(world);
     Run run = new Run(world, weather, shape, kinds, world.anyOf(List.of(30, 100, 200)));
     run.calm = calm;
-    // An engine that joins takes over tables, and locks do not follow them.
-    world.runFor(calm ? JOINING : Duration.ZERO);
+    if (calm) {
+      // Writers change while engines join, and that is no flip.
+      run.cluster.boxes.forEach(Box::startIfDown);
+      world.runFor(JOINING);
+    }
     return run.run((_, cluster) -> {
       if (calm) {
         run.journal.count("calm runs");
@@ -171,7 +174,13 @@ final class Run {
         return true;
       }
     }
-    journal.trouble("waited in vain for " + what + "; under way: " + underWay.keySet() + "; catalog: " + cluster.members.values());
+    journal.trouble(
+        "waited in vain for "
+            + what
+            + "; under way: "
+            + underWay.keySet()
+            + "; catalog: "
+            + cluster.members.values());
     cluster.boxes.stream()
         .filter(box -> !box.process().stacks().isEmpty())
         .forEach(box -> journal.trouble(box.address + " is at " + box.process().stacks()));

@@ -375,14 +375,17 @@ final class Script {
   }
 
   private void flip(Function<String, Client.Answer> session, String table, String force) {
-    String engine =
+    List<String[]> routes =
         session
             .apply("SELECT engine FROM turntable.routes WHERE table_name = '" + table + "'")
-            .rows()
-            .getFirst()[0];
-    var _ =
-        session.apply(
-            "ALTER TABLE " + table + " SET ENGINE " + (engine.equals("a") ? "b" : "a") + force);
+            .rows();
+    if (routes.size() != 1) {
+      journal.trouble(
+          "turntable.routes lists " + table + " " + routes.size() + " times: " + attempt);
+      return;
+    }
+    String other = routes.getFirst()[0].equals("a") ? "b" : "a";
+    var _ = session.apply("ALTER TABLE " + table + " SET ENGINE " + other + force);
   }
 
   private void writeAcrossForcedFlip(Ledger ledger) {

@@ -80,9 +80,7 @@ public final class Workload implements AutoCloseable {
   public void start() throws SQLException {
     createTables();
     List<Writes.Kind> small =
-        Stream.of(Writes.Kind.values())
-            .filter(kind -> !label(kind).contains("batch"))
-            .toList();
+        Stream.of(Writes.Kind.values()).filter(kind -> !label(kind).contains("batch")).toList();
     List<Writes.Kind> large =
         Stream.of(Writes.Kind.values()).filter(kind -> label(kind).contains("batch")).toList();
     List<Reads.Kind> reads =
@@ -111,7 +109,7 @@ public final class Workload implements AutoCloseable {
           CLIENT_PAUSE,
           random -> session -> new Writes(session, keys, random).guardedBy(busyMutex()));
     }
-      launch(REDEFINE_PAUSE, random -> session -> List.of(redefine(session, random)));
+    launch(REDEFINE_PAUSE, random -> session -> List.of(redefine(session, random)));
     Stream.concat(Stream.of(Ledger.values()).map(Ledger::table), Mutex.TABLES.stream())
         .forEach(table ->
             launch(

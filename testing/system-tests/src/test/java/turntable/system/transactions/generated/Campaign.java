@@ -8,17 +8,13 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Phaser;
 import java.util.function.BiConsumer;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import turntable.client.Endpoint;
 
-/**
- * Plays many scripts at once. A crash hits them all, so it comes only when each script under way
- * has reached a crash of its own.
- */
+/** Plays many scripts at once. Those with a crash come last, as they wait for each other. */
 final class Campaign {
   /** The first seed that showed a kind of fault. */
   record Failure(long seed, Script script, Verdict.Wrong wrong) {
@@ -106,25 +102,17 @@ final class Campaign {
   private <T> void forEach(List<T> items, BiConsumer<Stage, T> action) {
     Queue<T> queue = new ConcurrentLinkedQueue<>(items);
     int workers = Math.min(atOnce, items.size());
-    Phaser crashes =
-        new Phaser(workers) {
-          @Override
-          protected boolean onAdvance(int phase, int parties) {
-            if (parties > 0) {
-              crashEngines.run();
-            }
-            return parties == 0;
-          }
-        };
-    try (LockWaits waits = new LockWaits(tested); Stalls stalls = new Stalls()) {
+    Crashes crashes = new Crashes(workers, crashEngines);
+    try (LockWaits waits = new LockWaits(tested);
+        Stalls stalls = new Stalls()) {
       Runnable worker =
           () -> {
-            try (Stage stage = new Stage(tested, oracle, waits, stalls, crashes::arriveAndAwaitAdvance)) {
+            try (Stage stage = new Stage(tested, oracle, waits, stalls, crashes)) {
               for (T item = queue.poll(); item != null; item = queue.poll()) {
                 action.accept(stage, item);
               }
             } finally {
-              crashes.arriveAndDeregister();
+              crashes.playerIsDone();
             }
           };
       CompletableFuture.allOf(

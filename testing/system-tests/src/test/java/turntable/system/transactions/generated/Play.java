@@ -41,17 +41,17 @@ final class Play {
   private final Session watcher;
   private final List<Session> sessions;
   private final IntSupplier listedWaiters;
-  private final Runnable crash;
+  private final Crashes crashes;
   private final Tally tally;
   private final Referee referee;
   private final List<Step> remaining;
 
-  Play(Script script, List<Session> all, IntSupplier listedWaiters, Runnable crash, Tally tally) {
+  Play(Script script, List<Session> all, IntSupplier listedWaiters, Crashes crashes, Tally tally) {
     this.script = script;
     this.watcher = all.getFirst();
     this.sessions = all.subList(1, all.size());
     this.listedWaiters = listedWaiters;
-    this.crash = crash;
+    this.crashes = crashes;
     this.tally = tally;
     referee = new Referee(sessions, tally);
     remaining = new ArrayList<>(script.steps());
@@ -70,7 +70,7 @@ final class Play {
           case Step.Flip flip -> flip(flip);
           case Step.Crash _ -> {
             referee.note(step);
-            crash.run();
+            crashes.awaitNext();
             tally.add("crashes");
             busy(_ -> true).forEach(Session::mayStartOver);
             sessions.forEach(session -> session.transaction.enginesCrashed());
@@ -95,7 +95,11 @@ final class Play {
 
   /** The latest first, since its statement is what ends the waits of the others. */
   private List<Session> busy(Predicate<Session> test) {
-    return sessions.stream().filter(Session::isBusy).filter(test).sorted(Comparator.comparing(Session::sentAt).reversed()).toList();
+    return sessions.stream()
+        .filter(Session::isBusy)
+        .filter(test)
+        .sorted(Comparator.comparing(Session::sentAt).reversed())
+        .toList();
   }
 
   private void send(Statement statement) {
@@ -110,6 +114,9 @@ final class Play {
     referee.note(statement);
     boolean hadSnapshot = session.transaction.keepsSnapshot();
     session.send(statement);
+    if (crashes.fleetIsUnsettled()) {
+      session.transaction.enginesCrashed();
+    }
     if (!hadSnapshot && session.transaction.keepsSnapshot()) {
       readAtSnapshot(session);
     }

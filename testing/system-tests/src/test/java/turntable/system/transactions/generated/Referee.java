@@ -26,9 +26,11 @@ final class Referee {
   /** Turntable waits a little longer than this for an open ALTER SEQUENCE, and then refuses. */
   private static final Duration LONGEST_SEQUENCE_WAIT = Duration.ofSeconds(7);
 
-  private static final String STARTED_OVER = "a write that waited through a flip or a crash ran on a newer snapshot";
+  private static final String STARTED_OVER =
+      "a write that waited through a flip or a crash ran on a newer snapshot";
 
-  private static final String LOST_PLACE = "a wait for a table lost its place in the queue at a flip";
+  private static final String LOST_PLACE =
+      "a wait for a table lost its place in the queue at a flip";
 
   private final List<Session> sessions;
   private final Tally tally;
@@ -67,7 +69,10 @@ final class Referee {
     rowsMayDiffer |= session.mayHaveStartedOver() && session.statement().dependsOnOtherRows();
     if (actual.matches(expected)) {
       accept(session);
-    } else if (session.mayHaveStartedOver() && actual.hasRows() && !expected.hasRows() && !expected.isError()) {
+    } else if (session.mayHaveStartedOver()
+        && actual.hasRows()
+        && !expected.hasRows()
+        && !expected.isError()) {
       throw parted(STARTED_OVER);
     } else if (!isAllowedRefusal(session, actual)) {
       throw differs(session, expected.toString(), actual.isError() && expected.isError());
@@ -101,7 +106,8 @@ final class Referee {
         throw parted("a sequence was restarted without waiting for those that had drawn");
       } else if (blocker.transaction.undidReleasedSavepoint()) {
         throw parted("PostgreSQL waited on for a savepoint that was released and then undone");
-      } else if (blocker.mayHaveStartedOver() && (statement.locksTable() || blocker.statement().locksTable())) {
+      } else if (blocker.mayHaveStartedOver()
+          && (statement.locksTable() || blocker.statement().locksTable())) {
         throw parted(LOST_PLACE);
       } else if (!blocker.transaction.mayHaveLostLocks()) {
         throw differs(session, "waits", actual.isError());
@@ -116,7 +122,9 @@ final class Referee {
           blocker.transaction,
           statement.locksTable()
               ? !actual.isError()
-              : actual.hasRows() && !statement.contains("DO NOTHING", "_seq") && !(statement.startsWith("SELECT") && actual.state() == TransactionState.IDLE));
+              : actual.hasRows()
+                  && !statement.contains("DO NOTHING", "_seq")
+                  && !(statement.startsWith("SELECT") && actual.state() == TransactionState.IDLE));
       blocker.oracle.run("ROLLBACK");
     }
   }
@@ -162,7 +170,8 @@ final class Referee {
   private static boolean failsBeforeLocking(Session session) {
     return session.hasAskedOracle()
         && session.expected().isDone()
-        && (session.expected().join().isError(Answer.CHECK_VIOLATION) || session.expected().join().isError(Answer.REFUSED))
+        && (session.expected().join().isError(Answer.CHECK_VIOLATION)
+            || session.expected().join().isError(Answer.REFUSED))
         && (!session.actual().isDone() || session.actual().join().isError(Answer.DEADLOCK));
   }
 
@@ -203,7 +212,10 @@ final class Referee {
     Statement statement = session.statement();
     boolean blocked = expected.isError(Answer.LOCK_NOT_AVAILABLE);
     Answer earlier = transaction.atSnapshot.get(statement.sql());
-    if (earlier != null && isJudgedBySnapshot(session) && !actual.isError() && (blocked || transaction.meetsNewDefinition(statement))) {
+    if (earlier != null
+        && isJudgedBySnapshot(session)
+        && !actual.isError()
+        && (blocked || transaction.meetsNewDefinition(statement))) {
       if (!actual.text().equals(earlier.text())
           && !(actual.matches(expected) && expected.text().matches("(.*\\d\\|.*)"))) {
         throw differs(session, earlier + ", as at the snapshot", false);
@@ -268,11 +280,18 @@ final class Referee {
     if (failsBeforeLocking(session)) {
       return parted("a write waited for a row where PostgreSQL fails first");
     }
-    if (expected.startsWith("error " + Answer.REFUSED) && statement.neverWaits() && sessions.stream().anyMatch(other -> other != session && statement.targets().stream().anyMatch(other.transaction::locks))) {
+    if (expected.startsWith("error " + Answer.REFUSED)
+        && statement.neverWaits()
+        && sessions.stream()
+            .anyMatch(other ->
+                other != session
+                    && statement.targets().stream().anyMatch(other.transaction::locks))) {
       return parted("a row that had changed since the snapshot was passed over as locked");
     }
     if (expected.startsWith("error " + Answer.DEADLOCK)
-        && sessions.stream().anyMatch(other -> other != session && (other.mayHaveStartedOver() || isVictim(other)))) {
+        && sessions.stream()
+            .anyMatch(
+                other -> other != session && (other.mayHaveStartedOver() || isVictim(other)))) {
       return parted("PostgreSQL chose its own victim among two that raised their table locks");
     }
     if (expected.startsWith("error XX000")) {
@@ -284,7 +303,8 @@ final class Referee {
     if (session.transaction.snapshotMayBeLater && session.transaction.keepsSnapshot()) {
       return parted("DDL that waited took its snapshot afterwards");
     }
-    if (rowsMayDiffer && !(session.actual().isDone() && session.actual().join().isError(Answer.REFUSED))) {
+    if (rowsMayDiffer
+        && !(session.actual().isDone() && session.actual().join().isError(Answer.REFUSED))) {
       return parted(STARTED_OVER);
     }
     if (session.transaction.meetsNewDefinition(statement) && !isJudgedBySnapshot(session)) {
@@ -312,7 +332,11 @@ final class Referee {
 
   private static boolean isVictim(Session session) {
     return session.isBusy()
-        && session.actual().thenApply(answer -> answer.isError(Answer.DEADLOCK)).completeOnTimeout(false, 1, TimeUnit.SECONDS).join();
+        && session
+            .actual()
+            .thenApply(answer -> answer.isError(Answer.DEADLOCK))
+            .completeOnTimeout(false, 1, TimeUnit.SECONDS)
+            .join();
   }
 
   private boolean othersWait(Session session) {

@@ -14,17 +14,17 @@ final class Stage implements AutoCloseable {
   private final Endpoint oracle;
   private final LockWaits waits;
   private final Stalls stalls;
-  private final Runnable crash;
+  private final Crashes crashes;
 
   /** The first sets up, flips and watches. The others are the script's. */
   private List<Session> sessions;
 
-  Stage(Endpoint tested, Endpoint oracle, LockWaits waits, Stalls stalls, Runnable crash) {
+  Stage(Endpoint tested, Endpoint oracle, LockWaits waits, Stalls stalls, Crashes crashes) {
     this.tested = tested;
     this.oracle = oracle;
     this.waits = waits;
     this.stalls = stalls;
-    this.crash = crash;
+    this.crashes = crashes;
     sessions = connect();
   }
 
@@ -43,7 +43,9 @@ final class Stage implements AutoCloseable {
     for (int attempt = 1; ; attempt++) {
       long start = System.nanoTime();
       Verdict verdict = playOnce(script, tally);
-      if (!(verdict instanceof Verdict.Wrong wrong) || !stalls.since(start) || attempt == ATTEMPTS) {
+      if (!(verdict instanceof Verdict.Wrong wrong)
+          || !stalls.since(start)
+          || attempt == ATTEMPTS) {
         return verdict;
       }
       tally.add("played again, as the machine stalled during " + wrong.kind());
@@ -58,7 +60,7 @@ final class Stage implements AutoCloseable {
       link.must("CREATE SCHEMA " + schema);
       script.setUp().forEach(link::must);
     }
-    Verdict verdict = new Play(script, sessions, () -> waits.count(schema), crash, tally).run();
+    Verdict verdict = new Play(script, sessions, () -> waits.count(schema), crashes, tally).run();
     if (verdict instanceof Verdict.Agreed) {
       sessions.forEach(session -> session.transaction = new Transaction());
     } else {

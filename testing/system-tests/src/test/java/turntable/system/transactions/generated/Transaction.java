@@ -101,9 +101,9 @@ final class Transaction {
     if (keepsSnapshot()) {
       for (Statement statement : other.statements) {
         changedSinceSnapshot.addAll(statement.targets());
- if (statement.mayRemoveKey()) {
- lostKeysSinceSnapshot.addAll(statement.targets());
-}
+        if (statement.mayRemoveKey()) {
+          lostKeysSinceSnapshot.addAll(statement.targets());
+        }
         if (statement.redefines()) {
           redefinedSinceSnapshot.addAll(statement.tables());
         }
@@ -111,12 +111,15 @@ final class Transaction {
     }
   }
 
-  /** Whether it has added a key to a table from which another has removed one since the snapshot. */
+  /**
+   * Whether it has added a key to a table from which another has removed one since the snapshot.
+   */
   boolean maySeeKeyTwice(Statement statement) {
     return statements.subList(0, statements.size() - 1).stream()
         .filter(Statement::mayAddKey)
         .flatMap(earlier -> earlier.targets().stream())
-        .anyMatch(table -> lostKeysSinceSnapshot.contains(table) && statement.tables().contains(table));
+        .anyMatch(
+            table -> lostKeysSinceSnapshot.contains(table) && statement.tables().contains(table));
   }
 
   boolean meetsNewDefinition(Statement statement) {
@@ -125,12 +128,13 @@ final class Transaction {
 
   /**
    * Whether 40001 is allowed where PostgreSQL goes on: after a lock may have been lost, and under
-   * REPEATABLE READ where a table's rows and its definition are of different times. A planned flip is
-   * no reason.
+   * REPEATABLE READ where a table's rows and its definition are of different times. A planned flip
+   * is no reason.
    */
   boolean mayBeRefused(Statement statement) {
     return mayHaveLostLocks
         || meetsNewDefinition(statement)
-        || (statement.redefines() && !Collections.disjoint(changedSinceSnapshot, statement.targets()));
+        || (statement.redefines()
+            && !Collections.disjoint(changedSinceSnapshot, statement.targets()));
   }
 }
