@@ -13,9 +13,9 @@ class LocalSizeTest {
     int engines = catalogs == 1 ? 1 : 2;
     LocalSize size = new LocalSize();
     String options =
-        "--memory=%d --catalogs=%d --relays=%d --engines-a=%d --engines-b=%d --blobs=%2$d";
-    CommandLine.populateCommand(
-        size, options.formatted(memoryMb, catalogs, relays, engines, engines).split(" "));
+        "--memory=%d --catalogs=%d --relays=%d --engines-a=%d --engines-b=%4$d --blobs=%2$d"
+            .formatted(memoryMb, catalogs, relays, engines);
+    CommandLine.populateCommand(size, options.split(" "));
     assertThat(size.describe(7000).nodes().stream().mapToInt(NodeDescription::memoryMb).sum())
         .isBetween(memoryMb * 7 / 8 - 20, memoryMb * 7 / 8);
   }
