@@ -2,16 +2,11 @@ package turntable.net;
 
 import static java.util.Objects.requireNonNull;
 
-import io.netty.util.concurrent.EventExecutor;
-import io.netty.util.concurrent.FastThreadLocal;
-import io.netty.util.concurrent.FastThreadLocalThread;
-import io.netty.util.internal.ThreadExecutorMap;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.lang.reflect.Constructor;
-import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Queue;
+import java.lang.reflect.InaccessibleObjectException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedTransferQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -21,19 +16,19 @@ import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * Virtual threads for requests. The network thread that wakes one also runs it, until it next
  * waits, because waking a second processor costs more than most statements do. A thread that gives
- * way, or that a busy network thread wakes, runs in a pool instead.
+ * way, or that an overloaded network thread wakes, runs in a pool instead.
  *
- * <p>The JDK has no public way to choose a scheduler yet, so this needs {@code --add-opens
- * java.base/java.lang}.
+ * <p>The JDK has no public way to choose a scheduler yet. Where its private one is closed or gone,
+ * these are plain virtual threads, which are slower and otherwise the same.
  */
 public final class EagerThreads {
   private static final long LONG_TURN_NANOS = 2_000_000;
   private static final ThreadMXBean CLOCKS = ManagementFactory.getThreadMXBean();
-  private static final Duration LENT = Duration.ofNanos(250_000);
 
   /** Nodes that share a machine are told their part of it. */
   private static final int OWN_PROCESSORS =
@@ -49,44 +44,72 @@ public final class EagerThreads {
   private static final Executor LONG_WORK = pool("long-work-", OWN_PROCESSORS);
 
   private static final ScopedValue<Scheduler> OWN = ScopedValue.newInstance();
-  private static final Constructor<?> BUILDER;
-  private static final FastThreadLocal<Host> HOSTS =
-      new FastThreadLocal<>() {
-        @Override
-        protected Host initialValue() {
-          return new Host(ThreadExecutorMap.currentExecutor());
-        }
-      };
-
-  static {
-    try {
-      BUILDER =
-          Class.forName("java.lang.ThreadBuilders$VirtualThreadBuilder")
-              .getDeclaredConstructor(Executor.class);
-      BUILDER.setAccessible(true);
-    } catch (ReflectiveOperationException e) {
-      throw new IllegalStateException("Turntable needs JDK 25", e);
-    }
-  }
+  private static final @Nullable Constructor<?> BUILDER = findBuilder();
 
   private EagerThreads() {}
+
+  private static @Nullable Constructor<?> findBuilder() {
+    try {
+      Constructor<?> builder =
+          Class.forName("java.lang.ThreadBuilders$VirtualThreadBuilder")
+              .getDeclaredConstructor(Executor.class);
+      builder.setAccessible(true);
+      return builder;
+    } catch (ReflectiveOperationException | InaccessibleObjectException e) {
+      LoggerFactory.getLogger(EagerThreads.class)
+          .warn("requests will run on the JDK's own scheduler, which is slower: {}", e.toString());
+      return null;
+    }
+  }
 
   public static Thread unstarted(String name, Runnable work) {
     return unstarted(name, work, null);
   }
 
-  /** {@code cpuNanos} is told the processor time of each of the thread's turns. */
+  /**
+   * The calling loop becomes the thread's home. {@code cpuNanos} is told the processor time of each
+   * of its turns; on the JDK's scheduler, the time from its start to its end.
+   */
   public static Thread unstarted(String name, Runnable work, @Nullable LongConsumer cpuNanos) {
-    Scheduler scheduler = new Scheduler(cpuNanos);
+    Scheduler scheduler = new Scheduler(Loop.current(), cpuNanos);
+    Runnable own = BUILDER == null && cpuNanos != null ? timed(work, cpuNanos) : work;
+    Thread thread =
+        builderOn(scheduler).name(name).unstarted(() -> ScopedValue.where(OWN, scheduler).run(own));
+    scheduler.thread = thread;
+    return thread;
+  }
+
+  private static Thread.Builder builderOn(Scheduler scheduler) {
     try {
-      Thread thread =
-          ((Thread.Builder) BUILDER.newInstance(scheduler))
-              .name(name)
-              .unstarted(() -> ScopedValue.where(OWN, scheduler).run(work));
-      scheduler.thread = thread;
-      return thread;
+      return BUILDER == null ? Thread.ofVirtual() : (Thread.Builder) BUILDER.newInstance(scheduler);
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException(e);
+    }
+  }
+
+  private static Runnable timed(Runnable work, LongConsumer nanos) {
+    return () -> {
+      long start = System.nanoTime();
+      work.run();
+      nanos.accept(System.nanoTime() - start);
+    };
+  }
+
+  static @Nullable Loop home() {
+    return OWN.isBound() ? OWN.get().home : null;
+  }
+
+  /**
+   * Waits until the future is done, but for no more than about 20 ms, and maybe not at all. Call it
+   * before a wait with a time limit, which wakes the JDK's timer thread even if it ends early.
+   */
+  public static void awaitBriefly(CompletableFuture<?> future) {
+    Loop home = home();
+    if (home != null && !future.isDone()) {
+      CompletableFuture<Boolean> woken = new CompletableFuture<>();
+      var _ = future.whenComplete((_, _) -> woken.complete(true));
+      home.afterTick(() -> woken.complete(false));
+      woken.join();
     }
   }
 
@@ -129,47 +152,12 @@ public final class EagerThreads {
     return pool;
   }
 
-  /**
-   * A network thread as a host. Between two looks at its sockets it runs turns for a short while,
-   * and passes the rest to the pool. So the pool sleeps under light load, and takes most of the
-   * work under heavy load.
-   */
-  private static final class Host {
-    private final @Nullable EventExecutor loop;
-    private final Queue<Runnable> turns = new ArrayDeque<>();
-    private boolean posted;
+  private static final class Scheduler implements Executor, Loop.Turn {
+    private final @Nullable Loop home;
 
-    Host(@Nullable EventExecutor loop) {
-      this.loop = loop;
-    }
+    /** The loop that is running this thread. */
+    private @Nullable Loop host;
 
-    boolean take(Runnable turn) {
-      if (loop == null || loop.isShuttingDown()) {
-        return false;
-      }
-      turns.add(turn);
-      if (!posted) {
-        posted = true;
-        // As a task of its own, because a carrier must hold no monitor and the caller may.
-        loop.execute(this::runTurns);
-      }
-      return true;
-    }
-
-    private void runTurns() {
-      Deadline lent = Deadline.after(LENT);
-      for (Runnable turn = turns.poll(); turn != null; turn = turns.poll()) {
-        if (lent.passed()) {
-          POOL.execute(turn);
-        } else {
-          turn.run();
-        }
-      }
-      posted = false;
-    }
-  }
-
-  private static final class Scheduler implements Executor {
     private volatile @Nullable Thread thread;
 
     /**
@@ -188,7 +176,8 @@ public final class EagerThreads {
 
     private final @Nullable LongConsumer cpuNanos;
 
-    Scheduler(@Nullable LongConsumer cpuNanos) {
+    Scheduler(@Nullable Loop home, @Nullable LongConsumer cpuNanos) {
+      this.home = home;
       this.cpuNanos = cpuNanos;
     }
 
@@ -200,12 +189,11 @@ public final class EagerThreads {
       }
       if (turn != ownTurn) {
         POOL.execute(turn);
-      } else if (lastTurnWasLong
-          || pool != POOL
-          || !(Thread.currentThread() instanceof FastThreadLocalThread)
-          || awaitsLock()
-          || !HOSTS.get().take(() -> run(turn))) {
-        pool.execute(() -> run(turn));
+        return;
+      }
+      Loop waker = OWN.isBound() ? OWN.get().host : Loop.ofThisThread();
+      if (waker == null || lastTurnWasLong || pool != POOL || awaitsLock() || !waker.take(this)) {
+        runInPool();
       }
     }
 
@@ -215,8 +203,20 @@ public final class EagerThreads {
       return blocker instanceof AbstractOwnableSynchronizer || blocker instanceof Condition;
     }
 
-    private void run(Runnable turn) {
+    @Override
+    public void runInPool() {
+      pool.execute(() -> run(null));
+    }
+
+    @Override
+    public void runOn(Loop loop) {
+      run(loop);
+    }
+
+    private void run(@Nullable Loop loop) {
+      Runnable turn = requireNonNull(ownTurn);
       long start = System.nanoTime();
+      host = loop;
       lastTurnWasLong = true;
       if (cpuNanos == null) {
         turn.run();

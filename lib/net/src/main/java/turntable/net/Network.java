@@ -8,8 +8,12 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.*;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.util.concurrent.EventExecutor;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -20,7 +24,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import turntable.net.InboundConnection.Service;
 
-/** The transport over TCP, with one connection to each peer. */
+/** The transport over TCP, with a connection to each peer from each thread that calls it. */
 public final class Network implements Transport, AutoCloseable {
 
   private static final int CONNECT_MILLIS = 1_000;
@@ -35,7 +39,8 @@ public final class Network implements Transport, AutoCloseable {
 
   private final EventLoopGroup loops;
   private final Map<Integer, Service<?, ?>> services = new ConcurrentHashMap<>();
-  private final Map<Address, Peer> peers = new ConcurrentHashMap<>();
+  private final List<Loop> threads = new ArrayList<>();
+  private final Map<Loop, Map<Address, Peer>> peers = new HashMap<>();
   private final AtomicLong calls = new AtomicLong();
   private final Credentials credentials;
   private final @Nullable InetSocketAddress bound;
@@ -47,6 +52,11 @@ public final class Network implements Transport, AutoCloseable {
 
   public Network(@Nullable Address listen, Credentials credentials, int threads) {
     this.loops = EventLoops.group("net", threads);
+    for (EventExecutor events : loops) {
+      Loop loop = new Loop((EventLoop) events);
+      this.threads.add(loop);
+      peers.put(loop, new ConcurrentHashMap<>());
+    }
     this.credentials = credentials;
     this.bound = listen == null ? null : bind(listen);
   }
@@ -150,19 +160,30 @@ public final class Network implements Transport, AutoCloseable {
       if (loops.isShuttingDown()) {
         throw new RejectedExecutionException();
       }
-      Peer peer = peers.computeIfAbsent(to, _ -> new Peer(to, loops.next(), this::dial));
-      peer.submit(
-          new Peer.Call<>(
-              number,
-              Frames.encode(number, method.name().hashCode(), method.request(), request),
-              method,
-              deadline,
-              reply));
+      peerFor(to, method)
+          .submit(
+              new Peer.Call<>(
+                  number,
+                  Frames.encode(number, method.name().hashCode(), method.request(), request),
+                  method,
+                  deadline,
+                  reply));
     } catch (RejectedExecutionException _) {
       reply.completeExceptionally(
           new RpcException(RpcException.Reason.NOT_SENT, "this node is closing"));
     }
     return reply;
+  }
+
+  private Peer peerFor(Address to, Method<?, ?> method) {
+    Loop own = method.ordered() ? null : Loop.current();
+    Loop loop =
+        own != null && peers.containsKey(own)
+            ? own
+            : threads.get(Math.floorMod(to.hashCode(), threads.size()));
+    Map<Address, Peer> ofLoop = requireNonNull(peers.get(loop));
+    Peer peer = ofLoop.get(to);
+    return peer != null ? peer : ofLoop.computeIfAbsent(to, _ -> new Peer(to, loop, this::dial));
   }
 
   @Override

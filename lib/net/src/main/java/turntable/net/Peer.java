@@ -20,7 +20,7 @@ import turntable.net.RpcException.Reason;
  * mutable field.
  */
 final class Peer {
-  private static final long SWEEP_MILLIS = 10;
+
   private static final long IDLE_MINUTES = 30;
 
   /** Requests that may wait for a connection to open; more than a node ever has under way. */
@@ -46,7 +46,7 @@ final class Peer {
       CompletableFuture<R> reply) {}
 
   private final Address address;
-  private final EventLoop loop;
+  private final Loop loop;
   private final Dialer dialer;
   private final Outbox<Call<?>> outbox;
   private final Queue<Call<?>> unsent = new ArrayDeque<>();
@@ -57,11 +57,11 @@ final class Peer {
   private boolean used;
   private String trouble = "the connection closed";
 
-  Peer(Address address, EventLoop loop, Dialer dialer) {
+  Peer(Address address, Loop loop, Dialer dialer) {
     this.address = address;
     this.loop = loop;
     this.dialer = dialer;
-    this.outbox = new Outbox<>(loop, this::write, this::flush);
+    this.outbox = new Outbox<>(loop.events(), this::write, this::flush);
   }
 
   void submit(Call<?> call) {
@@ -73,6 +73,8 @@ final class Peer {
     if (proven && channel != null && channel.isWritable()) {
       if (call.number() != 0) {
         unanswered.put(call.number(), call);
+        loop.unanswered++;
+        loop.lastCall = System.nanoTime();
       }
       var _ = channel.write(call.frame(), channel.voidPromise());
     } else if (proven || unsent.size() >= MAX_UNSENT) {
@@ -95,7 +97,7 @@ final class Peer {
     ChannelFuture connecting =
         dialer.dial(
             address,
-            loop,
+            loop.events(),
             new Replies(),
             () -> {
               proven = true;
@@ -107,16 +109,17 @@ final class Peer {
     Channel opened = connecting.channel();
     channel = opened;
     var idleCheck =
-        loop.scheduleWithFixedDelay(
-            () -> {
-              if (!used && unanswered.isEmpty()) {
-                var _ = opened.close();
-              }
-              used = false;
-            },
-            IDLE_MINUTES,
-            IDLE_MINUTES,
-            TimeUnit.MINUTES);
+        loop.events()
+            .scheduleWithFixedDelay(
+                () -> {
+                  if (!used && unanswered.isEmpty()) {
+                    var _ = opened.close();
+                  }
+                  used = false;
+                },
+                IDLE_MINUTES,
+                IDLE_MINUTES,
+                TimeUnit.MINUTES);
     connecting.addListener(result -> {
       trouble =
           result.isSuccess()
@@ -141,14 +144,14 @@ final class Peer {
       refuse(unsent.remove(), trouble);
     }
     unanswered.values().forEach(call -> fail(call, Reason.DISCONNECTED, trouble));
+    loop.unanswered -= unanswered.size();
     unanswered.clear();
   }
 
-  /** One timer for all calls costs less than one each. */
   private void sweepSoon() {
-    if (!sweeping && !loop.isShuttingDown() && !(unanswered.isEmpty() && unsent.isEmpty())) {
+    if (!sweeping && !(unanswered.isEmpty() && unsent.isEmpty())) {
       sweeping = true;
-      var _ = loop.schedule(this::sweep, SWEEP_MILLIS, TimeUnit.MILLISECONDS);
+      loop.afterTick(this::sweep);
     }
   }
 
@@ -167,6 +170,7 @@ final class Peer {
         .removeIf(call -> {
           boolean late = call.deadline().nanoTime() - now <= 0;
           if (late) {
+            loop.unanswered--;
             fail(call, Reason.TIMED_OUT, "no reply in time");
           }
           return late;
@@ -190,6 +194,7 @@ final class Peer {
     protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
       Call<?> call = unanswered.remove(frame.readLong());
       if (call != null) {
+        loop.unanswered--;
         complete(call, frame.readInt(), frame);
       }
     }

@@ -6,7 +6,7 @@ import java.util.function.Function;
 
 /**
  * A node's way to call other nodes and be called. Requests to one address arrive in order or not at
- * all.
+ * all, unless their method is {@link Method#perLoop}.
  */
 public interface Transport {
   /**

@@ -14,21 +14,22 @@ import turntable.sql.schema.Relation;
 /** The methods that engines serve, and the two that they call on proxies. */
 public final class EngineProtocol {
   public static final Method<Request, Reply> RUN =
-      Method.of("engine.run", Request.class, Reply.class);
+      Method.of("engine.run", Request.class, Reply.class).perLoop();
 
   /** The next rows of a request's answer. */
-  public static final Method<Id, Reply> FETCH = Method.of("engine.fetch", Id.class, Reply.class);
+  public static final Method<Id, Reply> FETCH =
+      Method.of("engine.fetch", Id.class, Reply.class).perLoop();
 
   /** Stops a request, or drops the rest of its answer. */
   public static final Method<Id, Nothing> CANCEL =
-      Method.of("engine.cancel", Id.class, Nothing.class);
+      Method.of("engine.cancel", Id.class, Nothing.class).perLoop();
 
   public static final Method<Id, Progress> PROBE =
-      Method.of("engine.probe", Id.class, Progress.class);
+      Method.of("engine.probe", Id.class, Progress.class).perLoop();
   public static final Method<Release, Nothing> RELEASE =
-      Method.of("engine.release", Release.class, Nothing.class);
+      Method.of("engine.release", Release.class, Nothing.class).perLoop();
   public static final Method<Finish, Nothing> FINISH =
-      Method.of("engine.finish", Finish.class, Nothing.class);
+      Method.of("engine.finish", Finish.class, Nothing.class).perLoop();
 
   /** Asks a table's last writer for its locks, after a flip. It grants no more. */
   public static final Method<Successor, HandOver> HAND_OVER =

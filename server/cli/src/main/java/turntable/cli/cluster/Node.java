@@ -86,6 +86,10 @@ public final class Node implements AutoCloseable {
    */
   private int networkThreads() {
     double cores = Cores.ofThisNode();
+    Integer given = Integer.getInteger("turntable.loops." + self.memberRole());
+    if (given != null) {
+      return given;
+    }
     return (int)
         Math.max(
             1,

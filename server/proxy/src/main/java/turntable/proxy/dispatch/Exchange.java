@@ -8,6 +8,7 @@ import turntable.engineapi.Futures;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.net.Deadline;
+import turntable.net.EagerThreads;
 import turntable.net.Method;
 import turntable.net.RpcException;
 import turntable.net.Transport;
@@ -139,6 +140,7 @@ final class Exchange {
    * committed.
    */
   Reply await(Cancellation cancellation, RetryBudget budget) {
+    EagerThreads.awaitBriefly(reply);
     while (!Futures.awaitFor(reply, SLICE_NANOS)) {
 
       if (cancellation.cancelled()) {

@@ -11,6 +11,7 @@ import turntable.catalog.api.TableHead;
 import turntable.engineapi.Futures;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
+import turntable.net.EagerThreads;
 import turntable.net.RpcException;
 
 /**
@@ -166,6 +167,9 @@ final class Reading {
     Request request =
         new Request(links.newId(), owner, links.self(), read, invocation.cancellation().terms());
     attempts.add(new Attempt(Exchange.start(links, node, request), engine, shipment));
+    if (attempts.size() == 1) {
+      EagerThreads.awaitBriefly(attempts.getFirst().exchange().reply());
+    }
     return true;
   }
 

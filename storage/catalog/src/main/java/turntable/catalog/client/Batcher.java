@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,11 @@ final class Batcher<I, O> {
   }
 
   CompletableFuture<O> add(I request, Deadline deadline) {
+    return add(request, deadline, Runnable::run);
+  }
+
+  /** {@code sender} may hold the batch back, for requests that are about to follow. */
+  CompletableFuture<O> add(I request, Deadline deadline, Executor sender) {
     Waiter<I, O> waiter = new Waiter<>(request, deadline, new CompletableFuture<>());
     synchronized (this) {
       if (waiting.size() >= MAX_WAITING || link.isClosed()) {
@@ -68,7 +74,7 @@ final class Batcher<I, O> {
       }
       waiting.add(waiter);
     }
-    sendWhatFits();
+    sender.execute(this::sendWhatFits);
     return waiter.result();
   }
 

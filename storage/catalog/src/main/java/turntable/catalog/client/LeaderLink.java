@@ -166,7 +166,7 @@ public final class LeaderLink {
     CompletableFuture<Reply> call =
         transport.call(
             relay == null ? seen.leader() : relay,
-            relay == null ? Protocol.ASK : Protocol.RELAY,
+            Protocol.methodFor(request, relay != null),
             request,
             atMost(deadline, MAX_ATTEMPT_WAIT));
     Attempt attempt = new Attempt(scheduler.after(SLOW));

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.ReadPoint;
@@ -16,6 +17,7 @@ import turntable.catalog.protocol.Reply;
 import turntable.catalog.protocol.Request;
 import turntable.net.Address;
 import turntable.net.Deadline;
+import turntable.net.Loop;
 import turntable.net.Method;
 
 /**
@@ -37,11 +39,16 @@ public final class ReadPoints {
   private static final Duration REST = Duration.ofMillis(250);
 
   private static final int SLOW_TICKS = 2;
+  private static final Executor AT_ONCE = Runnable::run;
 
   private final LeaderLink link;
   private final Duration spareWait;
   private final AtomicInteger turn = new AtomicInteger();
-  private final Batcher<long[], ReadPoint> batcher;
+  private final Duration slot;
+
+  /** Each loop has rounds of its own, so that a statement stays on one thread. */
+  private final Map<Executor, Batcher<long[], ReadPoint>> batchers = new ConcurrentHashMap<>();
+
   private final Map<Address, Deadline> resting = new ConcurrentHashMap<>();
   private volatile @Nullable Round newest;
 
@@ -57,34 +64,39 @@ public final class ReadPoints {
     spareWait = slot.multipliedBy(2);
 
     this.link = link;
-    batcher =
-        new Batcher<>(
-            link,
-            MAX_IN_FLIGHT,
-            slot,
-            new Batcher.Exchange<>() {
-              @Override
-              public CompletableFuture<Reply> send(List<long[]> batch) {
-                LongArrayList ids = new LongArrayList();
-                batch.forEach(each -> ids.addElements(ids.size(), each));
-                return confirm(
-                    new Request.Heads(ids.toLongArray()), link.scheduler().after(MAX_WAIT));
-              }
+    this.slot = slot;
+  }
 
-              @Override
-              public ReadPoint result(Reply reply, int index) {
-                return ((Reply.Confirmable) reply).point();
-              }
+  private Batcher<long[], ReadPoint> newBatcher() {
+    return new Batcher<>(
+        link,
+        MAX_IN_FLIGHT,
+        slot,
+        new Batcher.Exchange<>() {
+          @Override
+          public CompletableFuture<Reply> send(List<long[]> batch) {
+            LongArrayList ids = new LongArrayList();
+            batch.forEach(each -> ids.addElements(ids.size(), each));
+            return confirm(new Request.Heads(ids.toLongArray()), link.scheduler().after(MAX_WAIT));
+          }
 
-              @Override
-              public long weight(long[] ids) {
-                return (long) Long.BYTES * ids.length;
-              }
-            });
+          @Override
+          public ReadPoint result(Reply reply, int index) {
+            return ((Reply.Confirmable) reply).point();
+          }
+
+          @Override
+          public long weight(long[] ids) {
+            return (long) Long.BYTES * ids.length;
+          }
+        });
   }
 
   public CompletableFuture<ReadPoint> of(long[] tableIds, Deadline deadline) {
-    return batcher.add(tableIds, deadline);
+    // A relay's rounds are paced, and so are shared by all its loops.
+    Loop loop = slot.isZero() ? Loop.current() : null;
+    Executor sender = loop == null ? AT_ONCE : loop;
+    return batchers.computeIfAbsent(sender, _ -> newBatcher()).add(tableIds, deadline, sender);
   }
 
   public CompletableFuture<ReadPoint> ofAll(Deadline deadline) {
@@ -94,7 +106,7 @@ public final class ReadPoints {
 
   /** For each tick. The leader may answer while the witnesses do not, which the link cannot see. */
   public void expire() {
-    batcher.expire();
+    batchers.values().forEach(Batcher::expire);
     Round round = newest;
     if (round != null && !round.result.isDone() && ++round.ticksOpen > SLOW_TICKS) {
       link.troubled();

@@ -13,13 +13,16 @@ public final class Protocol {
   public static final Method<Request, Reply> ASK =
       Method.of("catalog.ask", Request.class, Reply.class);
   public static final Method<Nothing, Term> TERM =
-      Method.of("catalog.term", Nothing.class, Term.class);
+      Method.of("catalog.term", Nothing.class, Term.class).perLoop();
   public static final Method<Nothing, Standing> STANDING =
       Method.of("catalog.standing", Nothing.class, Standing.class);
 
   /** Served by relays and members. A read point in the reply has been confirmed already. */
   public static final Method<Request, Reply> RELAY =
       Method.of("catalog.relay", Request.class, Reply.class);
+
+  private static final Method<Request, Reply> ASK_PER_LOOP = ASK.perLoop();
+  private static final Method<Request, Reply> RELAY_PER_LOOP = RELAY.perLoop();
 
   /** Whether a relay or member has heard from the leader just now. */
   public static final Method<Nothing, Boolean> REACHES_LEADER =
@@ -30,6 +33,14 @@ public final class Protocol {
       Method.of("catalog.ping", Nothing.class, Nothing.class);
 
   private Protocol() {}
+
+  /** What statements wait for stays on their loop, but commands must all keep one order. */
+  public static Method<Request, Reply> methodFor(Request request, boolean relayed) {
+    if (request instanceof Request.Heads || request instanceof Request.ReadLog) {
+      return relayed ? RELAY_PER_LOOP : ASK_PER_LOOP;
+    }
+    return relayed ? RELAY : ASK;
+  }
 
   public static int majorityOf(int members) {
     return members / 2 + 1;

@@ -1,0 +1,128 @@
+package turntable.net;
+
+import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.FastThreadLocal;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One network thread. Between two looks at its sockets it runs the turns of the {@link
+ * EagerThreads} that it has woken, and only then sends what they wrote, so a burst shares packets.
+ */
+public final class Loop implements Executor {
+  /** Turns that have not begun after this long go to the pool, which so takes up an overload. */
+  private static final Duration LENT = Duration.ofMillis(Integer.getInteger("turntable.lent", 2));
+
+  private static final long TICK_MILLIS = 10;
+  private static final FastThreadLocal<Loop> OF_THREAD = new FastThreadLocal<>();
+
+  /** A stretch of an eager thread's work, up to its next wait. */
+  interface Turn {
+    void runOn(Loop host);
+
+    void runInPool();
+  }
+
+  private final EventLoop events;
+  private final Queue<Runnable> awaitingTick = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean ticking = new AtomicBoolean();
+
+  // Only this thread, and the turns that it runs, use these.
+  private final Queue<Turn> turns = new ArrayDeque<>();
+  private final List<Runnable> dueAtTick = new ArrayList<>();
+  private boolean turnsPosted;
+  int unanswered;
+  long lastCall;
+
+  Loop(EventLoop events) {
+    this.events = events;
+    events.execute(() -> OF_THREAD.set(this));
+  }
+
+  /** The loop that the calling thread is, or the one that made it. */
+  public static @Nullable Loop current() {
+    Loop itself = ofThisThread();
+    return itself != null ? itself : EagerThreads.home();
+  }
+
+  static @Nullable Loop ofThisThread() {
+    return Thread.currentThread() instanceof FastThreadLocalThread ? OF_THREAD.getIfExists() : null;
+  }
+
+  EventLoop events() {
+    return events;
+  }
+
+  /** Runs a task after the present burst of turns, or at once if the loop has stopped. */
+  @Override
+  public void execute(Runnable task) {
+    try {
+      events.execute(task);
+    } catch (RejectedExecutionException _) {
+      task.run();
+    }
+  }
+
+  /** Only for this thread and its turns. False if the loop is stopping. */
+  boolean take(Turn turn) {
+    if (events.isShuttingDown()) {
+      return false;
+    }
+    turns.add(turn);
+    if (!turnsPosted) {
+      turnsPosted = true;
+      // As a task of its own, because a carrier must hold no monitor and the caller may.
+      events.execute(this::runTurns);
+    }
+    return true;
+  }
+
+  private void runTurns() {
+    Deadline lent = Deadline.after(LENT);
+    for (Turn turn = turns.poll(); turn != null; turn = turns.poll()) {
+      if (lent.passed()) {
+        turn.runInPool();
+      } else {
+        turn.runOn(this);
+      }
+    }
+    turnsPosted = false;
+  }
+
+  /**
+   * Runs a task here in one to two ticks, unless the loop stops. One timer serves all, since
+   * setting one costs a system call or wakes a thread.
+   */
+  void afterTick(Runnable task) {
+    awaitingTick.add(task);
+    keepTicking();
+  }
+
+  private void keepTicking() {
+    if (!ticking.get() && !events.isShuttingDown() && ticking.compareAndSet(false, true)) {
+      var _ = events.schedule(this::tick, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void tick() {
+    dueAtTick.forEach(Runnable::run);
+    dueAtTick.clear();
+    ticking.set(false);
+    for (Runnable task = awaitingTick.poll(); task != null; task = awaitingTick.poll()) {
+      dueAtTick.add(task);
+    }
+    if (!dueAtTick.isEmpty()) {
+      keepTicking();
+    }
+  }
+}
