@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Engine;
 import turntable.catalog.api.TableLog;
 import turntable.net.Address;
 import turntable.net.Method;
@@ -24,14 +25,14 @@ public final class EngineProtocol {
   public static final Method<Id, Nothing> CANCEL =
       Method.of("engine.cancel", Id.class, Nothing.class).perLoop();
 
-  public static final Method<Id, Progress> PROBE =
-      Method.of("engine.probe", Id.class, Progress.class).perLoop();
+  public static final Method<Probe, Progress> PROBE =
+      Method.of("engine.probe", Probe.class, Progress.class).perLoop();
   public static final Method<Release, Nothing> RELEASE =
       Method.of("engine.release", Release.class, Nothing.class).perLoop();
   public static final Method<Finish, Nothing> FINISH =
       Method.of("engine.finish", Finish.class, Nothing.class).perLoop();
 
-  /** Asks a table's last writer for its locks, after a flip. It grants no more. */
+  /** Asks a table's last writer for its locks. It grants no more. */
   public static final Method<Successor, HandOver> HAND_OVER =
       Method.of("engine.handOver", Successor.class, HandOver.class);
 
@@ -49,24 +50,42 @@ public final class EngineProtocol {
       Method.of("engine.history", HistoryOf.class, History.class);
 
   /** Asks a proxy which of these owners are still at work. */
-  public static final Method<long[], long[]> STILL_OPEN =
-      Method.of("proxy.stillOpen", long[].class, long[].class);
+  public static final Method<long[], StillOpen> STILL_OPEN =
+      Method.of("proxy.stillOpen", long[].class, StillOpen.class);
 
   /** Asks a proxy for more of the rows that a request supplies. */
   public static final Method<Id, Supply> SUPPLY = Method.of("proxy.supply", Id.class, Supply.class);
 
   public record Id(long request) {}
 
+  /** {@code stalled} are those of the open owners that a fault or a moving queue is holding up. */
+  public record StillOpen(long[] open, long[] stalled) {}
+
+  /** {@code position}, unless 0, is a newer one for the request's commit id. */
+  public record Probe(long request, long position) {}
+
   /**
    * How a request is getting on.
    *
-   * @param idle it waits for a lock or sleeps, and costs the engine nothing
-   * @param mayCommit false once it has run so long that it will hand its change to the proxy, so
-   *     there is no commit to resolve
    * @param stalledNanos how long it has now been waiting for the catalog or storage, or 0
+   * @param position its commit id has this one or a later one, or else 0
    */
-  public record Progress(boolean idle, boolean mayCommit, long stalledNanos) {
-    public static final Progress UNKNOWN = new Progress(false, true, 0);
+  public record Progress(Activity activity, long stalledNanos, Queued queued, long position) {
+    public static final Progress UNKNOWN = new Progress(Activity.WORKING, 0, Queued.NEVER, 0);
+  }
+
+  public enum Activity {
+    WORKING,
+    SLEEPING,
+    AWAITING_LOCK
+  }
+
+  /**
+   * A request's waits for locks so far. {@code excusedNanos} of them were behind clients that kept
+   * theirs.
+   */
+  public record Queued(long nanos, long excusedNanos) {
+    public static final Queued NEVER = new Queued(0, 0);
   }
 
   /** Frees locks. */
@@ -87,21 +106,23 @@ public final class EngineProtocol {
     public static final long IN_DOUBT = -1;
   }
 
-  /** The writer of a table in a new epoch. */
-  public record Successor(long tableId, long epoch, Address address) {}
+  /** A table's new writer. */
+  public record Successor(
+      long tableId, long epoch, long writerId, Engine engine, Address address) {}
 
   /**
    * What a node knows of a table's locks.
    *
    * @param newestEpoch if it is past the asker's, the locks are for a later writer
    * @param locks null if the node was not the writer, or has handed them over already
+   * @param standsIn whether it may have the locks of other tables that belong elsewhere
    */
-  public record HandOver(long newestEpoch, @Nullable TableLocks locks) {}
+  public record HandOver(long newestEpoch, @Nullable TableLocks locks, boolean standsIn) {}
 
   /** All the locks that statements have kept under one writer. */
   public record TableLocks(long epoch, long definedAt, long tenure, List<Holding> holdings) {}
 
-  public record Holding(long transaction, Address caller, List<StagedPart> parts) {}
+  public record Holding(long transaction, Address caller, long keptNanos, List<StagedPart> parts) {}
 
   public record Forwarded(Successor to, Freeing freeing) {}
 

@@ -52,6 +52,7 @@ public sealed interface Reply {
       case Drafted _ -> "drafted";
       case Sealed _ -> "sealed";
       case Reclaimed _ -> "reclaimed";
+      case Waited waited -> waited.reply().summary();
       case Drew drew -> drew.reply().summary();
       case Again again -> "send again: " + again.why();
       case Failed failed -> "error " + failed.state().code();
@@ -65,6 +66,9 @@ public sealed interface Reply {
   record Drew(List<LastValue> values, Reply reply) implements Reply {}
 
   record LastValue(long sequenceId, long value) {}
+
+  /** Any other reply, from a request that waited long for locks. */
+  record Waited(EngineProtocol.Queued queued, Reply reply) implements Reply {}
 
   enum Why {
     /** The node lacks the statement's text or a cached part. */

@@ -7,6 +7,7 @@ import turntable.catalog.api.LockTrace;
 import turntable.catalog.api.TableHead;
 import turntable.engineapi.witness.Sample;
 import turntable.net.Address;
+import turntable.net.TimeLimits;
 import turntable.sql.schema.Definition;
 
 /**
@@ -15,8 +16,15 @@ import turntable.sql.schema.Definition;
  * @param id unique to this attempt
  * @param owner the transaction, or lone statement, that it is for. What an engine holds for an
  *     owner is freed once {@code caller} no longer vouches for it.
+ * @param patienceNanos how long it may stand in queues for locks that are moving
  */
-public record Request(long id, long owner, Address caller, Work work, Terms terms) {
+public record Request(
+    long id, long owner, Address caller, Work work, Terms terms, long patienceNanos) {
+  /** For work that waits for no lock. */
+  public Request(long id, long owner, Address caller, Work work, Terms terms) {
+    this(id, owner, caller, work, terms, TimeLimits.STATEMENT.toNanos());
+  }
+
   public Request(long id, long owner, Address caller, Work work) {
     this(id, owner, caller, work, Terms.NONE);
   }

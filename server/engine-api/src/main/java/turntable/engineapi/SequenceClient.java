@@ -7,6 +7,7 @@ import turntable.catalog.api.SequenceRequest;
 import turntable.catalog.api.SequenceState;
 import turntable.net.Deadline;
 import turntable.net.RpcException;
+import turntable.net.TimeLimits;
 import turntable.net.Transport;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -15,11 +16,6 @@ import turntable.sql.type.SequenceRef;
 /** Uses sequences for one statement, waiting while another transaction has altered them. */
 public record SequenceClient(
     Transport transport, Catalog catalog, Duration catalogWait, Waiter waiter) {
-  /** No deadlock detector sees these waits, so they must end by themselves. */
-  private static final Duration MAX_WAIT = Duration.ofSeconds(8);
-
-  /** A proxy that is silent for this long loses its alteration, and then cannot commit it. */
-  private static final Duration PROXY_WAIT = Duration.ofSeconds(1);
 
   private static final long MAX_PAUSE_MILLIS = 100;
 
@@ -90,7 +86,7 @@ public record SequenceClient(
 
   private void awaitEnd(SequenceRef sequence, SequenceRequest.Holder holder, long since) {
     for (long millis = 1;
-        System.nanoTime() - since < MAX_WAIT.toNanos();
+        System.nanoTime() - since < TimeLimits.SEQUENCE.toNanos();
         millis = Math.min(2 * millis, MAX_PAUSE_MILLIS)) {
       if (!isOpen(holder)) {
         return;
@@ -109,7 +105,8 @@ public record SequenceClient(
                       holder.proxy(),
                       EngineProtocol.STILL_OPEN,
                       new long[] {holder.alteration()},
-                      Deadline.after(PROXY_WAIT)))
+                      Deadline.after(TimeLimits.SILENCE)))
+              .open()
               .length
           > 0;
     } catch (RpcException _) {

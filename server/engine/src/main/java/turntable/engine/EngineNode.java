@@ -92,7 +92,7 @@ public final class EngineNode implements AutoCloseable {
         request -> jobs.start(request, costs.timerFor(request), job -> run(job, request.work())));
     transport.serve(EngineProtocol.FETCH, id -> jobs.fetch(id.request()));
     transport.serve(
-        EngineProtocol.PROBE, id -> CompletableFuture.completedFuture(jobs.progress(id.request())));
+        EngineProtocol.PROBE, probe -> CompletableFuture.completedFuture(jobs.progress(probe)));
     transport.serve(
         EngineProtocol.STATEMENTS, _ -> CompletableFuture.completedFuture(costs.statements()));
     transport.serve(

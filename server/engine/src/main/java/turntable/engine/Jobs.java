@@ -74,7 +74,7 @@ final class Jobs {
                           running.remove(job.id());
                           job.memory().finish();
                         }
-                        answered.complete(job.withDraws(reply));
+                        answered.complete(job.queueing().tell(job.withDraws(reply)));
                       });
             },
             timer)
@@ -114,9 +114,9 @@ final class Jobs {
     };
   }
 
-  EngineProtocol.Progress progress(long id) {
-    Job job = running.get(id);
-    return job == null ? EngineProtocol.Progress.UNKNOWN : job.progress();
+  EngineProtocol.Progress progress(EngineProtocol.Probe probe) {
+    Job job = running.get(probe.request());
+    return job == null ? EngineProtocol.Progress.UNKNOWN : job.progress(probe.position());
   }
 
   void cancel(long id) {

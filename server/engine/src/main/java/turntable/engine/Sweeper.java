@@ -1,6 +1,7 @@
 package turntable.engine;
 
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -10,6 +11,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import turntable.engine.write.Transactions;
@@ -17,15 +19,13 @@ import turntable.engineapi.EngineProtocol;
 import turntable.net.Address;
 import turntable.net.Deadline;
 import turntable.net.RpcException;
+import turntable.net.TimeLimits;
 import turntable.net.Transport;
 
 /** Frees what is held for work that its proxy has given up, or whose proxy has fallen silent. */
 final class Sweeper implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Sweeper.class);
   private static final Duration EVERY = Duration.ofMillis(200);
-
-  /** Others wait for locks. A slow proxy can reclaim those that no one has used meanwhile. */
-  private static final Duration SILENCE_FOR_LOCKS = Duration.ofSeconds(1);
 
   /** Nobody waits for a running query, so it outlasts a long pause. */
   private static final Duration SILENCE_FOR_JOBS = Duration.ofSeconds(60);
@@ -69,11 +69,14 @@ final class Sweeper implements AutoCloseable {
     boolean abandonJobs = true;
     try {
       long[] asked = owners.stream().mapToLong(Long::longValue).toArray();
-      for (long open :
+      EngineProtocol.StillOpen answer =
           Transport.await(
               transport.call(
-                  proxy, EngineProtocol.STILL_OPEN, asked, Deadline.after(SILENCE_FOR_LOCKS)))) {
+                  proxy, EngineProtocol.STILL_OPEN, asked, Deadline.after(TimeLimits.SILENCE)));
+      Set<Long> stalled = Arrays.stream(answer.stalled()).boxed().collect(Collectors.toSet());
+      for (long open : answer.open()) {
         owners.remove(open);
+        transactions.noteStalled(open, stalled.contains(open));
       }
       silent.remove(proxy);
     } catch (RpcException failure) {

@@ -1,12 +1,12 @@
 package turntable.sql.memory;
 
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.net.Deadline;
 import turntable.net.EagerThreads;
+import turntable.net.TimeLimits;
 import turntable.sql.memory.MemoryAccount.Patience;
 
 /**
@@ -29,9 +29,6 @@ public final class WorkMemory {
    * Parsing or sorting this much has no pause in it, so short statements must not wait behind it.
    */
   private static final long LONG_STEP_BYTES = 2 << 20;
-
-  /** With the wait at the proxy, this stays within a statement's ten seconds. */
-  private static final Duration LONGEST_WAIT = Duration.ofSeconds(6);
 
   /** A value is also encoded, into a buffer that doubles, and that is copied to be sent. */
   private static final int COPIES_OF_A_VALUE = 5;
@@ -298,6 +295,6 @@ public final class WorkMemory {
   }
 
   private Patience patience() {
-    return new Patience(Deadline.after(LONGEST_WAIT), checkCancelled);
+    return new Patience(Deadline.after(TimeLimits.MEMORY), checkCancelled);
   }
 }

@@ -19,6 +19,7 @@ import turntable.engineapi.Values;
 import turntable.kernel.DataSource;
 import turntable.kernel.MemorySource;
 import turntable.kernel.vector.BatchStream;
+import turntable.net.TimeLimits;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.memory.WorkMemory;
@@ -262,7 +263,7 @@ public final class Execution {
           new SequenceClient(
                   services.transport(),
                   services.catalog(),
-                  Services.CATALOG_WAIT,
+                  TimeLimits.ENGINE_TO_CATALOG,
                   this::awaitSequence)
               .draw(sequence, call.alterations().getOrDefault(sequence.id(), 0L), count);
       job.noteDraw(sequence.id(), drawn.last());

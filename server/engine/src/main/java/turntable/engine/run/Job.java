@@ -9,12 +9,14 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.CommitId;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.Terms;
 import turntable.net.Address;
 import turntable.net.EagerThreads;
+import turntable.net.TimeLimits;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.memory.MemoryAccount;
@@ -23,11 +25,6 @@ import turntable.sql.memory.WorkMemory.Standing;
 
 /** A request from its arrival until its last row has been fetched. */
 public final class Job {
-  /**
-   * A commit id ages with the log, so a write that has taken longer than this leaves the commit to
-   * the proxy.
-   */
-  private static final Duration MAX_AGE_TO_COMMIT = Duration.ofSeconds(1);
 
   /** How long work keeps a processor before it lets short statements run. */
   private static final long TIME_SLICE_NANOS = 500_000;
@@ -40,18 +37,13 @@ public final class Job {
   /** Longer than healthy storage takes. */
   private static final long STALL_NANOS = 200_000_000;
 
-  private enum Commit {
-    UNDECIDED,
-    SENT,
-    BARRED
-  }
-
   private final long id;
   private final long owner;
   private final Address caller;
   private final Terms terms;
   private final long arrived = System.nanoTime();
-  private final AtomicReference<Commit> commit = new AtomicReference<>(Commit.UNDECIDED);
+  private final long patienceNanos;
+  private final Queueing queueing = new Queueing();
   private final AtomicReference<@Nullable DataRows> rest = new AtomicReference<>();
   private final WorkMemory memory = new WorkMemory(MemoryAccount.ofHeap(), this::throwIfCancelled);
   private final boolean reads;
@@ -65,6 +57,13 @@ public final class Job {
   private volatile boolean cancelled;
   private volatile boolean abandoned;
   private volatile boolean idle;
+  private volatile long sleptNanos;
+
+  // Guarded by this.
+  private long commitPosition;
+  private long renewedAt = arrived;
+  private boolean committing;
+
   private volatile @Nullable Thread thread;
   private volatile long sliceStart = arrived + FIRST_SLICE_NANOS - TIME_SLICE_NANOS;
 
@@ -73,6 +72,7 @@ public final class Job {
     this.owner = request.owner();
     this.caller = request.caller();
     this.terms = request.terms();
+    this.patienceNanos = request.patienceNanos();
     this.reads = request.work() instanceof Request.Read;
     if (request.work() instanceof Request.Recall) {
       memory.setStanding(Standing.COMMITTED);
@@ -138,7 +138,9 @@ public final class Job {
     throwIfCancelled();
     long slice = System.nanoTime() - sliceStart;
     if (slice > TIME_SLICE_NANOS) {
-      if (!idle && worked.addAndGet(slice) > LONG_WORK_NANOS) {
+      if (idle) {
+        sleptNanos = sleptNanos + slice;
+      } else if (worked.addAndGet(slice) > LONG_WORK_NANOS) {
         EagerThreads.leaveForLongWork();
       }
       EagerThreads.giveWay();
@@ -156,16 +158,43 @@ public final class Job {
     }
   }
 
-  /** Claims the right to commit under the request's own id. */
-  public boolean startCommit() {
-    return !olderThan(MAX_AGE_TO_COMMIT) && commit.compareAndSet(Commit.UNDECIDED, Commit.SENT);
+  /**
+   * The id under which it may commit itself, or null if the proxy has not renewed that lately. An
+   * id ages with the log, and only the proxy can make it younger: one that it has cancelled must
+   * stay so.
+   */
+  public synchronized @Nullable CommitId startCommit(CommitId given) {
+    committing = true;
+    return System.nanoTime() - renewedAt > TimeLimits.COMMIT_ID.toNanos()
+        ? null
+        : new CommitId(Math.max(given.position(), commitPosition), given.unique());
   }
 
-  public EngineProtocol.Progress progress() {
-    if (olderThan(MAX_AGE_TO_COMMIT)) {
-      commit.compareAndSet(Commit.UNDECIDED, Commit.BARRED);
+  /** Also takes a newer position for its commit id, unless that is zero. */
+  public synchronized EngineProtocol.Progress progress(long position) {
+    if (position != 0 && !committing) {
+      commitPosition = Math.max(commitPosition, position);
+      renewedAt = System.nanoTime();
     }
-    return new EngineProtocol.Progress(idle, commit.get() != Commit.BARRED, stalledNanos());
+    EngineProtocol.Activity activity =
+        queueing.isWaiting()
+            ? EngineProtocol.Activity.AWAITING_LOCK
+            : idle ? EngineProtocol.Activity.SLEEPING : EngineProtocol.Activity.WORKING;
+    return new EngineProtocol.Progress(activity, stalledNanos(), queueing.soFar(), commitPosition);
+  }
+
+  public Queueing queueing() {
+    return queueing;
+  }
+
+  /** How much longer it may stand in queues that are moving. */
+  public long patienceNanos() {
+    return patienceNanos - queueing.countedNanos();
+  }
+
+  /** Grows while it works or sleeps, and not while it waits for a lock or a processor. */
+  public long busyNanos() {
+    return worked.get() + sleptNanos + System.nanoTime() - sliceStart;
   }
 
   /**
@@ -188,7 +217,11 @@ public final class Job {
   }
 
   /** Marks the time that it spends waiting for a lock or sleeping. */
+  @SuppressWarnings("NonAtomicVolatileUpdate") // An estimate.
   public void setIdle(boolean idle) {
+    if (!queueing.isWaiting()) {
+      sleptNanos += System.nanoTime() - sliceStart;
+    }
     this.idle = idle;
     if (idle) {
       memory.rest();

@@ -1,10 +1,10 @@
 package turntable.engine.run;
 
-import java.time.Duration;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.IdSource;
 import turntable.net.Deadline;
+import turntable.net.TimeLimits;
 import turntable.net.Transport;
 import turntable.table.Tables;
 
@@ -17,10 +17,8 @@ public record Services(
     IdSource ids,
     PlanCache plans,
     StagedViews staged) {
-  /** An engine gives up on the catalog early enough for the proxy to try elsewhere. */
-  static final Duration CATALOG_WAIT = Duration.ofSeconds(3);
 
   public static Deadline catalogDeadline() {
-    return Deadline.after(CATALOG_WAIT);
+    return Deadline.after(TimeLimits.ENGINE_TO_CATALOG);
   }
 }

@@ -21,6 +21,7 @@ public final class TableWriter {
 
   private static final long IDLE_NANOS = Duration.ofSeconds(10).toNanos();
 
+  private final long id;
   private final long tableId;
   private final long epoch;
   private final long definedAt;
@@ -37,6 +38,7 @@ public final class TableWriter {
   private volatile long lastUsed = System.nanoTime();
 
   TableWriter(Services services, Request.Target target, Definition.Table definition) {
+    this.id = services.ids().next();
     this.tableId = target.head().id();
     this.definedAt = target.head().definedAt();
     this.layout = new Layout(definition);
@@ -44,6 +46,10 @@ public final class TableWriter {
     this.epoch = target.head().route().epoch();
     this.locks = new Locks(services.ids()::next);
     this.head = new Head(services, layout, changes, Version.of(target), locks::endTenure);
+  }
+
+  long id() {
+    return id;
   }
 
   long tableId() {

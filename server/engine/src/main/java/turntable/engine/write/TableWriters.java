@@ -2,44 +2,46 @@ package turntable.engine.write;
 
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import turntable.catalog.api.Engine;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.TableHead;
 import turntable.engine.run.AgainException;
 import turntable.engine.run.Services;
 import turntable.engine.write.chain.Version;
+import turntable.engine.write.lock.Holder;
 import turntable.engine.write.lock.Regrant;
 import turntable.engine.write.lock.Waiting;
 import turntable.engineapi.EngineProtocol;
-import turntable.engineapi.Futures;
 import turntable.engineapi.Request;
 import turntable.net.Address;
 import turntable.net.Deadline;
 import turntable.sql.schema.Definition;
 
 /**
- * This node's writer of each table. A writer for a new epoch first takes over the locks of the one
- * before it, so a flip loses none and still waits for no one.
+ * This node's writer of each table. A new writer first takes over the locks of the one before it,
+ * so neither a flip nor a node that joins loses any.
  */
 final class TableWriters {
   private static final Logger LOG = LoggerFactory.getLogger(TableWriters.class);
 
   /**
-   * Longer than a collection. A node that is silent for longer has failed, and holders reclaim
-   * their locks. It counts once for each silence, however many tables are asked about meanwhile.
+   * Long enough for proxies to hear of a node that joined. Until then they are told to try again.
    */
-  private static final Duration HAND_OVER_WAIT = Duration.ofSeconds(1);
-
-  private static final long FLEET_CHECK_NANOS = Duration.ofMillis(50).toNanos();
+  private static final Duration GIVEN_AWAY_FOR = Duration.ofMillis(500);
 
   /** Forgetting a table's epoch costs one more question to the other engine. */
   private static final int MAX_KNOWN_EPOCHS = 200_000;
+
+  /** {@code to} is null if this node had not heard of it yet. */
+  private record GivenAway(@Nullable Member to, Deadline until) {}
 
   /** Finds or opens a transaction on this node. */
   interface Opener {
@@ -49,6 +51,7 @@ final class TableWriters {
   private final Services services;
   private final Address self;
   private final Opener transactions;
+  private final Predecessors predecessors;
 
   /** Changed under the monitor. */
   private final Map<Long, TableWriter> current = new ConcurrentHashMap<>();
@@ -56,12 +59,13 @@ final class TableWriters {
   /** The newest epoch heard of, for tables that have flipped. Guarded by the monitor. */
   private final Long2LongLinkedOpenHashMap epochs = new Long2LongLinkedOpenHashMap();
 
-  /** For each node that owes an answer, when it counts as failed. */
-  private final Map<Address, Deadline> silent = new ConcurrentHashMap<>();
+  /** Tables that another node of this engine has just taken over. */
+  private final Map<Long, GivenAway> givenAway = new ConcurrentHashMap<>();
 
   TableWriters(Services services, Address self, Opener transactions) {
     this.services = services;
     this.self = self;
+    this.predecessors = new Predecessors(services, self);
     this.transactions = transactions;
     epochs.defaultReturnValue(1);
   }
@@ -95,11 +99,14 @@ final class TableWriters {
       current.put(table.id(), made);
     }
     try {
-      EngineProtocol.Successor successor = new EngineProtocol.Successor(table.id(), epoch, self);
+      EngineProtocol.Successor successor =
+          new EngineProtocol.Successor(table.id(), epoch, made.id(), services.engine(), self);
       EngineProtocol.TableLocks own = last == null ? null : last.handOver(successor);
-      if (flipped && table.route().trustedSince() < epoch) {
-        takeOver(made, table, own, askOtherEngine(successor));
-      }
+      takeOver(
+          made,
+          table,
+          own,
+          predecessors.ask(successor, flipped && table.route().trustedSince() < epoch));
     } catch (RuntimeException failure) {
       LOG.warn(
           "Locks on table {} must be reclaimed, as they could not be taken over",
@@ -114,11 +121,18 @@ final class TableWriters {
   private synchronized void requireNewest(TableHead table) {
     TableWriter writer = current.get(table.id());
     if (table.route().epoch() < epochs.get(table.id())
+        || isGivenAway(table.id())
         || (writer != null
             && (table.route().epoch() < writer.epoch()
                 || table.definedAt() < writer.definedAt()))) {
       throw AgainException.overtaken();
     }
+  }
+
+  private boolean isGivenAway(long tableId) {
+    GivenAway given = givenAway.get(tableId);
+    return given != null
+        && (given.to() == null || services.catalog().fleet().members().contains(given.to()));
   }
 
   /** Notes an epoch, and returns the newest that was known before. */
@@ -133,42 +147,21 @@ final class TableWriters {
     return known;
   }
 
-  private EngineProtocol.HandOver askOtherEngine(EngineProtocol.Successor successor) {
-    Member node =
-        services
-            .catalog()
-            .fleet()
-            .writer(services.engine() == Engine.A ? Engine.B : Engine.A, successor.tableId());
-    EngineProtocol.HandOver nothing = new EngineProtocol.HandOver(0, null);
-    if (node == null) {
-      return nothing;
-    }
-    Deadline giveUp = silent.computeIfAbsent(node.address(), _ -> Deadline.after(HAND_OVER_WAIT));
-    CompletableFuture<EngineProtocol.HandOver> reply =
-        services
-            .transport()
-            .call(node.address(), EngineProtocol.HAND_OVER, successor, Services.catalogDeadline())
-            .whenComplete((_, _) -> silent.remove(node.address()))
-            .exceptionally(_ -> nothing);
-    while (!Futures.awaitFor(reply, FLEET_CHECK_NANOS)) {
-      if (giveUp.passed() || !services.catalog().fleet().members().contains(node)) {
-        return nothing;
-      }
-    }
-    return reply.join();
-  }
-
   /** The locks are still here, in {@code own}, if nothing was written between two flips. */
   private void takeOver(
       TableWriter writer,
       TableHead table,
       EngineProtocol.@Nullable TableLocks own,
-      EngineProtocol.HandOver other) {
-    EngineProtocol.TableLocks locks = other.locks();
-    if (locks == null || (own != null && own.epoch() > locks.epoch())) {
-      locks = own;
-    }
-    if (locks == null && other.newestEpoch() > writer.epoch()) {
+      List<EngineProtocol.HandOver> others) {
+    EngineProtocol.TableLocks locks =
+        Stream.concat(Stream.ofNullable(own), others.stream().map(EngineProtocol.HandOver::locks))
+            .filter(Objects::nonNull)
+            .max(
+                Comparator.comparingLong(EngineProtocol.TableLocks::epoch)
+                    .thenComparingLong(EngineProtocol.TableLocks::definedAt)
+                    .thenComparingInt(each -> each.holdings().size()))
+            .orElse(null);
+    if (locks == null && others.stream().anyMatch(other -> other.newestEpoch() > writer.epoch())) {
       writer.locks().retire();
     } else if (locks != null
         && locks.definedAt() == table.definedAt()
@@ -186,27 +179,42 @@ final class TableWriters {
   private boolean regrant(TableWriter writer, EngineProtocol.Holding holding) {
     OpenTransaction transaction = transactions.of(holding.transaction(), holding.caller());
     try {
-      return new Regrant(writer, transaction.holderIn(writer), holding.parts())
-          .grant(Waiting.NEVER);
+      Holder holder = transaction.holderIn(writer);
+      holder.noteKeptFor(holding.keptNanos());
+      return new Regrant(writer, holder, holding.parts()).grant(Waiting.NEVER);
     } catch (AgainException _) {
       // It has just ended here. Unless that was at its own word, it may yet try to commit.
       return transaction.finished();
     }
   }
 
-  /** Only a writer of an older epoch is waited for, so two nodes never wait for each other. */
+  /** No writer of a newer epoch is waited for, so two nodes do not wait for each other. */
   EngineProtocol.HandOver handOver(EngineProtocol.Successor successor) {
+    long id = successor.tableId();
+    boolean peer = successor.engine() == services.engine();
     long known;
     TableWriter writer;
     synchronized (this) {
-      known = hear(successor.tableId(), successor.epoch());
-      writer = current.get(successor.tableId());
-      if (writer == null || writer.epoch() >= successor.epoch()) {
-        return new EngineProtocol.HandOver(known, null);
+      // A peer's epoch is one that this node may yet serve, and must then ask the other engine
+      // about.
+      known = peer ? epochs.get(id) : hear(id, successor.epoch());
+      writer = current.get(id);
+      if (writer != null && writer.epoch() > successor.epoch()) {
+        writer = null;
+      } else {
+        current.remove(id);
+        if (peer) {
+          givenAway.put(
+              id,
+              new GivenAway(
+                  predecessors.memberAt(successor.address()), Deadline.after(GIVEN_AWAY_FOR)));
+        }
       }
-      current.remove(successor.tableId());
     }
-    return new EngineProtocol.HandOver(known, writer.handOver(successor));
+    return new EngineProtocol.HandOver(
+        known,
+        writer == null ? null : writer.handOver(successor),
+        peer && predecessors.standsIn(successor.address(), current.keySet()));
   }
 
   /** Returns once any locks that are on their way to this table's writer have arrived. */
@@ -218,6 +226,7 @@ final class TableWriters {
   }
 
   void dropIdle() {
+    givenAway.values().removeIf(given -> given.until().passed());
     current.forEach((id, writer) -> {
       if (writer.retireIfIdle()) {
         drop(id, writer);

@@ -19,6 +19,7 @@ import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Futures;
 import turntable.net.Address;
 import turntable.net.Deadline;
+import turntable.net.TimeLimits;
 import turntable.net.Transport;
 import turntable.table.Change;
 
@@ -27,9 +28,6 @@ import turntable.table.Change;
  */
 public final class Transactions {
   private static final Logger LOG = LoggerFactory.getLogger(Transactions.class);
-
-  /** If a forwarded word is lost, the other node finds out when it asks what is still open. */
-  private static final Duration FORWARD_WAIT = Duration.ofMillis(200);
 
   private final Services services;
   private final TableWriters writers;
@@ -58,8 +56,7 @@ public final class Transactions {
     switch (word.freeing()) {
       case EngineProtocol.Finish finish -> finish(finish);
       case EngineProtocol.Release release ->
-          release(
-              release, writer -> writer.tableId() == to.tableId() && writer.epoch() >= to.epoch());
+          release(release, writer -> writer.id() == to.writerId());
     }
   }
 
@@ -95,9 +92,17 @@ public final class Transactions {
                     to.address(),
                     EngineProtocol.FORWARD,
                     new EngineProtocol.Forwarded(to, freeing),
-                    Deadline.after(FORWARD_WAIT)),
-            FORWARD_WAIT.toNanos());
+                    Deadline.after(TimeLimits.RELEASE)),
+            TimeLimits.RELEASE.toNanos());
       }
+    }
+  }
+
+  /** Those who wait behind a stalled transaction are not waiting for its client. */
+  public void noteStalled(long owner, boolean stalled) {
+    OpenTransaction transaction = open.get(owner);
+    if (transaction != null) {
+      transaction.holders().values().forEach(holder -> holder.setStalled(stalled));
     }
   }
 

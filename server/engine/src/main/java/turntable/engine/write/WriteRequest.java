@@ -88,6 +88,7 @@ final class WriteRequest {
   }
 
   private CompletableFuture<Reply> compute(boolean mayStream) {
+    long busyBefore = run.job().busyNanos();
     boolean mayChunk = ChunkedWrite.suits(run.program());
     int maxHeld = locking == null ? ChunkedWrite.CHUNK_ROWS : MAX_ROW_LOCKS;
     List<Batch> batches = new ArrayList<>();
@@ -116,7 +117,8 @@ final class WriteRequest {
     EngineProtocol.Supply supply = run.request().supply();
     if (locking != null
         && !rows.isEmpty()
-        && (run.job().olderThan(SLOW) || (supply != null && supply.more()))) {
+        && (run.job().busyNanos() - busyBefore > SLOW.toNanos()
+            || (supply != null && supply.more()))) {
       Iterator<@Nullable Object[]> each = rows.iterator();
       byte[] encoded = Values.encodeRows(each, MAX_DRAFT_BYTES);
       if (!each.hasNext()) {
@@ -184,8 +186,12 @@ final class WriteRequest {
     }
     Reply.Written answer = new Reply.Written(changed.size(), returned, null);
     CommitId commitId = run.request().commitId();
-    if (small && !effect.rows().isEmpty() && commitId != null && run.job().startCommit()) {
-      return commit(locking, commitId, rows.sight(), change, effect, answer);
+    CommitId own =
+        small && !effect.rows().isEmpty() && commitId != null
+            ? run.job().startCommit(commitId)
+            : null;
+    if (own != null) {
+      return commit(locking, own, rows.sight(), change, effect, answer);
     }
     if (commitId != null && effect.rows().isEmpty()) {
       rows.sight().awaitCommitted();

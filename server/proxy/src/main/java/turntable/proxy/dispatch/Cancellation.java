@@ -8,6 +8,7 @@ import turntable.sql.SqlException;
 public final class Cancellation {
   private volatile @Nullable SqlException reason;
 
+  private volatile @Nullable Runnable listener;
   private final Terms terms;
 
   public Cancellation() {
@@ -26,6 +27,21 @@ public final class Cancellation {
   /** Makes the statement fail with {@code why}, soon. */
   public void cancel(SqlException why) {
     reason = why;
+    Runnable told = listener;
+    if (told != null) {
+      told.run();
+    }
+  }
+
+  /**
+   * Runs the action, which must not block, at a cancel or now if there was one. It replaces the
+   * last.
+   */
+  void whenCancelled(@Nullable Runnable action) {
+    listener = action;
+    if (action != null && cancelled()) {
+      action.run();
+    }
   }
 
   public boolean cancelled() {

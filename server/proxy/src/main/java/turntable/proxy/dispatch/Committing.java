@@ -1,6 +1,5 @@
 package turntable.proxy.dispatch;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -15,6 +14,7 @@ import turntable.catalog.api.Part;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.net.Deadline;
+import turntable.net.TimeLimits;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 
@@ -23,8 +23,6 @@ import turntable.sql.SqlState;
  * trace of its locks.
  */
 final class Committing {
-  /** A commit id ages with the log, so it is made from a position no older than this. */
-  private static final Duration FRESH = Duration.ofSeconds(1);
 
   private final Links links;
   private final LockOwner owner;
@@ -32,29 +30,15 @@ final class Committing {
   private final RetryBudget budget;
   private final List<StagedTable> tables;
   private final List<StagedTable> locked;
-  private long position;
-  private Deadline stale;
 
-  /** {@code position} is from a read point that is good until {@code stale}. */
-  Committing(
-      Links links,
-      LockOwner owner,
-      StagedWork work,
-      RetryBudget budget,
-      long position,
-      Deadline stale) {
+  Committing(Links links, LockOwner owner, StagedWork work, RetryBudget budget) {
     this.links = links;
     this.owner = owner;
     this.work = work;
     this.budget = budget;
-    this.position = position;
-    this.stale = stale;
+
     this.tables = work.written();
     this.locked = work.locked();
-  }
-
-  static Deadline freshUntil() {
-    return Deadline.after(FRESH);
   }
 
   static SqlException distrusted() {
@@ -63,14 +47,15 @@ final class Committing {
 
   /** Returns the commit's position, having told the writers. */
   long commit() {
-    if (stale.passed()
+    if (links.positions().fresh() == 0
         || !locked.stream().allMatch(table -> table.locks().areAt(links.writerOf(table)))) {
       refresh();
     }
     while (true) {
-      CommitId id = new CommitId(position, links.newId());
+      CommitId id = new CommitId(links.positions().fresh(), links.newId());
+      Deadline stale = Deadline.after(TimeLimits.COMMIT_ID);
       List<Part> parts = seal(id);
-      if (parts != null && !stale.passed()) {
+      if (parts != null && id.position() != 0 && !stale.passed()) {
         Outcome outcome = submit(new Commit(id, parts, List.copyOf(work.changes())));
         if (outcome instanceof Outcome.Committed committed) {
           Map<Long, Long> versions = new HashMap<>();
@@ -139,7 +124,8 @@ final class Committing {
                   work.definitionAtCommit(table),
                   tenure,
                   id,
-                  List.copyOf(table.parts()))));
+                  List.copyOf(table.parts())),
+              budget));
     }
 
     List<Part> parts = new ArrayList<>(tables.size());
@@ -156,7 +142,6 @@ final class Committing {
   }
 
   private void refresh() {
-    position = new LockCheck(links, owner, work).readPoint(new long[0], locked, budget).position();
-    stale = freshUntil();
+    new LockCheck(links, owner, work).readPoint(new long[0], locked, budget);
   }
 }

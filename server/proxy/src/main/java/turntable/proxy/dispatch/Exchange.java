@@ -2,6 +2,7 @@ package turntable.proxy.dispatch;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import turntable.catalog.api.CommitId;
 import turntable.catalog.api.Member;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Futures;
@@ -11,6 +12,7 @@ import turntable.net.Deadline;
 import turntable.net.EagerThreads;
 import turntable.net.Method;
 import turntable.net.RpcException;
+import turntable.net.TimeLimits;
 import turntable.net.Transport;
 import turntable.sql.SqlState;
 
@@ -22,20 +24,21 @@ final class Exchange {
   static final long SLICE_NANOS = Duration.ofMillis(50).toNanos();
   private static final Duration LONGEST_WORK = Duration.ofDays(7);
 
-  /** Longer than a garbage collection. Long work is worth more budget, up to the longest fault. */
-  private static final long MIN_SILENCE_NANOS = Duration.ofSeconds(1).toNanos();
+  /** A request that has stood in a queue for this long is looked at only every few slices. */
+  private static final long LONG_QUEUE_NANOS = TimeLimits.SILENCE.toNanos();
+
+  private static final int SLICES_IN_QUEUE = 4;
 
   /** How long a silent node is given once the allowance is spent. */
   private static final int OVERDUE_SLICES = 4;
 
   private static final long FIRST_PROBE_NANOS = Duration.ofMillis(90).toNanos();
-  private static final long PROBE_EVERY_NANOS = Duration.ofMillis(500).toNanos();
-  private static final Duration PROBE_WAIT = Duration.ofSeconds(1);
 
   private final Links links;
   private final Member node;
   private final Nodes.Health health;
   private final long id;
+  private final boolean mayCommit;
   private final long started = System.nanoTime();
   private final CompletableFuture<Reply> reply;
   private long heardAtLastSlice;
@@ -46,24 +49,26 @@ final class Exchange {
   private int silentSlices;
 
   private long nextProbe = started + FIRST_PROBE_NANOS;
-  private boolean cancelSent;
+  private volatile boolean cancelSent;
   private Draws draws = Draws.IGNORED;
   private int overdueSlices;
-  private boolean wasIdle;
+  private long excusedNanos;
   private volatile boolean probing;
-  private volatile boolean idle;
-  private volatile boolean stalled;
 
   // Written by one probe at a time.
+  private volatile EngineProtocol.Progress progress = EngineProtocol.Progress.UNKNOWN;
   private volatile long stalledNanos;
   private volatile long lastProbed = started;
-
-  private volatile boolean mayCommit = true;
+  private volatile long commitPosition;
 
   private <Q> Exchange(Links links, Member node, long id, Method<Q, Reply> method, Q request) {
     this.links = links;
     this.node = node;
     this.id = id;
+    this.mayCommit =
+        request instanceof Request run
+            && run.work() instanceof Request.Write write
+            && write.commitId() != null;
     this.health = links.nodes().health(node);
     this.heardAtLastSlice = health.lastHeard();
     this.reply =
@@ -130,9 +135,25 @@ final class Exchange {
     return System.nanoTime() - started;
   }
 
-  /** False once the node has promised not to commit under the request's commit id. */
-  boolean mayCommit() {
-    return mayCommit;
+  /**
+   * The request's commit id, at the newest position that the node is known to have taken for it.
+   */
+  CommitId renewed(CommitId given) {
+    return new CommitId(Math.max(given.position(), commitPosition), given.unique());
+  }
+
+  private boolean isQueued() {
+    return progress.activity() == EngineProtocol.Activity.AWAITING_LOCK;
+  }
+
+  private long workedNanos(EngineProtocol.Queued queued, boolean stillQueued) {
+    long sinceProbe = stillQueued ? System.nanoTime() - lastProbed : silentNanos();
+    return Math.max(0, elapsedNanos() - stalledNanos - queued.nanos() - sinceProbe);
+  }
+
+  private void excuse(EngineProtocol.Queued queued, RetryBudget budget) {
+    budget.excuse(queued.excusedNanos() - excusedNanos);
+    excusedNanos = Math.max(excusedNanos, queued.excusedNanos());
   }
 
   /**
@@ -141,13 +162,15 @@ final class Exchange {
    */
   Reply await(Cancellation cancellation, RetryBudget budget) {
     EagerThreads.awaitBriefly(reply);
-    while (!Futures.awaitFor(reply, SLICE_NANOS)) {
-
-      if (cancellation.cancelled()) {
-        cancel();
-      }
-      tend(budget);
+    for (int slices = 1; !Futures.awaitFor(reply, slices * SLICE_NANOS); ) {
+      cancellation.whenCancelled(this::cancel);
+      tend(budget, slices);
+      slices =
+          isQueued() && silentSlices == 0 && progress.queued().nanos() > LONG_QUEUE_NANOS
+              ? SLICES_IN_QUEUE
+              : 1;
     }
+    cancellation.whenCancelled(null);
     return take(budget);
   }
 
@@ -156,30 +179,39 @@ final class Exchange {
    * too long.
    */
   void tend(RetryBudget budget) {
-    wasIdle |= idle;
+    tend(budget, 1);
+  }
+
+  private void tend(RetryBudget budget, int slices) {
+    EngineProtocol.Progress last = progress;
+    boolean queued = isQueued();
     long heard = health.lastHeard();
-    silentSlices = heard == heardAtLastSlice ? silentSlices + 1 : 0;
+    silentSlices = heard == heardAtLastSlice ? silentSlices + slices : 0;
     heardAtLastSlice = heard;
+    excuse(last.queued(), budget);
+    if (!queued && last.stalledNanos() == 0 && silentSlices < OVERDUE_SLICES) {
+      budget.noteGettingOn();
+    }
     long now = System.nanoTime();
-    boolean overdue = budget.isOverdue(elapsedNanos() - stalledNanos - silentNanos());
+    long worked = workedNanos(last.queued(), queued);
+    boolean overdue = budget.isOverdue(worked);
     overdueSlices = overdue ? overdueSlices + 1 : 0;
-    if (!probing && (silentSlices > 1 || overdue || now - nextProbe > 0)) {
-      nextProbe = now + PROBE_EVERY_NANOS;
+    if (!probing && (silentSlices > 1 || overdue || now + slices * SLICE_NANOS - nextProbe > 0)) {
+      nextProbe = now + TimeLimits.PROBE_EVERY.toNanos();
       probe();
     }
-    long allowed =
-        Math.clamp(
-            elapsedNanos() / 4, MIN_SILENCE_NANOS, RetryBudget.LONGEST_FAULT_IN_ATTEMPT.toNanos());
+    long longest = TimeLimits.LONGEST_SILENCE.toNanos();
     // A node that is cut off from the catalog still answers probes, but would only time out.
     boolean expelled =
-        elapsedNanos() < RetryBudget.LONGEST_FAULT_IN_ATTEMPT.toNanos()
-            && !links.nodes().isInFleet(node);
-    if (expelled || silentNanos() > allowed) {
+        elapsedNanos() - last.queued().nanos() < longest && !links.nodes().isInFleet(node);
+    // The node itself ends a wait for a lock that has lasted too long.
+    boolean stuck =
+        last.stalledNanos() > 0
+            || last.activity() == EngineProtocol.Activity.SLEEPING
+            || (overdueSlices >= OVERDUE_SLICES && silentSlices >= OVERDUE_SLICES);
+    if (expelled || silentNanos() > Math.clamp(worked / 4, TimeLimits.SILENCE.toNanos(), longest)) {
       giveUp(RpcException.Reason.TIMED_OUT, "does not answer");
-    } else if (overdue
-        && (stalled
-            || idle
-            || (overdueSlices >= OVERDUE_SLICES && silentSlices >= OVERDUE_SLICES))) {
+    } else if (overdue && stuck) {
       giveUp(RpcException.Reason.HANDLER_FAILED, "is not getting on");
     }
   }
@@ -198,19 +230,18 @@ final class Exchange {
             .call(
                 node.address(),
                 EngineProtocol.PROBE,
-                new EngineProtocol.Id(id),
-                Deadline.after(PROBE_WAIT))
-            .whenComplete((progress, _) -> {
-              if (progress != null) {
+                new EngineProtocol.Probe(id, mayCommit ? links.positions().keepFresh() : 0),
+                Deadline.after(TimeLimits.SILENCE))
+            .whenComplete((answer, _) -> {
+              if (answer != null) {
                 health.heard();
-                idle = progress.idle();
-                stalled = progress.stalledNanos() > 0;
                 long now = System.nanoTime();
                 long before = stalledNanos;
-                stalledNanos = before + Math.min(progress.stalledNanos(), now - lastProbed);
+                stalledNanos = before + Math.min(answer.stalledNanos(), now - lastProbed);
                 lastProbed = now;
-                if (!progress.mayCommit()) {
-                  mayCommit = false;
+                progress = answer;
+                if (answer.position() != 0) {
+                  commitPosition = answer.position();
                 }
               }
               probing = false;
@@ -219,15 +250,22 @@ final class Exchange {
 
   /** The reply of an exchange that has ended. Throws RpcException if the node failed. */
   Reply take(RetryBudget budget) {
-    budget.noteAttempt(elapsedNanos(), stalledNanos + silentNanos(), wasIdle);
     try {
       Reply answer = Transport.await(reply);
+      EngineProtocol.Queued queued = progress.queued();
+      if (answer instanceof Reply.Waited waited) {
+        queued = waited.queued();
+        answer = waited.reply();
+      }
+      excuse(queued, budget);
+      budget.noteAttempt(workedNanos(queued, false), !(answer instanceof Reply.Again));
       if (!(answer instanceof Reply.Drew drew)) {
         return answer;
       }
       drew.values().forEach(last -> draws.drew(last.sequenceId(), last.value()));
       return drew.reply();
     } catch (RpcException failure) {
+      budget.noteAttempt(workedNanos(progress.queued(), isQueued()), false);
       if (failure.reason() != RpcException.Reason.HANDLER_FAILED) {
         links.nodes().suspect(node);
       }

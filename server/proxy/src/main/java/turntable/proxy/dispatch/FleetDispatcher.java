@@ -50,12 +50,14 @@ public final class FleetDispatcher implements Dispatcher {
             new Nodes(transport, catalog),
             new OpenWork(transport),
             new Shipments(),
-            new ReadPointDelay());
+            new Positions(catalog));
   }
 
   @Override
   public ReadPoint readPoint(long[] tableIds) {
-    return links.readPoint(tableIds, new RetryBudget());
+    try (RetryBudget budget = RetryBudget.resume()) {
+      return links.readPoint(tableIds, budget);
+    }
   }
 
   @Override
@@ -68,7 +70,7 @@ public final class FleetDispatcher implements Dispatcher {
 
   private Result write(Statement statement, Invocation invocation, ReadPoint point) {
     LockOwner owner = new LockOwner(links);
-    try {
+    try (RetryBudget budget = RetryBudget.resume()) {
       return new Writing(
               links,
               statement,
@@ -76,7 +78,7 @@ public final class FleetDispatcher implements Dispatcher {
               Scope.of(point),
               Request.Mode.READ_COMMITTED,
               owner,
-              links.patienceLeft())
+              budget)
           .run()
           .result();
     } catch (TooManyLocksException _) {
@@ -111,12 +113,20 @@ public final class FleetDispatcher implements Dispatcher {
 
   @Override
   public void flip(long[] tableIds, Engine to, boolean force) {
-    links.flip(tableIds, to, force, new RetryBudget());
+    try (RetryBudget budget = RetryBudget.resume()) {
+      links.flip(tableIds, to, force, budget);
+    }
   }
 
   @Override
   public void warmAndFlip(Relation table, Engine to) {
-    RetryBudget budget = new RetryBudget();
+    try (RetryBudget budget = RetryBudget.resume()) {
+      warm(table, to, budget);
+      links.flip(new long[] {table.id()}, to, false, budget);
+    }
+  }
+
+  private void warm(Relation table, Engine to, RetryBudget budget) {
     long position = links.readPoint(new long[0], budget).position();
     Member writer = links.nodes().writer(to, table.id());
     if (writer != null) {
@@ -130,7 +140,6 @@ public final class FleetDispatcher implements Dispatcher {
                   budget.deadline()),
           WARM_WAIT.toNanos());
     }
-    links.flip(new long[] {table.id()}, to, false, budget);
   }
 
   @Override
@@ -207,7 +216,12 @@ public final class FleetDispatcher implements Dispatcher {
 
   @Override
   public List<TableLog.Version> history(long tableId) {
-    RetryBudget budget = new RetryBudget();
+    try (RetryBudget budget = RetryBudget.resume()) {
+      return history(tableId, budget);
+    }
+  }
+
+  private List<TableLog.Version> history(long tableId, RetryBudget budget) {
     while (true) {
       ReadPoint point = links.readPoint(new long[] {tableId}, budget);
       TableHead head = point.tables().get(tableId);

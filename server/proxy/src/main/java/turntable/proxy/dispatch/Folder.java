@@ -14,7 +14,7 @@ import turntable.sql.SqlState;
  * Keeps a large transaction small in memory, here and on the engines, by having the last parts for
  * a table made into one whose rows are in files. A fold that fails changes nothing.
  */
-record Folder(Links links, LockOwner owner, StagedWork work) {
+record Folder(Links links, LockOwner owner, StagedWork work, RetryBudget budget) {
   /** A few thousand rows. */
   private static final long USUAL_BYTES = 512 << 10;
 
@@ -25,10 +25,10 @@ record Folder(Links links, LockOwner owner, StagedWork work) {
   private static final long LARGE_TRANSACTION_BYTES = 4 << 20;
 
   /** Before a write to the table. No part of a step up to {@code savepoint} is touched. */
-  void beforeWrite(long tableId, int savepoint, RetryBudget budget) {
+  void beforeWrite(long tableId, int savepoint) {
     StagedTable table = work.table(tableId);
     if (table != null) {
-      fold(table, savepoint, work.isShortOfMemory() ? LEAST_BYTES : USUAL_BYTES, budget);
+      fold(table, savepoint, work.isShortOfMemory() ? LEAST_BYTES : USUAL_BYTES);
     }
   }
 
@@ -45,14 +45,14 @@ record Folder(Links links, LockOwner owner, StagedWork work) {
   private void foldEach(List<StagedTable> tables, int savepoint) {
     long least = work.bytes() > LARGE_TRANSACTION_BYTES ? LEAST_BYTES : USUAL_BYTES;
     for (StagedTable table : tables) {
-      if (!fold(table, savepoint, least, new RetryBudget())) {
+      if (!fold(table, savepoint, least)) {
         return;
       }
     }
   }
 
   /** False if the writer could not be had. */
-  private boolean fold(StagedTable table, int savepoint, long leastBytes, RetryBudget budget) {
+  private boolean fold(StagedTable table, int savepoint, long leastBytes) {
     List<StagedPart> parts = table.foldable(savepoint, leastBytes);
     if (parts.isEmpty()) {
       return true;
@@ -68,8 +68,9 @@ record Folder(Links links, LockOwner owner, StagedWork work) {
             table.hasLocks() ? table.locks().tenure() : 0,
             table.changesNoRowBefore(parts.size()),
             parts);
-    Reply reply = writer == null ? null : ask(writer, request, budget);
+    Reply reply = writer == null ? null : ask(writer, request);
     if (reply instanceof Reply.Written written) {
+      budget.forgiveWork();
       work.replaceLast(table, parts.size(), requireNonNull(written.staged()));
       return true;
     }
@@ -80,7 +81,7 @@ record Folder(Links links, LockOwner owner, StagedWork work) {
     return false;
   }
 
-  private Reply ask(Member writer, Request.Fold request, RetryBudget budget) {
+  private Reply ask(Member writer, Request.Fold request) {
     try {
       return owner.ask(writer, request, budget);
     } catch (SqlException error) {

@@ -1,6 +1,5 @@
 package turntable.proxy.dispatch;
 
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +13,7 @@ import turntable.catalog.api.ReadPoint;
 import turntable.net.Address;
 import turntable.net.Deadline;
 import turntable.net.RpcException;
+import turntable.net.TimeLimits;
 import turntable.net.Transport;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -27,14 +27,7 @@ record Links(
     Nodes nodes,
     OpenWork open,
     Shipments shipments,
-    ReadPointDelay delay) {
-  /** A commit that takes longer is resolved, while there is time left to do so. */
-  private static final Duration COMMIT_WAIT = Duration.ofSeconds(4);
-
-  /** For a statement that has its read point. */
-  RetryBudget patienceLeft() {
-    return new RetryBudget(delay.recentNanos());
-  }
+    Positions positions) {
 
   @Nullable Member writerOf(StagedTable table) {
     return nodes.writer(table.target().head().route().engine(), table.id());
@@ -50,9 +43,9 @@ record Links(
 
   ReadPoint readPoint(long[] tableIds, RetryBudget budget) {
     try {
-      long asked = System.nanoTime();
+
       ReadPoint point = Transport.await(catalog.readPoint(tableIds, budget.deadline()));
-      delay.note(System.nanoTime() - asked);
+      positions.note(point);
       return point;
     } catch (RpcException failure) {
       throw unreachable(failure);
@@ -70,7 +63,7 @@ record Links(
     if (budget.deadline().passed()) {
       throw RetryBudget.refusal("the commit could not be made in time");
     }
-    Outcome outcome = entry.apply(budget.deadline().atMost(COMMIT_WAIT)).join();
+    Outcome outcome = entry.apply(budget.deadline().atMost(TimeLimits.COMMIT)).join();
     return outcome instanceof Outcome.Unknown ? resolve(id, budget) : outcome;
   }
 

@@ -1,6 +1,5 @@
 package turntable.proxy.dispatch;
 
-import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -13,10 +12,10 @@ import turntable.engineapi.Terms;
 import turntable.net.Deadline;
 import turntable.net.Method;
 import turntable.net.RpcException;
+import turntable.net.TimeLimits;
 
 /** One transaction, or one lone write, as the engines know it: an id that locks are held under. */
 final class LockOwner {
-  private static final Duration RELEASE_WAIT = Duration.ofMillis(200);
 
   private final Links links;
   private final Set<Member> contacted = new HashSet<>(4);
@@ -33,7 +32,7 @@ final class LockOwner {
     if (id == 0) {
       id = links.newId();
     }
-    links.open().open(id, position);
+    links.open().open(id, position, RetryBudget.current());
   }
 
   int step() {
@@ -51,14 +50,17 @@ final class LockOwner {
     terms = next;
   }
 
-  Exchange send(Member node, long requestId, Request.Work work) {
+  Exchange send(Member node, long requestId, Request.Work work, RetryBudget budget) {
     contacted.add(node);
-    return Exchange.start(links, node, new Request(requestId, id, links.self(), work, terms));
+    return Exchange.start(
+        links,
+        node,
+        new Request(requestId, id, links.self(), work, terms, budget.deadline().remainingNanos()));
   }
 
   /** For work that no client can cancel. A node that fails counts as one that says to try again. */
   Reply ask(Member node, Request.Work work, RetryBudget budget) {
-    return answer(send(node, links.newId(), work), new Cancellation(), budget);
+    return answer(send(node, links.newId(), work, budget), new Cancellation(), budget);
   }
 
   /** Throws the reply if it is an error, or says that a lock is lost. */
@@ -90,11 +92,12 @@ final class LockOwner {
 
   /** Waits for the nodes, so that whoever the client tells next finds the locks free. */
   private <Q> void tellAndWait(Method<Q, Method.Nothing> method, Q word) {
-    Deadline deadline = Deadline.after(RELEASE_WAIT);
+    Deadline deadline = Deadline.after(TimeLimits.RELEASE);
+    Deadline patience = RetryBudget.current().remaining().atMost(TimeLimits.RELEASE);
     contacted.stream()
         .map(node -> links.transport().call(node.address(), method, word, deadline))
         .toList()
-        .forEach(reply -> Futures.awaitFor(reply, deadline.remainingNanos()));
+        .forEach(reply -> Futures.awaitFor(reply, patience.remainingNanos()));
   }
 
   /**

@@ -19,6 +19,7 @@ import turntable.catalog.api.Member;
 import turntable.engineapi.EngineProtocol;
 import turntable.net.Address;
 import turntable.net.Deadline;
+import turntable.net.TimeLimits;
 import turntable.net.Transport;
 
 /** Chooses among the engine nodes. It stops using one that fails before the catalog has noticed. */
@@ -115,7 +116,7 @@ final class Nodes {
     Outage known = outages.get(engine);
     Deadline tooLong =
         known == null || known.over().passed()
-            ? Deadline.after(RetryBudget.ALLOWANCE.minus(RetryBudget.COLD_START))
+            ? Deadline.after(TimeLimits.STATEMENT.minus(TimeLimits.COLD_START))
             : known.tooLong();
     outages.put(engine, new Outage(tooLong, Deadline.after(OUTAGE_GAP)));
     return tooLong.passed();
@@ -217,7 +218,7 @@ final class Nodes {
             .call(
                 node.address(),
                 EngineProtocol.PROBE,
-                new EngineProtocol.Id(0),
+                new EngineProtocol.Probe(0, 0),
                 Deadline.after(RECHECK_WAIT))
             .whenComplete((_, failure) -> {
               if (failure == null || !isInFleet(node)) {

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 import turntable.engineapi.EngineProtocol;
 import turntable.net.Transport;
 
@@ -14,7 +15,10 @@ import turntable.net.Transport;
  * and clean-up stays behind them.
  */
 final class OpenWork {
-  private final Map<Long, Long> positions = new ConcurrentHashMap<>();
+  /** {@code budget} is that of the statements of an owner that may hold locks. */
+  private record Open(long position, @Nullable RetryBudget budget) {}
+
+  private final Map<Long, Open> open = new ConcurrentHashMap<>();
   private final Map<Long, Supplies> supplies = new ConcurrentHashMap<>();
 
   OpenWork(Transport transport) {
@@ -22,22 +26,36 @@ final class OpenWork {
         EngineProtocol.STILL_OPEN,
         owners ->
             CompletableFuture.completedFuture(
-                Arrays.stream(owners).filter(positions::containsKey).toArray()));
+                new EngineProtocol.StillOpen(
+                    Arrays.stream(owners).filter(open::containsKey).toArray(),
+                    Arrays.stream(owners).filter(this::isStalled).toArray())));
     transport.serveBlocking(
         EngineProtocol.SUPPLY,
         id -> requireNonNull(supplies.get(id.request()), "the request is over").next());
   }
 
+  private boolean isStalled(long owner) {
+    Open work = open.get(owner);
+    return work != null && work.budget() != null && work.budget().isStalled();
+  }
+
   void open(long owner, long position) {
-    positions.merge(owner, position, Math::min);
+    open(owner, position, null);
+  }
+
+  void open(long owner, long position, @Nullable RetryBudget budget) {
+    open.merge(
+        owner,
+        new Open(position, budget),
+        (one, other) -> one.position() <= other.position() ? one : other);
   }
 
   void close(long owner) {
-    positions.remove(owner);
+    open.remove(owner);
   }
 
   long oldestPosition() {
-    return positions.values().stream().mapToLong(Long::longValue).min().orElse(Long.MAX_VALUE);
+    return open.values().stream().mapToLong(Open::position).min().orElse(Long.MAX_VALUE);
   }
 
   void startSupplying(long request, Supplies rows) {

@@ -29,7 +29,7 @@ final class Reading {
   private final Invocation invocation;
   private final Scope scope;
   private Request.Purpose purpose = Request.Purpose.CLIENT;
-  private final RetryBudget budget;
+
   private final List<Attempt> attempts = new ArrayList<>(2);
   private final @Nullable TableHead largest;
   private boolean resend;
@@ -41,16 +41,11 @@ final class Reading {
   }
 
   Reading(Links links, Statement statement, Invocation invocation, Scope scope) {
-    this(links, statement, invocation, scope, links.patienceLeft());
-  }
-
-  Reading(
-      Links links, Statement statement, Invocation invocation, Scope scope, RetryBudget budget) {
     this.links = links;
     this.statement = statement;
     this.invocation = invocation;
     this.scope = scope;
-    this.budget = budget;
+
     TableHead most = null;
     for (long id : statement.tableIds()) {
       TableHead head = scope.head(id);
@@ -71,7 +66,7 @@ final class Reading {
     long owner = links.newId();
     links.open().open(owner, scope.snapshot().position());
     Result result = null;
-    try {
+    try (RetryBudget budget = RetryBudget.resume()) {
       while (result == null) {
         invocation.cancellation().throwIfCancelled();
         if (attempts.isEmpty() && !startAttempt(owner)) {
@@ -79,7 +74,7 @@ final class Reading {
           budget.requireTimeForColdStart(trouble);
           budget.backOff(trouble);
         } else {
-          result = awaitSlice(owner);
+          result = awaitSlice(owner, budget);
         }
       }
       return ChargedResult.of(result, firstChunkBytes);
@@ -91,7 +86,7 @@ final class Reading {
     }
   }
 
-  private @Nullable Result awaitSlice(long owner) {
+  private @Nullable Result awaitSlice(long owner, RetryBudget budget) {
     CompletableFuture<?> any =
         attempts.size() == 1
             ? attempts.getFirst().exchange().reply()

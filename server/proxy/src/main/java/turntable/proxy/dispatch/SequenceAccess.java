@@ -18,7 +18,9 @@ public final class SequenceAccess {
   }
 
   public CommitId newCommitId() {
-    return new CommitId(links.readPoint(new long[0], new RetryBudget()).position(), links.newId());
+    try (RetryBudget budget = RetryBudget.resume()) {
+      return new CommitId(links.readPoint(new long[0], budget).position(), links.newId());
+    }
   }
 
   /** Names a new alteration, which others wait for until it is ended. */

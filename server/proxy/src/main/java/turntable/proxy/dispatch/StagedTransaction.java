@@ -2,7 +2,6 @@ package turntable.proxy.dispatch;
 
 import static java.util.Objects.requireNonNull;
 
-import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.Member;
@@ -13,7 +12,6 @@ import turntable.engineapi.LockMode;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.StagedPart;
-import turntable.net.Deadline;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.schema.Definition;
@@ -29,8 +27,7 @@ final class StagedTransaction implements Transaction {
   private final LockOwner owner;
   private final StagedWork work = new StagedWork();
   private @Nullable ReadPoint pinned;
-  private long lastPosition;
-  private Deadline lastPositionStale = Deadline.after(Duration.ZERO);
+
   private boolean over;
 
   /** The step of the latest savepoint that may still be gone back to. */
@@ -44,19 +41,11 @@ final class StagedTransaction implements Transaction {
 
   @Override
   public ReadPoint readPoint(long[] tableIds) {
-    return readPoint(tableIds, new RetryBudget());
-  }
-
-  private ReadPoint readPoint(long[] tableIds, RetryBudget budget) {
-    ReadPoint point;
-    try {
-      point = new LockCheck(links, owner, work).readPoint(tableIds, budget);
+    try (RetryBudget budget = RetryBudget.resume()) {
+      return new LockCheck(links, owner, work).readPoint(tableIds, budget);
     } catch (LockLostException lost) {
       throw lost.error();
     }
-    lastPosition = point.position();
-    lastPositionStale = Committing.freshUntil();
-    return point;
   }
 
   @Override
@@ -80,8 +69,7 @@ final class StagedTransaction implements Transaction {
     Relation target = statement.target();
     Result result;
     if (target == null) {
-      result =
-          new Reading(links, statement, invocation, scopeAt(point), links.patienceLeft()).run();
+      result = new Reading(links, statement, invocation, scopeAt(point)).run();
     } else {
       Request.Mode shared = repeatable ? Request.Mode.REPEATABLE_READ : Request.Mode.READ_COMMITTED;
       result =
@@ -105,20 +93,15 @@ final class StagedTransaction implements Transaction {
   private Result write(
       Statement statement, Invocation invocation, ReadPoint point, Request.Mode mode) {
     Savepoint before = new Savepoint(owner.step());
-    RetryBudget budget = links.patienceLeft();
-    try {
-      new Folder(links, owner, work)
-          .beforeWrite(requireNonNull(statement.target()).id(), lastSavepoint, budget);
+    try (RetryBudget budget = RetryBudget.resume()) {
+      new Folder(links, owner, work, budget)
+          .beforeWrite(requireNonNull(statement.target()).id(), lastSavepoint);
       work.requireMemory();
       Writing.Done done =
           new Writing(links, statement, invocation, scopeAt(point), mode, owner, budget).run();
       if (done.staged() != null) {
-        stage(
-            done.target(),
-            requireNonNull(statement.target()),
-            done.staged(),
-            done.writer(),
-            budget);
+        budget.forgiveWork();
+        stage(done.target(), requireNonNull(statement.target()), done.staged(), done.writer());
       }
       return done.result();
     } catch (TooManyLocksException _) {
@@ -126,7 +109,7 @@ final class StagedTransaction implements Transaction {
     } catch (RuntimeException failure) {
       rollbackTo(before);
       if (failure instanceof SqlException error && tellsOfRows(error) && holdsLocks()) {
-        readPoint(new long[0], budget);
+        readPoint(new long[0]);
       }
       throw failure instanceof LockLostException lost ? lost.error() : failure;
     }
@@ -140,13 +123,12 @@ final class StagedTransaction implements Transaction {
   /**
    * An answer that tells of commits after its read point needs the locks to have lasted until then.
    */
-  private void stage(
-      Request.Target target, Relation table, StagedPart part, Member writer, RetryBudget budget) {
+  private void stage(Request.Target target, Relation table, StagedPart part, Member writer) {
     boolean heldOthers = holdsLocks();
     StagedTable staged = work.add(owner.step(), target, definitionOf(table), part, writer);
     Grant grant = part.grant();
     if (grant != null && (staged.locks().inDoubt() || (heldOthers && grant.sawNewer()))) {
-      readPoint(new long[] {table.id()}, budget);
+      readPoint(new long[] {table.id()});
     }
   }
 
@@ -189,11 +171,12 @@ final class StagedTransaction implements Transaction {
   @Override
   public void lockTable(
       Relation table, long definedAt, LockMode mode, boolean nowait, Cancellation cancellation) {
-    RetryBudget budget = new RetryBudget();
-    while (!work.holds(table.id(), mode)) {
-      cancellation.throwIfCancelled();
-      if (!tryLockTable(table, definedAt, mode, nowait, cancellation, budget)) {
-        budget.backOff("the table's writer is not available");
+    try (RetryBudget budget = RetryBudget.resume()) {
+      while (!work.holds(table.id(), mode)) {
+        cancellation.throwIfCancelled();
+        if (!tryLockTable(table, definedAt, mode, nowait, cancellation, budget)) {
+          budget.backOff("the table's writer is not available");
+        }
       }
     }
   }
@@ -205,7 +188,7 @@ final class StagedTransaction implements Transaction {
       boolean nowait,
       Cancellation cancellation,
       RetryBudget budget) {
-    ReadPoint point = readPoint(new long[] {table.id()}, budget);
+    ReadPoint point = readPoint(new long[] {table.id()});
     TableHead head = point.tables().get(table.id());
     if ((head == null ? 0 : head.definedAt()) != definedAt) {
       throw new StalePlanException();
@@ -220,14 +203,15 @@ final class StagedTransaction implements Transaction {
     owner.accept(cancellation.terms());
     Request.LockTable request =
         new Request.LockTable(target, definitionOf(table), owner.nextStep(), mode, nowait);
-    Reply reply = LockOwner.answer(owner.send(node, links.newId(), request), cancellation, budget);
+    Reply reply =
+        LockOwner.answer(owner.send(node, links.newId(), request, budget), cancellation, budget);
     if (reply instanceof Reply.Again(Reply.Why why) && why == Reply.Why.WOULD_WAIT) {
       throw new SqlException(
           SqlState.LOCK_NOT_AVAILABLE,
           "could not obtain lock on relation \"" + table.name() + "\"");
     }
     if (reply instanceof Reply.Written written) {
-      stage(target, table, requireNonNull(written.staged()), node, budget);
+      stage(target, table, requireNonNull(written.staged()), node);
     }
     return reply instanceof Reply.Written;
   }
@@ -247,8 +231,8 @@ final class StagedTransaction implements Transaction {
 
   @Override
   public Savepoint savepoint() {
-    try {
-      new Folder(links, owner, work).beforeSavepoint(lastSavepoint);
+    try (RetryBudget budget = RetryBudget.resume()) {
+      new Folder(links, owner, work, budget).beforeSavepoint(lastSavepoint);
     } catch (LockLostException lost) {
       throw lost.error();
     }
@@ -269,21 +253,14 @@ final class StagedTransaction implements Transaction {
 
   @Override
   public long commit() {
-    try {
-      return commitOnce();
-    } catch (LockLostException lost) {
-      throw lost.error();
-    }
-  }
-
-  private long commitOnce() {
-    try {
+    try (RetryBudget budget = RetryBudget.resume()) {
       if (work.isEmpty() || over) {
         return 0;
       }
-      new Folder(links, owner, work).beforeCommit();
-      return new Committing(links, owner, work, new RetryBudget(), lastPosition, lastPositionStale)
-          .commit();
+      new Folder(links, owner, work, budget).beforeCommit();
+      return new Committing(links, owner, work, budget).commit();
+    } catch (LockLostException lost) {
+      throw lost.error();
     } finally {
       rollback();
     }

@@ -2,7 +2,6 @@ package turntable.proxy.dispatch;
 
 import static java.util.Objects.requireNonNull;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +15,6 @@ import turntable.engineapi.Draft;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.StagedPart;
-import turntable.net.Deadline;
 import turntable.net.RpcException;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -83,7 +81,7 @@ final class Writing {
         owner.step(), done.target(), StagedTransaction.definitionOf(table), part, done.writer());
     budget.renew();
     try {
-      new Committing(links, owner, work, budget, 0, Deadline.after(Duration.ZERO)).commit();
+      new Committing(links, owner, work, budget).commit();
       return true;
     } catch (LockLostException _) {
       owner.releaseAfter(0);
@@ -113,7 +111,8 @@ final class Writing {
             ? links.shipments().forA(statement)
             : requireNonNull(links.shipments().forB(statement, invocation.zone()).shipment());
     long id = links.newId();
-    CommitId commitId = lone ? new CommitId(target.position(), id) : null;
+    CommitId commitId =
+        lone ? new CommitId(Math.max(target.position(), links.positions().fresh()), id) : null;
     int step = owner.nextStep();
     Request.Write write =
         new Request.Write(
@@ -127,7 +126,7 @@ final class Writing {
     if (supplies != null) {
       links.open().startSupplying(id, supplies);
     }
-    Exchange exchange = owner.send(node, id, write);
+    Exchange exchange = owner.send(node, id, write, budget);
     Reply reply = await(exchange, id, commitId);
     if (lone && !exchange.reply().isCompletedExceptionally() && !leavesLocks(reply)) {
       owner.forget(node);
@@ -155,13 +154,7 @@ final class Writing {
       case Reply.Again _ -> {
         retry("the table's writer could not commit in time");
       }
-      case Reply.Failed _,
-          Reply.Drew _,
-          Reply.InDoubt _,
-          Reply.Rows _,
-          Reply.Sealed _,
-          Reply.Reclaimed _ ->
-          throw Exchange.errorOf(reply, invocation.cancellation());
+      default -> throw Exchange.errorOf(reply, invocation.cancellation());
     }
     return null;
   }
@@ -178,14 +171,15 @@ final class Writing {
       if (!(reply instanceof Reply.InDoubt(Reply.Written answer))) {
         return reply;
       }
-      return links.resolve(requireNonNull(commitId), budget) instanceof Outcome.Committed
+      return links.resolve(exchange.renewed(requireNonNull(commitId)), budget)
+              instanceof Outcome.Committed
           ? answer
           : new Reply.Again(Reply.Why.UNAVAILABLE);
     } catch (RpcException failure) {
       if (commitId != null
           && failure.reason() != RpcException.Reason.NOT_SENT
-          && exchange.mayCommit()
-          && links.resolve(commitId, budget) instanceof Outcome.Committed committed) {
+          && links.resolve(exchange.renewed(commitId), budget)
+              instanceof Outcome.Committed committed) {
         invocation.draws().lost();
         return recall(committed);
       }
@@ -219,7 +213,7 @@ final class Writing {
               committed.versions()[0],
               committed.position());
       try {
-        Reply reply = owner.send(node, id, recall).await(new Cancellation(), budget);
+        Reply reply = owner.send(node, id, recall, budget).await(new Cancellation(), budget);
         if (reply instanceof Reply.Written written && !written.returned().more()) {
           return reply;
         }

@@ -24,12 +24,15 @@ import turntable.controlapi.KnownShape;
 import turntable.controlapi.KnownShape.Verdict;
 import turntable.controlapi.Quarantine;
 import turntable.engineapi.witness.Answer;
+import turntable.net.Deadline;
 import turntable.net.RpcException;
+import turntable.net.TimeLimits;
 import turntable.net.Transport;
 import turntable.proxy.dispatch.Dispatcher;
 import turntable.proxy.dispatch.EngineGuard;
 import turntable.proxy.dispatch.Invocation;
 import turntable.proxy.dispatch.Result;
+import turntable.proxy.dispatch.RetryBudget;
 import turntable.proxy.dispatch.Runner;
 import turntable.proxy.dispatch.StalePlanException;
 import turntable.proxy.dispatch.Statement;
@@ -45,9 +48,6 @@ public final class DriftGuard implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DriftGuard.class);
 
   private static final Duration WAIT_BEFORE_ENGINE_A = Duration.ofSeconds(2);
-
-  /** Within the ten seconds that a statement may be kept waiting. */
-  private static final Duration WAIT_BEFORE_REFUSAL = Duration.ofSeconds(8);
 
   private final Catalog catalog;
   private final Dispatcher dispatcher;
@@ -277,10 +277,7 @@ public final class DriftGuard implements AutoCloseable {
       Invocation invocation,
       ReadPoint point,
       boolean committedSchema) {
-    Consumer<Watch> check =
-        shape ->
-            witnesses.ensureWithin(
-                shape, waitForCheck(statement, invocation), invocation.cancellation());
+    Consumer<Watch> check = shape -> awaitCheck(shape, statement, invocation);
     SqlException refusal;
     try {
       Optional<String> obstacle = obstacle(watch, check);
@@ -322,13 +319,19 @@ public final class DriftGuard implements AutoCloseable {
   }
 
   /** A read that may run on A waits least. A session that forces B has asked for B's pace. */
-  private Duration waitForCheck(Statement statement, Invocation invocation) {
+  private void awaitCheck(Watch watch, Statement statement, Invocation invocation) {
     if (invocation.forced() == Engine.B) {
-      return WitnessCheck.LONGEST_CHECK;
+      witnesses.ensureWithin(
+          watch, Deadline.after(WitnessCheck.LONGEST_CHECK), invocation.cancellation());
+      return;
     }
-    return statement.target() == null && runs(Engine.A)
-        ? WAIT_BEFORE_ENGINE_A
-        : WAIT_BEFORE_REFUSAL;
+    Duration wait =
+        statement.target() == null && runs(Engine.A)
+            ? WAIT_BEFORE_ENGINE_A
+            : TimeLimits.DRIFT_CHECK;
+    try (RetryBudget budget = RetryBudget.resume()) {
+      witnesses.ensureWithin(watch, budget.deadline().atMost(wait), invocation.cancellation());
+    }
   }
 
   private boolean mustVerify(

@@ -16,6 +16,7 @@ import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.Mirror;
 import turntable.net.Deadline;
+import turntable.proxy.dispatch.RetryBudget;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 
@@ -51,7 +52,7 @@ public final class Quarantines {
   /** For a statement that has taken a new read point since it was planned. */
   void catchUpTo(ReadPoint point) {
     if (mirror.current().definitionsAt() < point.definitionsAt()) {
-      mirror.atLeast(point, Deadline.after(MAX_WAIT));
+      RetryBudget.waitFor(deadline -> mirror.atLeast(point, deadline));
     }
   }
 

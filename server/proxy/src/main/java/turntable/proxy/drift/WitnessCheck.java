@@ -151,8 +151,7 @@ final class WitnessCheck {
    * As {@link #ensure}, but throws RpcException once a client has waited long enough. The check
    * goes on.
    */
-  void ensureWithin(Watch watch, Duration wait, Cancellation cancellation) {
-    Deadline deadline = Deadline.after(wait);
+  void ensureWithin(Watch watch, Deadline deadline, Cancellation cancellation) {
     CompletableFuture<Void> check =
         CompletableFuture.runAsync(() -> ensure(watch), Thread::startVirtualThread);
     while (!Futures.awaitFor(check, FLEET_POLL.toNanos())) {

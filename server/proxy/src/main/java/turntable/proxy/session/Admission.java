@@ -10,6 +10,7 @@ import java.util.SequencedSet;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import turntable.net.TimeLimits;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 
@@ -34,7 +35,7 @@ public final class Admission {
         new Limits(
             Math.max(64, 8 * Runtime.getRuntime().availableProcessors()),
             Duration.ofMillis(50),
-            Duration.ofSeconds(3));
+            TimeLimits.ADMISSION);
   }
 
   private enum State {

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.net.Deadline;
 import turntable.net.EagerThreads;
 import turntable.proxy.dispatch.Cancellation;
+import turntable.proxy.dispatch.RetryBudget;
 import turntable.proxy.wire.Connection;
 import turntable.proxy.wire.ConnectionEnded;
 import turntable.proxy.wire.Message;
@@ -21,6 +22,7 @@ final class Conversation {
   private final Statements statements;
   private final ExtendedQuery extended;
   private final WorkMemory memory;
+  private final RetryBudget budget = new RetryBudget();
 
   /** After an error in the extended protocol, everything up to the next Sync is ignored. */
   private boolean skipping;
@@ -46,7 +48,7 @@ final class Conversation {
     session.replies().backendKey(session.processId(), session.secret());
     session.ready();
     try {
-      memory.during(this::answerMessages);
+      budget.during(() -> memory.during(this::answerMessages));
     } finally {
       memory.finish();
       leavePlace();
@@ -57,6 +59,10 @@ final class Conversation {
     for (Message message = next(); message.type() != 'X'; message = next()) {
       char type = message.type();
       skipping &= type != 'S';
+      // The commit at a Sync belongs to the statement before it.
+      if (idle || (finishedStatement && type != 'S')) {
+        budget.restart();
+      }
       finishedStatement = skipping || (type != 'P' && type != 'B' && type != 'D');
       if (skipping) {
         continue;
@@ -104,7 +110,7 @@ final class Conversation {
     }
     Cancellation cancellation = new Cancellation();
     session.startRunning(cancellation);
-    boolean admitted = turn.await(cancellation::cancelled);
+    boolean admitted = RetryBudget.waitFor(_ -> turn.await(cancellation::cancelled));
     session.stopRunning();
     if (!admitted || cancellation.cancelled()) {
       session.turnAway(cancellation);
@@ -191,6 +197,9 @@ final class Conversation {
     }
     for (int i = 0; i < script.size(); i++) {
       boolean last = i == script.size() - 1;
+      if (i > 0) {
+        budget.restart();
+      }
       session.transaction().touch(session.statementTime());
       String tag = runWhole(script.get(i).get(), new Call(List.of(), null, last));
       // A failed commit must not follow a tag that says the statement succeeded.

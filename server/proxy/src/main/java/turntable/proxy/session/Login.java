@@ -19,6 +19,7 @@ import turntable.metadata.Rights;
 import turntable.net.Deadline;
 import turntable.proxy.ProxySettings;
 import turntable.proxy.auth.Authenticator;
+import turntable.proxy.dispatch.RetryBudget;
 import turntable.proxy.wire.Connection;
 import turntable.proxy.wire.ConnectionEnded;
 import turntable.proxy.wire.Message;
@@ -123,7 +124,7 @@ public final class Login {
     if (user == null || user.isEmpty()) {
       throw refused("no PostgreSQL user name specified in startup packet");
     }
-    Entries entries = services.mirror().confirmed(Services.deadline());
+    Entries entries = RetryBudget.waitFor(services.mirror()::confirmed);
     Item role = entries.role(user);
     authenticator.authenticate(connection, user, role, deadline);
     if (!requireNonNull(role).role().login()) {
@@ -140,7 +141,8 @@ public final class Login {
   }
 
   private void converse(Connection connection, Item role, Map<String, String> startup) {
-    int processId = (int) (sessionIds.next(Services.deadline()) % Integer.MAX_VALUE);
+    int processId =
+        (int) (RetryBudget.waitFor(deadline -> sessionIds.next(deadline)) % Integer.MAX_VALUE);
     Session session =
         new Session(
             services,

@@ -1,13 +1,11 @@
 package turntable.proxy.session;
 
-import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ScheduledExecutorService;
 import turntable.catalog.api.Catalog;
 import turntable.kernel.Resources;
 import turntable.metadata.Mirror;
 import turntable.metadata.Numbers;
-import turntable.net.Deadline;
 import turntable.proxy.ProxySettings;
 import turntable.proxy.dispatch.Dispatcher;
 import turntable.proxy.drift.DriftGuard;
@@ -34,11 +32,4 @@ public record Services(
     Tally tally,
     Numbers entryIds,
     Map<String, Procedure> procedures,
-    ScheduledExecutorService timer) {
-  /** Under the ten seconds that a statement may wait for a failover. */
-  static final Duration MAX_CATALOG_WAIT = Duration.ofSeconds(9);
-
-  static Deadline deadline() {
-    return Deadline.after(MAX_CATALOG_WAIT);
-  }
-}
+    ScheduledExecutorService timer) {}

@@ -15,6 +15,7 @@ import turntable.proxy.ddl.Editor;
 import turntable.proxy.ddl.Workspace;
 import turntable.proxy.dispatch.Dispatcher;
 import turntable.proxy.dispatch.Result.Chunk;
+import turntable.proxy.dispatch.RetryBudget;
 import turntable.proxy.dispatch.StalePlanException;
 import turntable.proxy.plan.Names;
 import turntable.proxy.plan.Scope;
@@ -89,7 +90,7 @@ final class SessionWorkspace implements Workspace {
 
   @Override
   public long newId() {
-    return session.services().entryIds().next(Services.deadline());
+    return RetryBudget.waitFor(deadline -> session.services().entryIds().next(deadline));
   }
 
   @Override
@@ -146,7 +147,7 @@ final class SessionWorkspace implements Workspace {
   public void requireUnchanged(Item item) {
     long definedAt = item.entry().definedAt();
     if (definedAt != 0) {
-      Item now = session.services().mirror().confirmed(Services.deadline()).byId(item.id());
+      Item now = RetryBudget.waitFor(session.services().mirror()::confirmed).byId(item.id());
       if (now == null || now.entry().definedAt() != definedAt) {
         throw new StalePlanException();
       }

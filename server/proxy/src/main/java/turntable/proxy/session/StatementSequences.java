@@ -1,5 +1,6 @@
 package turntable.proxy.session;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -7,6 +8,7 @@ import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.SequenceRequest;
 import turntable.catalog.api.SequenceState;
 import turntable.engineapi.SequenceClient;
+import turntable.proxy.dispatch.RetryBudget;
 import turntable.proxy.dispatch.SequenceAccess;
 import turntable.proxy.spi.SessionSequences;
 import turntable.sql.SqlException;
@@ -104,7 +106,7 @@ record StatementSequences(Session session, List<Relation> drawnLater) implements
   private SequenceClient client() {
     return access()
         .client(
-            Services.MAX_CATALOG_WAIT,
+            Duration.ofNanos(RetryBudget.current().remaining().remainingNanos()),
             (pause, since) -> {
               session.settings().values().terms().checkLockTimeout(since);
               new StatementContext(session).sleep(pause);

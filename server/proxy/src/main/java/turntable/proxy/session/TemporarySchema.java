@@ -11,6 +11,7 @@ import turntable.metadata.Item;
 import turntable.net.RpcException;
 import turntable.proxy.ddl.Claims;
 import turntable.proxy.ddl.Editor;
+import turntable.proxy.dispatch.RetryBudget;
 import turntable.proxy.dispatch.StalePlanException;
 import turntable.proxy.dispatch.Transaction;
 import turntable.proxy.plan.Scope;
@@ -82,7 +83,7 @@ public final class TemporarySchema {
   private static boolean drop(Services services, String name) {
     Transaction work = services.dispatcher().begin(Transaction.Isolation.READ_COMMITTED);
     try {
-      Entries entries = services.mirror().confirmed(Services.deadline());
+      Entries entries = RetryBudget.waitFor(deadline -> services.mirror().confirmed(deadline));
       Item schema = entries.schema(name);
       if (schema != null) {
         entries

@@ -10,6 +10,7 @@ import turntable.catalog.api.Engine;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.ReadPoint;
 import turntable.metadata.Entries;
+import turntable.proxy.dispatch.RetryBudget;
 import turntable.proxy.dispatch.Runner;
 import turntable.proxy.dispatch.Transaction;
 import turntable.proxy.plan.CachedPlan;
@@ -241,7 +242,7 @@ final class TransactionState {
 
   Entries entriesAt(ReadPoint point) {
     if (services.mirror().current().definitionsAt() < point.definitionsAt()) {
-      services.mirror().atLeast(point, Services.deadline());
+      RetryBudget.waitFor(deadline -> services.mirror().atLeast(point, deadline));
     }
     return entries();
   }
@@ -253,7 +254,8 @@ final class TransactionState {
       work.pin(point);
       snapshot =
           new SnapshotDefinitions(
-              point.position(), services.mirror().atLeast(point, Services.deadline()));
+              point.position(),
+              RetryBudget.waitFor(deadline -> services.mirror().atLeast(point, deadline)));
     }
   }
 
@@ -277,7 +279,7 @@ final class TransactionState {
   }
 
   Entries confirmedEntries() {
-    services.mirror().confirmed(Services.deadline());
+    RetryBudget.waitFor(deadline -> services.mirror().confirmed(deadline));
     return entries();
   }
 

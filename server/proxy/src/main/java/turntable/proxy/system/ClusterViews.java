@@ -1,6 +1,5 @@
 package turntable.proxy.system;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -16,6 +15,7 @@ import turntable.engineapi.EngineProtocol;
 import turntable.net.Deadline;
 import turntable.net.Transport;
 import turntable.proxy.dispatch.Dispatcher;
+import turntable.proxy.dispatch.RetryBudget;
 import turntable.sql.type.Texts;
 
 /** The turntable schema: routes, history and the fleet. */
@@ -26,9 +26,8 @@ record ClusterViews(Catalog catalog, Dispatcher dispatcher) {
 
   private record Committed(RelationInfo table, TableLog.Version version) {}
 
-  /** Leaves a second of the promised ten to tell the client. */
   static Deadline deadline() {
-    return Deadline.after(Duration.ofSeconds(9));
+    return RetryBudget.current().remaining();
   }
 
   void register(BiConsumer<String, Contents<?>> add) {

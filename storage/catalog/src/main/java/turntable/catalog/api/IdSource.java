@@ -1,7 +1,7 @@
 package turntable.catalog.api;
 
-import java.time.Duration;
 import turntable.net.Deadline;
+import turntable.net.TimeLimits;
 import turntable.net.Transport;
 
 /**
@@ -12,7 +12,6 @@ import turntable.net.Transport;
 public final class IdSource {
   private static final long COUNTER = 0;
   private static final long BLOCK = 1L << 30;
-  private static final Duration MAX_WAIT = Duration.ofSeconds(9);
 
   private final Catalog catalog;
   private long next;
@@ -31,7 +30,7 @@ public final class IdSource {
     if (count < 0) {
       throw new IllegalArgumentException("a range of " + count + " ids");
     }
-    return take(count, Deadline.after(MAX_WAIT));
+    return take(count, Deadline.after(TimeLimits.STATEMENT));
   }
 
   private synchronized long take(long count, Deadline deadline) {

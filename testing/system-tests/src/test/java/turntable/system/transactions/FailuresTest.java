@@ -17,6 +17,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -232,6 +233,23 @@ class FailuresTest {
     two.must(rival.split("/", -1));
 
     assertThat(one.run(next)).isEqualTo(answer);
+  }
+
+  @Test
+  void anEngineNodeThatJoinsTakesOverTheLocksOfItsTables() {
+    List<String> tables = IntStream.range(0, 12).mapToObj(i -> "t" + i).toList();
+    tables.forEach(table -> one.must("CREATE TABLE " + table + " (id int PRIMARY KEY)"));
+    cluster.stop("engine-a-2");
+    one.must("BEGIN");
+    tables.forEach(table -> one.must("LOCK TABLE " + table));
+    cluster.start("engine-a-2");
+
+    for (String table : tables) {
+      two.must("BEGIN");
+      assertThat(two.run("LOCK TABLE " + table + " NOWAIT")).isEqualTo("error 55P03");
+      two.must("ROLLBACK");
+    }
+    one.must("COMMIT");
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
@@ -167,6 +168,29 @@ class FlipsTest {
     assertThat(
             one.must("SELECT t.v = other.v AND t.v > 0 FROM t JOIN other USING (id) WHERE id = 1"))
         .isEqualTo("t");
+  }
+
+  /** Both queues stand for longer than a statement's deadline, side by side to save time. */
+  @Test
+  void onlyAWaitForAClientThatKeepsItsLockMayOutlastTheDeadline() {
+    one.must("BEGIN", "UPDATE t SET v = 1 WHERE id = 1");
+    CompletableFuture<String> patient = blocked("UPDATE t SET v = v + 10 WHERE id = 1 RETURNING v");
+    List<CompletableFuture<String>> moving =
+        IntStream.range(0, 40)
+            .mapToObj(_ ->
+                connect().start("UPDATE other SET v = v + 1 WHERE id = 1; SELECT pg_sleep(0.3)"))
+            .toList();
+    for (int flip = 0; !moving.stream().allMatch(CompletableFuture::isDone); flip++) {
+      two.must("ALTER TABLE t SET ENGINE " + (flip % 2 == 0 ? "b" : "a"), "SELECT pg_sleep(0.5)");
+    }
+    two.must("SELECT pg_sleep(1)");
+    one.must("COMMIT");
+
+    assertThat(patient.join()).isEqualTo("11");
+    List<String> answers = moving.stream().map(CompletableFuture::join).toList();
+    assertThat(answers).containsOnly("1 rows", "error 40001");
+    assertThat(two.must("SELECT v FROM other WHERE id = 1"))
+        .isEqualTo(String.valueOf(Collections.frequency(answers, "1 rows")));
   }
 
   @Test

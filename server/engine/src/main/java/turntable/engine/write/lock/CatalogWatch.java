@@ -19,10 +19,7 @@ final class CatalogWatch {
   /** A hundred times a healthy commit, as on a failing disk. */
   private static final Duration SLOW_COMMIT = Duration.ofMillis(200);
 
-  /**
-   * A shorter wait keeps its place in the queue however slow commits are. A last try then fits the
-   * second that is left of the ten.
-   */
+  /** A shorter wait is not worth a commit to find out. */
   private static final Duration LONG_WAIT = Duration.ofMillis(400);
 
   /** No sequence has this id. Adding nothing to it takes as long as any commit. */
@@ -40,9 +37,9 @@ final class CatalogWatch {
                 .orTimeout(SLOW_COMMIT.toMillis(), TimeUnit.MILLISECONDS));
   }
 
-  /** Whether a wait of this length should end, so that it counts as a wait for a fault. */
+  /** Whether a wait of this length is one for a fault, whoever has the lock. */
   boolean blamesCatalog(long waitedNanos) {
-    return reads.failed() || (waitedNanos > LONG_WAIT.toNanos() && commits.failed());
+    return waitedNanos > LONG_WAIT.toNanos() && (reads.failed() || commits.failed());
   }
 
   /** Asks only while someone wants to know, and never makes them wait for the answer. */

@@ -27,7 +27,16 @@ final class Deadlocks {
 
   private static final Duration REPORT_WAIT = Duration.ofMillis(200);
 
-  record Edge(long waiter, Waiting.Blockers blockers) {}
+  /** As in {@link Waiting.Blockers}, by transaction. */
+  record Edge(long waiter, long[] holders, long[] ahead) {
+    static Edge of(long waiter, Waiting.Blockers blockers) {
+      return new Edge(waiter, ids(blockers.holders()), ids(blockers.ahead()));
+    }
+
+    private static long[] ids(List<Holder> holders) {
+      return holders.stream().mapToLong(holder -> holder.transaction).toArray();
+    }
+  }
 
   /** All of a node's long waits, oldest first. It replaces the node's last report. */
   record Report(Address node, List<Edge> edges) {}
@@ -42,7 +51,7 @@ final class Deadlocks {
 
   record Verdicts(List<Verdict> byEdge) {}
 
-  private record Known(Map<Long, List<Waiting.Blockers>> byWaiter, Deadline expiry) {}
+  private record Known(Map<Long, List<Edge>> byWaiter, Deadline expiry) {}
 
   private static final Method<Report, Verdicts> REPORT =
       Method.of("engine.reportWaits", Report.class, Verdicts.class);
@@ -96,22 +105,16 @@ final class Deadlocks {
     List<Verdict> verdicts = new ArrayList<>(report.edges().size());
     for (Edge edge : report.edges()) {
       Verdict verdict =
-          reaches(edge.blockers().holders(), edge.waiter(), false)
-              ? Verdict.DEADLOCK
-              : Verdict.WAIT;
+          reaches(edge.holders(), edge.waiter(), false) ? Verdict.DEADLOCK : Verdict.WAIT;
       if (verdict != Verdict.DEADLOCK) {
-        known
-            .byWaiter()
-            .computeIfAbsent(edge.waiter(), _ -> new ArrayList<>(1))
-            .add(edge.blockers());
+        known.byWaiter().computeIfAbsent(edge.waiter(), _ -> new ArrayList<>(1)).add(edge);
       }
       verdicts.add(verdict);
     }
     // Any wait may have closed a cycle through another's place in a queue.
     for (int i = 0; i < verdicts.size(); i++) {
       Edge edge = report.edges().get(i);
-      if (verdicts.get(i) == Verdict.WAIT
-          && reaches(edge.blockers().ahead(), edge.waiter(), true)) {
+      if (verdicts.get(i) == Verdict.WAIT && reaches(edge.ahead(), edge.waiter(), true)) {
         verdicts.set(i, Verdict.PASS_QUEUE);
       }
     }
@@ -127,10 +130,10 @@ final class Deadlocks {
           continue;
         }
         for (Known known : byNode.values()) {
-          for (Waiting.Blockers blockers : known.byWaiter().getOrDefault(transaction, List.of())) {
-            frontier.add(blockers.holders());
+          for (Edge edge : known.byWaiter().getOrDefault(transaction, List.of())) {
+            frontier.add(edge.holders());
             if (throughQueues) {
-              frontier.add(blockers.ahead());
+              frontier.add(edge.ahead());
             }
           }
         }

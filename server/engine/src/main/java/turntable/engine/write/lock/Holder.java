@@ -38,6 +38,11 @@ public final class Holder {
   boolean ended;
   private long keptBytes;
 
+  /** When it came, or last stopped waiting for a lock here. */
+  private volatile long activeSince = System.nanoTime();
+
+  private volatile boolean stalled;
+
   public Holder(long transaction, Address caller) {
     this.transaction = transaction;
     this.caller = caller;
@@ -46,6 +51,23 @@ public final class Holder {
   /** Its client may already know that it is over, so even NOWAIT waits for its locks. */
   public void leave() {
     leaving = true;
+  }
+
+  public void setStalled(boolean stalled) {
+    this.stalled = stalled;
+  }
+
+  boolean isStalled() {
+    return stalled;
+  }
+
+  /** For how long it has had its locks. */
+  long keptNanos() {
+    return System.nanoTime() - activeSince;
+  }
+
+  public void noteKeptFor(long nanos) {
+    activeSince = System.nanoTime() - nanos;
   }
 
   public boolean mayRedefine() {

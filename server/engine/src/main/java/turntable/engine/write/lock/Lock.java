@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import turntable.engineapi.LockMode;
+import turntable.net.TimeLimits;
 
 /**
  * The holders of one key, or of the table, and the queue for it. As in PostgreSQL, a request for
@@ -15,6 +16,8 @@ import turntable.engineapi.LockMode;
  * The monitor of the table's {@link Locks} guards it.
  */
 final class Lock {
+  private static final long LEAST_TURN_NANOS = 100_000;
+
   /** One holder's lock in one mode. Holds form a list, as thousands may share a table's lock. */
   static final class Hold {
     final Lock lock;
@@ -51,6 +54,14 @@ final class Lock {
   private int blockedByHolds;
   private int wantedByWaiters;
 
+  private long lastPassedAt;
+
+  /**
+   * About the median time between two turns. It moves by a small step toward each sample, so that
+   * one stall does not turn everyone away.
+   */
+  private long turnNanos = LEAST_TURN_NANOS;
+
   Lock(@Nullable RowKey key) {
     this.key = key;
   }
@@ -61,6 +72,21 @@ final class Lock {
 
   int queueLength() {
     return waiters.size();
+  }
+
+  /** How long a newcomer would wait, as far as the queue has been seen to move. */
+  long expectedWaitNanos() {
+    return key == null ? 0 : waiters.size() * turnNanos;
+  }
+
+  private void noteTurn() {
+    long now = System.nanoTime();
+    long turn = now - lastPassedAt;
+    if (lastPassedAt != 0 && turn < TimeLimits.LOCK_KEPT.toNanos()) {
+      turnNanos =
+          Math.max(LEAST_TURN_NANOS, turnNanos + (turn > turnNanos ? turnNanos : -turnNanos) / 16);
+    }
+    lastPassedAt = now;
   }
 
   /** Another's hold that keeps the holder from this mode, or null. */
@@ -200,6 +226,8 @@ final class Lock {
       } else if ((blockedByEarlier & mode.bit()) == 0 && obstacle(waiter.holder(), mode) == null) {
         queue.remove();
         grant(waiter.holder(), mode, waiter.step());
+        waiter.holder().noteKeptFor(0);
+        noteTurn();
         // A request that was sent again may be further back, and must not wait for itself.
         blockedByAdmitted |= waiter.holder().waits.size() == 1 ? mode.blocked() : 0;
         waiter.granted().complete(null);

@@ -165,6 +165,7 @@ public final class Locks {
                 || !lock.blockers(holder, mode).stream().allMatch(each -> each.leaving))) {
           return false;
         }
+        waiting.requirePatienceFor(lock.expectedWaitNanos());
         waiter = new Lock.Waiter(holder, mode, step, new CompletableFuture<>());
         lock.enqueue(waiter);
         holder.waits.add(waiter.granted());
@@ -183,7 +184,7 @@ public final class Locks {
             @Override
             public Waiting.Blockers blockers() {
               synchronized (Locks.this) {
-                return Waiting.Blockers.of(
+                return new Waiting.Blockers(
                     lock.blockers(holder, waiter.mode()), lock.ahead(holder, waiter.mode()));
               }
             }
@@ -198,6 +199,7 @@ public final class Locks {
     } finally {
       synchronized (this) {
         holder.waits.remove(waiter.granted());
+        holder.noteKeptFor(0);
         if (waiter.granted().isCompletedExceptionally()) {
           lock.dequeue(waiter);
           dropIfFree(lock);
@@ -214,7 +216,7 @@ public final class Locks {
       holder.waits.add(own);
     }
     try {
-      waiting.until(own, () -> Waiting.Blockers.of(List.of(blocker), List.of()));
+      waiting.until(own, () -> new Waiting.Blockers(List.of(blocker), List.of()));
     } finally {
       synchronized (this) {
         holder.waits.remove(own);
@@ -511,7 +513,10 @@ public final class Locks {
             .filter(holder -> !holder.kept.isEmpty())
             .map(holder ->
                 new EngineProtocol.Holding(
-                    holder.transaction, holder.caller, List.copyOf(holder.kept)))
+                    holder.transaction,
+                    holder.caller,
+                    holder.keptNanos(),
+                    List.copyOf(holder.kept)))
             .toList());
   }
 }

@@ -1,7 +1,9 @@
 package turntable.engine.write.lock;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import turntable.engine.run.AgainException;
 import turntable.net.Transport;
 
@@ -17,21 +19,14 @@ public interface Waiting {
   /**
    * Whom a request waits for.
    *
-   * @param holders the transactions whose locks are in its way
+   * @param holders those whose locks are in its way
    * @param ahead those that it stands behind in the queue, and may pass to end a deadlock
    */
-  record Blockers(long[] holders, long[] ahead) {
-    static Blockers of(List<Holder> holders, List<Holder> ahead) {
-      return new Blockers(ids(holders), ids(ahead));
-    }
-
-    private static long[] ids(List<Holder> holders) {
-      return holders.stream().mapToLong(holder -> holder.transaction).toArray();
-    }
-
-    /** Zero if the wait is just ending. */
-    long first() {
-      return holders.length > 0 ? holders[0] : ahead.length > 0 ? ahead[0] : 0;
+  record Blockers(List<Holder> holders, List<Holder> ahead) {
+    /** The one that has had its lock longest, or null if the wait is just ending. */
+    @Nullable Holder chief() {
+      return (holders.isEmpty() ? ahead : holders)
+          .stream().max(Comparator.comparingLong(Holder::keptNanos)).orElse(null);
     }
   }
 
@@ -46,4 +41,7 @@ public interface Waiting {
 
   /** For long work between waits. It throws if the request is cancelled. */
   default void giveWay() {}
+
+  /** Refuses a request that would have to stand in a moving queue for longer than it may. */
+  default void requirePatienceFor(long nanos) {}
 }

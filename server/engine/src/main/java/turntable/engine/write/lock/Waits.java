@@ -1,6 +1,7 @@
 package turntable.engine.write.lock;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -8,23 +9,29 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import turntable.engine.run.AgainException;
 import turntable.engine.run.Job;
 import turntable.engine.run.Services;
 import turntable.engineapi.EngineProtocol;
-import turntable.engineapi.Reply;
 import turntable.net.Address;
+import turntable.net.TimeLimits;
 import turntable.net.Transport;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 
 /**
  * Who is waiting for a lock on this node. Waiters sleep until their turn. While there are any, one
- * thread looks them over, and ends the waits that are cancelled, too long, or part of a deadlock.
+ * thread looks them over, and ends the waits that are cancelled, too long, or part of a deadlock. A
+ * wait counts against its statement's deadline unless a client is keeping the lock.
  */
 public final class Waits {
   /** Most waits are over long before this, and are never looked at. */
   private static final long LOOK_EVERY_NANOS = Duration.ofMillis(20).toNanos();
+
+  /** However many wait, looking at them takes no more than one part in this many of a core. */
+  private static final int REST_PER_LOOK = 20;
 
   private static final class Wait {
     final Job job;
@@ -33,7 +40,14 @@ public final class Waits {
     final Waiting.Cause cause;
     final long since = System.nanoTime();
 
-    /** Whether it closed a cycle at the last look. Only the looking thread uses it. */
+    // Only the looking thread uses these.
+    long lastLook = since;
+    @Nullable Holder behind;
+
+    /** The time behind that holder which will be excused if it turns out to keep its lock. */
+    long pendingNanos;
+
+    /** Whether it closed a cycle at the last look. */
     boolean suspect;
 
     Wait(Job job, long tableId, CompletableFuture<Void> event, Waiting.Cause cause) {
@@ -69,10 +83,25 @@ public final class Waits {
       public void giveWay() {
         job.checkCancelled();
       }
+
+      @Override
+      public void requirePatienceFor(long nanos) {
+        // A queue that has yet to move may be behind a client that keeps its lock.
+        if (nanos > Math.max(job.patienceNanos(), TimeLimits.LOCK_KEPT.toNanos())) {
+          throw tooLong();
+        }
+      }
     };
   }
 
+  private static SqlException tooLong() {
+    return new SqlException(
+            SqlState.SERIALIZATION_FAILURE, "the queue for a lock is too long or too slow")
+        .with('H', "Nothing was changed. Send it again.");
+  }
+
   private void await(Wait wait) {
+    wait.job.queueing().begin();
     wait.job.setIdle(true);
     byRequest.put(wait.job.id(), wait);
     if (!looking.get() && looking.compareAndSet(false, true)) {
@@ -83,14 +112,16 @@ public final class Waits {
     } finally {
       byRequest.remove(wait.job.id());
       wait.job.setIdle(false);
+      wait.job.queueing().end();
     }
   }
 
   private void keepLooking() {
+    long rest = LOOK_EVERY_NANOS;
     do {
       try {
-        LockSupport.parkNanos(LOOK_EVERY_NANOS);
-        look();
+        LockSupport.parkNanos(rest);
+        rest = Math.clamp(REST_PER_LOOK * look(), LOOK_EVERY_NANOS, TimeLimits.RELEASE.toNanos());
       } finally {
         looking.set(false);
       }
@@ -98,17 +129,22 @@ public final class Waits {
         && looking.compareAndSet(false, true));
   }
 
-  private void look() {
-    List<Wait> waits =
-        byRequest.values().stream()
-            .filter(wait -> goesOn(wait) && wait.nanos() > LOOK_EVERY_NANOS)
-            .sorted(Comparator.comparingLong(wait -> wait.since))
-            .toList();
-    List<Deadlocks.Verdict> verdicts =
-        deadlocks.report(
-            waits.stream()
-                .map(wait -> new Deadlocks.Edge(wait.job.owner(), wait.cause.blockers()))
-                .toList());
+  /** Returns how long its own part took. */
+  private long look() {
+    long start = System.nanoTime();
+    List<Wait> waits = new ArrayList<>();
+    List<Deadlocks.Edge> edges = new ArrayList<>();
+    for (Wait wait :
+        byRequest.values().stream().sorted(Comparator.comparingLong(each -> each.since)).toList()) {
+      Waiting.Blockers blockers = wait.cause.blockers();
+      excuse(wait, blockers.chief());
+      if (goesOn(wait) && wait.nanos() > LOOK_EVERY_NANOS) {
+        waits.add(wait);
+        edges.add(Deadlocks.Edge.of(wait.job.owner(), blockers));
+      }
+    }
+    long took = System.nanoTime() - start;
+    List<Deadlocks.Verdict> verdicts = deadlocks.report(edges);
     for (int i = 0; i < verdicts.size(); i++) {
       Wait wait = waits.get(i);
       Deadlocks.Verdict verdict = verdicts.get(i);
@@ -121,14 +157,32 @@ public final class Waits {
       }
       wait.suspect = verdict != Deadlocks.Verdict.WAIT;
     }
+    return took;
+  }
+
+  private void excuse(Wait wait, @Nullable Holder holder) {
+    long now = System.nanoTime();
+    long nanos = now - wait.lastLook;
+    wait.lastLook = now;
+    if (holder == null || !holder.equals(wait.behind) || holder.isStalled()) {
+      wait.pendingNanos = 0;
+    }
+    wait.behind = holder;
+    if (holder != null && !holder.isStalled() && !catalog.blamesCatalog(wait.nanos())) {
+      wait.pendingNanos += Math.min(nanos, holder.keptNanos());
+      if (holder.keptNanos() > TimeLimits.LOCK_KEPT.toNanos()) {
+        wait.job.queueing().excuse(wait.pendingNanos);
+        wait.pendingNanos = 0;
+      }
+    }
   }
 
   private boolean goesOn(Wait wait) {
     try {
       wait.job.throwIfCancelled();
       wait.job.checkLockTimeout(wait.since);
-      if (catalog.blamesCatalog(wait.nanos())) {
-        throw new AgainException(Reply.Why.UNAVAILABLE);
+      if (wait.job.patienceNanos() < 0) {
+        throw tooLong();
       }
     } catch (SqlException | AgainException reason) {
       wait.event.completeExceptionally(reason);
@@ -140,13 +194,14 @@ public final class Waits {
     return new EngineProtocol.LockWaits(
         byRequest.values().stream()
             .filter(wait -> !wait.event.isDone())
-            .map(wait ->
-                new EngineProtocol.LockWait(
-                    wait.tableId,
-                    wait.job.owner(),
-                    wait.cause.blockers().first(),
-                    Duration.ofNanos(wait.nanos()).toMillis()))
-            .filter(wait -> wait.holder() != 0)
+            .flatMap(wait ->
+                Stream.ofNullable(wait.cause.blockers().chief())
+                    .map(holder ->
+                        new EngineProtocol.LockWait(
+                            wait.tableId,
+                            wait.job.owner(),
+                            holder.transaction,
+                            Duration.ofNanos(wait.nanos()).toMillis())))
             .toList());
   }
 }

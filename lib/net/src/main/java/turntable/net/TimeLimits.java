@@ -1,0 +1,97 @@
+package turntable.net;
+
+import java.time.Duration;
+import java.util.Arrays;
+
+/**
+ * The waits that make up the ten seconds within which a statement is answered or refused. They
+ * affect only progress. A node whose limits do not fit together does not start.
+ */
+public final class TimeLimits {
+  /** The promise. Work, and waiting for a client that keeps its lock, do not count. */
+  public static final Duration PROMISED = Duration.ofSeconds(10);
+
+  /** All of one statement's waits and retries together. */
+  public static final Duration STATEMENT = Duration.ofSeconds(9);
+
+  /** An outcome is worth asking for even once that is spent. */
+  public static final Duration LAST_RESOLVE = Duration.ofMillis(700);
+
+  /** For a node's word that it has freed locks. */
+  public static final Duration RELEASE = Duration.ofMillis(200);
+
+  /** In a proxy's queue. */
+  public static final Duration ADMISSION = Duration.ofSeconds(3);
+
+  /** For a turn at a node's memory. */
+  public static final Duration MEMORY = Duration.ofSeconds(6);
+
+  /** For another transaction's change to a sequence, which no deadlock detector sees. */
+  public static final Duration SEQUENCE = Duration.ofSeconds(8);
+
+  /** For a drift check, if the statement has nowhere else to run. */
+  public static final Duration DRIFT_CHECK = Duration.ofSeconds(8);
+
+  /** A proxy's commit that takes longer is resolved, while there is time left to do so. */
+  public static final Duration COMMIT = Duration.ofSeconds(4);
+
+  /** An engine gives up on the catalog early enough for the proxy to try elsewhere. */
+  public static final Duration ENGINE_TO_CATALOG = Duration.ofSeconds(3);
+
+  /** A node that has only just started takes up to this long over its first statements. */
+  public static final Duration COLD_START = Duration.ofSeconds(3);
+
+  /**
+   * A node that is silent for longer than a collection takes has failed, and loses its part in
+   * locks.
+   */
+  public static final Duration SILENCE = Duration.ofSeconds(1);
+
+  /**
+   * Long work is worth bearing a longer silence for. So much of an attempt may go on faults
+   * unnoticed.
+   */
+  public static final Duration LONGEST_SILENCE = Duration.ofSeconds(4);
+
+  /**
+   * A client that has had a lock for this long is keeping it, and the queue behind it is not
+   * moving.
+   */
+  public static final Duration LOCK_KEPT = Duration.ofSeconds(1);
+
+  /**
+   * A holder whose own statement has got nowhere for this long is held up, and not keeping its
+   * lock.
+   */
+  public static final Duration HOLDER_STALLED = Duration.ofMillis(600);
+
+  /** How often a proxy asks how a long request is getting on, and renews its commit id. */
+  public static final Duration PROBE_EVERY = Duration.ofMillis(500);
+
+  /** A commit id ages with the log, so it is made from a position that was read no longer ago. */
+  public static final Duration FRESH_POSITION = Duration.ofSeconds(1);
+
+  /** A writer commits under an id only for this long after the proxy made or renewed it. */
+  public static final Duration COMMIT_ID = Duration.ofSeconds(2);
+
+  static {
+    requireWithin(PROMISED, STATEMENT, LAST_RESOLVE, RELEASE);
+    requireWithin(STATEMENT, ADMISSION, MEMORY);
+    requireWithin(STATEMENT, SEQUENCE);
+    requireWithin(STATEMENT, DRIFT_CHECK);
+    requireWithin(STATEMENT, COMMIT, COMMIT);
+    requireWithin(STATEMENT, ENGINE_TO_CATALOG, SILENCE, COLD_START);
+    requireWithin(STATEMENT, LONGEST_SILENCE, COLD_START);
+    requireWithin(LOCK_KEPT, HOLDER_STALLED);
+    requireWithin(HOLDER_STALLED, PROBE_EVERY);
+    requireWithin(COMMIT_ID, FRESH_POSITION, PROBE_EVERY, PROBE_EVERY);
+  }
+
+  private TimeLimits() {}
+
+  private static void requireWithin(Duration whole, Duration... parts) {
+    if (Arrays.stream(parts).reduce(Duration.ZERO, Duration::plus).compareTo(whole) > 0) {
+      throw new IllegalStateException(Arrays.toString(parts) + " do not fit in " + whole);
+    }
+  }
+}

@@ -1,0 +1,131 @@
+package turntable.engine.write;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Engine;
+import turntable.catalog.api.Fleet;
+import turntable.catalog.api.Member;
+import turntable.engine.run.Services;
+import turntable.engineapi.EngineProtocol;
+import turntable.engineapi.Futures;
+import turntable.net.Address;
+import turntable.net.Deadline;
+import turntable.net.TimeLimits;
+
+/** Finds the nodes that may have a table's locks, and asks for them. */
+final class Predecessors {
+  private static final long FLEET_CHECK_NANOS = Duration.ofMillis(50).toNanos();
+
+  /**
+   * A table that moves to a new node came from the next in rank, or the one after if two joined.
+   */
+  private static final int PEERS_ASKED = 2;
+
+  /** By then every proxy has heard of a node that joined. */
+  private static final Duration SETTLING = Duration.ofSeconds(2);
+
+  private final Services services;
+  private final Address self;
+  private final Deadline settled = Deadline.after(SETTLING);
+
+  /** The nodes of this engine that have said that they stand in for no one. */
+  private final Set<Address> cleared = ConcurrentHashMap.newKeySet();
+
+  /**
+   * For each node that owes an answer, when it counts as failed. A silence is waited out once,
+   * however many tables are asked about meanwhile. Holders then reclaim their locks.
+   */
+  private final Map<Address, Deadline> silent = new ConcurrentHashMap<>();
+
+  Predecessors(Services services, Address self) {
+    this.services = services;
+    this.self = self;
+  }
+
+  /** The answers of those that give one. With {@code flipped}, the other engine is asked too. */
+  List<EngineProtocol.HandOver> ask(EngineProtocol.Successor successor, boolean flipped) {
+    Fleet fleet = services.catalog().fleet();
+    List<Member> nodes = peers(fleet, successor.tableId());
+    Member other =
+        flipped
+            ? fleet.writer(services.engine() == Engine.A ? Engine.B : Engine.A, successor.tableId())
+            : null;
+    if (other != null) {
+      nodes.add(other);
+    }
+    List<Supplier<EngineProtocol.@Nullable HandOver>> answers =
+        nodes.stream().map(node -> ask(node, successor)).toList();
+    return answers.stream().map(Supplier::get).filter(Objects::nonNull).toList();
+  }
+
+  /** A node that only stands in asks none, or two that both do would pass the locks to and fro. */
+  private List<Member> peers(Fleet fleet, long tableId) {
+    List<Member> peers = new ArrayList<>(PEERS_ASKED + 1);
+    if (!isFor(fleet, tableId) && memberAt(self) != null) {
+      return peers;
+    }
+    for (int rank = 0; rank < PEERS_ASKED; rank++) {
+      Member next =
+          fleet.writer(
+              services.engine(),
+              tableId,
+              node -> !node.address().equals(self) && !peers.contains(node));
+      if (next != null) {
+        peers.add(next);
+      }
+    }
+    peers.removeIf(peer -> cleared.contains(peer.address()));
+    return peers;
+  }
+
+  private boolean isFor(Fleet fleet, long tableId) {
+    Member writer = fleet.writer(services.engine(), tableId);
+    return writer != null && writer.address().equals(self);
+  }
+
+  @Nullable Member memberAt(Address node) {
+    return services.catalog().fleet().members().stream()
+        .filter(member -> member.address().equals(node))
+        .findAny()
+        .orElse(null);
+  }
+
+  /** Whether one of these tables of this node's may belong to the asker. */
+  boolean standsIn(Address asker, Set<Long> tableIds) {
+    Fleet fleet = services.catalog().fleet();
+    return memberAt(asker) == null || tableIds.stream().anyMatch(id -> !isFor(fleet, id));
+  }
+
+  private Supplier<EngineProtocol.@Nullable HandOver> ask(
+      Member node, EngineProtocol.Successor successor) {
+    boolean wasSettled = settled.passed();
+    Deadline giveUp =
+        silent.computeIfAbsent(node.address(), _ -> Deadline.after(TimeLimits.SILENCE));
+    CompletableFuture<EngineProtocol.HandOver> reply =
+        services
+            .transport()
+            .call(node.address(), EngineProtocol.HAND_OVER, successor, Services.catalogDeadline())
+            .whenComplete((answer, _) -> {
+              silent.remove(node.address());
+              if (wasSettled && answer != null && !answer.standsIn()) {
+                cleared.add(node.address());
+              }
+            });
+    return () -> {
+      while (!Futures.awaitFor(reply, FLEET_CHECK_NANOS)) {
+        if (giveUp.passed() || !services.catalog().fleet().members().contains(node)) {
+          return null;
+        }
+      }
+      return reply.isCompletedExceptionally() ? null : reply.join();
+    };
+  }
+}
