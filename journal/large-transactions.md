@@ -18,3 +18,6 @@ What the trade must keep:
 - The folded part's base is a read point at which the locks were confirmed. The writer's own head would hide a rival's commit on a writer that has been replaced.
 
 The first version merged without asking for memory: 80 transactions at once killed an engine with a 534 MB heap.
+
+A savepoint for each batch, never released, is still slow when keys are random: each batch stays a run of its own, and every look-up visits them all.
+Keeping 24 MB of such rows in memory first was no cure, since a unique value is found there by scanning. Neither way loaded 150,000 rows in a minute.

@@ -20,6 +20,7 @@ import turntable.engineapi.LockMode;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.StagedPart;
+import turntable.sql.memory.WorkMemory;
 import turntable.table.Change;
 import turntable.table.Row;
 import turntable.table.Snapshot;
@@ -28,6 +29,9 @@ import turntable.table.Snapshot;
 public record Folding(Services services, Job job, Request.Fold request) {
   /** With more, the parts stay as they are, since their claims hold these keys in less memory. */
   private static final int MAX_REPLACED_KEYS = 50_000;
+
+  /** About how much larger rows and keys are as objects than as bytes. */
+  private static final int DECODED_GROWTH = 4;
 
   /** For parts that took no locks, as the transaction has the table to itself. */
   public StagedPart alone() {
@@ -43,6 +47,7 @@ public record Folding(Services services, Job job, Request.Fold request) {
    * Also trades the parts' locks for the new one's. The step of {@code locking} is the last part's.
    */
   public StagedPart locked(Locking locking) {
+    WorkMemory.expect(DECODED_GROWTH * request.parts().stream().mapToLong(StagedPart::bytes).sum());
     TableWriter writer = locking.writer();
     List<Grant> grants =
         request.parts().stream().map(part -> requireNonNull(part.grant())).toList();
