@@ -44,6 +44,11 @@ final class Alterations {
       throw SqlException.unsupported("SET ENGINE together with other changes");
     }
     Item before = named(alter);
+    if (before.kind() == Entry.Kind.TABLE
+        && !(alter.alterations().getFirst() instanceof SetEngine)) {
+      editor.rights().requireOwner(before);
+      editor.workspace().lock(before);
+    }
     if (!alter.alterations().stream()
         .allMatch(each ->
             each instanceof RenameTo

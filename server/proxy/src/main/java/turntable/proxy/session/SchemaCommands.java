@@ -113,6 +113,7 @@ final class SchemaCommands {
   }
 
   private Editor editor(List<SqlType> types, Call call) {
+    transaction.confirmLocks();
     transaction.confirmedEntries();
     return new Editor(new SessionWorkspace(session, planning, queries, types, call.parameters()));
   }

@@ -283,6 +283,13 @@ final class TransactionState {
     return entries();
   }
 
+  /** For a statement that takes no read point of its own. Throws if a lock has been lost. */
+  void confirmLocks() {
+    if (work != null && work.holdsLocks()) {
+      work.readPoint(new long[0]);
+    }
+  }
+
   void stage(EntryChange change) {
     work().stage(change);
     staged.add(change);

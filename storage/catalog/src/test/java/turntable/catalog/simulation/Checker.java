@@ -117,8 +117,10 @@ final class Checker {
     Set<Long> done = new HashSet<>();
     for (Version version : log.values()) {
       if (version.operation().equals("route")) {
+        // Only a forced flip raises the epoch of a table that stays where it is.
         require(
-            version.epoch() == route.epoch() + 1 && version.engine() != route.engine(),
+            version.epoch() == route.epoch() + 1
+                && (version.engine() != route.engine() || table == History.DISTRUSTING_TABLE),
             "bad flip",
             version);
         route =
