@@ -37,9 +37,9 @@ import turntable.table.upkeep.TailFlusher;
 final class Cluster {
   /**
    * {@code large} is for a table of thousands of rows, and {@code cramped} for a catalog that soon
-   * forgets ids and keys.
+   * forgets ids and keys. With {@code keepsFiles}, clean-up never overtakes a statement.
    */
-  record Shape(boolean large, boolean relays, boolean cramped) {}
+  record Shape(boolean large, boolean relays, boolean cramped, boolean keepsFiles) {}
 
   /** What runs in a proxy's process once the proxy serves. */
   interface Clients {
@@ -57,6 +57,7 @@ final class Cluster {
   private final List<Address> seeds;
   private final List<Address> relays;
   private final StoredTables.Settings storage;
+  private final boolean keepsFiles;
   private long horizon;
 
   Cluster(World world, Weather weather, Journal journal, Shape shape, Clients clients) {
@@ -88,6 +89,7 @@ final class Cluster {
     add(Role.ENGINE_B, 2, this::runEngine);
     add(Role.PROXY, 2, proxy(clients));
     add(Role.CONTROLLER, 1, this::runCleanUp);
+    keepsFiles = shape.keepsFiles();
   }
 
   private static List<Address> addresses(Role role, int count) {
@@ -213,7 +215,8 @@ final class Cluster {
     Catalog catalog = connect(self, transport, process);
     TailFlusher flusher = new TailFlusher(catalog, store, 3_000);
     TableCleanUp cleanUp = new TableCleanUp(catalog, store);
-    Duration retention = Duration.ofMillis(world.anyOf(List.of(0, 300)));
+    Duration retention =
+        keepsFiles ? Duration.ofMinutes(1) : Duration.ofMillis(world.anyOf(List.of(0, 300)));
     while (true) {
       Pause.upTo(world, 600);
       try {

@@ -65,7 +65,7 @@ final class Run {
     World world = new World(seed);
     boolean calm = world.oneIn(8);
     Cluster.Shape shape =
-        new Cluster.Shape(world.oneIn(16), world.oneIn(4), world.oneIn(2) && !calm);
+        new Cluster.Shape(world.oneIn(16), world.oneIn(4), world.oneIn(2) && !calm, calm);
     List<Script.Kind> kinds =
         new ArrayList<>(List.of(Script.Kind.APPEND, Script.Kind.READ, Script.Kind.FLIP));
     for (Script.Kind kind : Script.Kind.values()) {
@@ -100,7 +100,7 @@ final class Run {
     return new Run(
         new World(seed),
         Weather.FAIR,
-        new Cluster.Shape(false, relays, false),
+        new Cluster.Shape(false, relays, false, false),
         List.of(Script.Kind.APPEND, Script.Kind.UPSERT, Script.Kind.PAYMENT),
         60);
   }

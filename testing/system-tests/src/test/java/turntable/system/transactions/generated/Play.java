@@ -114,7 +114,8 @@ final class Play {
     referee.note(statement);
     boolean hadSnapshot = session.transaction.keepsSnapshot();
     session.send(statement);
-    if (crashes.fleetIsUnsettled()) {
+    session.mayNotKnowOfCrash = crashes.fleetIsUnsettled();
+    if (session.mayNotKnowOfCrash) {
       session.transaction.enginesCrashed();
     }
     if (!hadSnapshot && session.transaction.keepsSnapshot()) {

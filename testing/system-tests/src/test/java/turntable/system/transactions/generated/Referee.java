@@ -94,6 +94,7 @@ final class Referee {
     if (isAllowedRefusal(session, actual)
         || isDuplicateEitherWay(statement, actual, blockers)
         || actual.isError(Answer.CHECK_VIOLATION)
+        || actual.isError(Answer.IN_USE)
         || actual.isBadSql()) {
       session.cancelOnOracle();
       accept(session);
@@ -104,6 +105,11 @@ final class Referee {
         throw parted("readers take no lock");
       } else if (statement.startsWith("ALTER SEQUENCE") && !blocker.transaction.altersSequence()) {
         throw parted("a sequence was restarted without waiting for those that had drawn");
+      } else if (statement.contains("KEY SHARE")
+          && statement.neverWaits()
+          && !blocker.transaction.locksWhole(statement.targets().getFirst())) {
+        throw parted(
+            "PostgreSQL waited despite SKIP LOCKED or NOWAIT, to share a row's later versions");
       } else if (blocker.transaction.undidReleasedSavepoint()) {
         throw parted("PostgreSQL waited on for a savepoint that was released and then undone");
       } else if (blocker.mayHaveStartedOver()
@@ -198,6 +204,9 @@ final class Referee {
         || actual.isError(Answer.DEADLOCK)
         || statement.startsWith("ROLLBACK TO", "FETCH", "DECLARE")) {
       throw parted("a lost lock was granted again or given up");
+    } else if (session.transaction.overtaken == Overtaken.BY_OPEN_TRANSACTION
+        && session.mayNotKnowOfCrash) {
+      throw parted("a statement outran the news of a crash, before its rival had committed");
     } else {
       throw wrong(session, "40001, as another has its lock");
     }
@@ -259,6 +268,8 @@ final class Referee {
     transaction.failed = actual.state() == TransactionState.FAILED;
     if (undone) {
       transaction.mayHaveLetGo();
+    } else if (actual.state() == TransactionState.IDLE) {
+      transaction.committed();
     }
     if (actual.state() == TransactionState.IDLE) {
       session.transaction = new Transaction();
@@ -276,6 +287,14 @@ final class Referee {
     Statement statement = session.statement();
     if (orderMayDecide && statement.takesSeveralLocks()) {
       return parted("rows were met in another order");
+    }
+    Answer actual = session.actual().getNow(null);
+    if ((actual == null
+            || actual.isError(Answer.DEADLOCK)
+            || actual.isError(Answer.LOCK_NOT_AVAILABLE))
+        && sessions.stream()
+            .anyMatch(each -> statement.tables().stream().anyMatch(each.transaction::indexes))) {
+      return parted("CREATE INDEX took an exclusive lock");
     }
     if (failsBeforeLocking(session)) {
       return parted("a write waited for a row where PostgreSQL fails first");
@@ -303,8 +322,7 @@ final class Referee {
     if (session.transaction.snapshotMayBeLater && session.transaction.keepsSnapshot()) {
       return parted("DDL that waited took its snapshot afterwards");
     }
-    if (rowsMayDiffer
-        && !(session.actual().isDone() && session.actual().join().isError(Answer.REFUSED))) {
+    if (rowsMayDiffer && (actual == null || !actual.isError(Answer.REFUSED))) {
       return parted(STARTED_OVER);
     }
     if (session.transaction.meetsNewDefinition(statement) && !isJudgedBySnapshot(session)) {

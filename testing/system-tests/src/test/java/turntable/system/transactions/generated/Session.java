@@ -12,6 +12,9 @@ final class Session {
   final Link oracle;
   Transaction transaction = new Transaction();
 
+  /** Whether its statement was sent just after a crash. */
+  boolean mayNotKnowOfCrash;
+
   private long sentAt;
   private boolean mayHaveStartedOver;
   private @Nullable CompletableFuture<Answer> actual;

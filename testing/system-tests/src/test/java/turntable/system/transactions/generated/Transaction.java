@@ -17,8 +17,8 @@ final class Transaction {
     NO,
     /** The other may have let go, so that the lock can be granted again. */
     PERHAPS,
-    /** The other holds the lock or committed with it. */
-    SURELY
+    BY_OPEN_TRANSACTION,
+    BY_COMMIT
   }
 
   final List<Statement> statements = new ArrayList<>();
@@ -75,6 +75,11 @@ final class Transaction {
     return statements.stream().map(each -> each.startsWith(prefix)).toList().lastIndexOf(true);
   }
 
+  boolean indexes(String table) {
+    return statements.stream()
+        .anyMatch(each -> each.startsWith("CREATE INDEX") && each.targets().contains(table));
+  }
+
   boolean locksWhole(String table) {
     return statements.stream()
         .anyMatch(statement -> statement.locksTable() && statement.targets().contains(table));
@@ -89,8 +94,14 @@ final class Transaction {
   }
 
   void overtake(Transaction holder, boolean surely) {
-    holder.overtaken = surely ? Overtaken.SURELY : Overtaken.PERHAPS;
+    holder.overtaken = surely ? Overtaken.BY_OPEN_TRANSACTION : Overtaken.PERHAPS;
     passed.add(holder);
+  }
+
+  void committed() {
+    passed.stream()
+        .filter(holder -> holder.overtaken == Overtaken.BY_OPEN_TRANSACTION)
+        .forEach(holder -> holder.overtaken = Overtaken.BY_COMMIT);
   }
 
   void mayHaveLetGo() {
