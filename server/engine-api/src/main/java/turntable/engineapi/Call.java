@@ -28,6 +28,12 @@ public record Call(
     long position,
     Map<Long, Long> alterations,
     List<Call.Table> tables) {
+
+  /** Whether it is a read whose read point is still on its way. */
+  public boolean isEarly() {
+    return !tables.isEmpty() && tables.getFirst().version() == Table.NEWEST;
+  }
+
   /**
    * What the statement sees of a table: a version, the staged parts up to {@code cachedPart}, which
    * the node should have, and then {@code parts}.
@@ -51,6 +57,9 @@ public record Call(
 
     /** The version of a table that is not committed yet. */
     public static final long UNCOMMITTED = -2;
+
+    /** For an early read: whichever version the node has last seen, at no position. */
+    public static final long NEWEST = -3;
 
     /** Runs of parts up to this length are sent each time, so short transactions churn no cache. */
     public static final int UNCACHED_PARTS = 2;

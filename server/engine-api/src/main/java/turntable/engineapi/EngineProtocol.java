@@ -25,6 +25,10 @@ public final class EngineProtocol {
   public static final Method<Id, Nothing> CANCEL =
       Method.of("engine.cancel", Id.class, Nothing.class).perLoop();
 
+  /** Says that an early read's rows went to no client, so that it does not count as a statement. */
+  public static final Method<Nothing, Nothing> DISCARDED =
+      Method.of("engine.discarded", Nothing.class, Nothing.class).perLoop();
+
   public static final Method<Probe, Progress> PROBE =
       Method.of("engine.probe", Probe.class, Progress.class).perLoop();
   public static final Method<Release, Nothing> RELEASE =

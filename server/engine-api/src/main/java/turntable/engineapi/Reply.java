@@ -19,6 +19,9 @@ public sealed interface Reply {
    */
   record Written(long count, Rows returned, @Nullable StagedPart staged) implements Reply {}
 
+  /** The whole answer to an early read, and the version of each of its call's tables. */
+  record Early(long[] versions, Rows rows) implements Reply {}
+
   /** The writer's commit has no known outcome. If it did commit, this is the answer. */
   record InDoubt(Written answer) implements Reply {}
 
@@ -48,6 +51,7 @@ public sealed interface Reply {
       case Rows rows -> rows.count() + (rows.more() ? " rows so far" : " rows");
       case Written written ->
           written.count() + (written.staged() == null ? " rows committed" : " rows staged");
+      case Early early -> early.rows().summary() + ", early";
       case InDoubt _ -> "commit in doubt";
       case Drafted _ -> "drafted";
       case Sealed _ -> "sealed";

@@ -35,6 +35,7 @@ public final class Costs {
 
   private final boolean computesElsewhere;
   private final LongAdder statements = new LongAdder();
+  private final LongAdder discarded = new LongAdder();
   private final LongAdder statementNanos = new LongAdder();
   private final LongAdder sampleNanos = new LongAdder();
   private final LongAdder witnessNanos = new LongAdder();
@@ -54,6 +55,15 @@ public final class Costs {
 
   void countStatement() {
     statements.increment();
+  }
+
+  void countDiscarded() {
+    discarded.increment();
+  }
+
+  /** How many of its {@link #statements} were early reads whose rows went to no client. */
+  public long discarded() {
+    return discarded.sum();
   }
 
   /** Where this request's processor time is to be told, if it is one of those timed. */

@@ -8,6 +8,7 @@ import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.IdSource;
 import turntable.catalog.api.Member;
+import turntable.engine.run.AgainException;
 import turntable.engine.run.Execution;
 import turntable.engine.run.Job;
 import turntable.engine.run.PlanCache;
@@ -94,7 +95,14 @@ public final class EngineNode implements AutoCloseable {
     transport.serve(
         EngineProtocol.PROBE, probe -> CompletableFuture.completedFuture(jobs.progress(probe)));
     transport.serve(
-        EngineProtocol.STATEMENTS, _ -> CompletableFuture.completedFuture(costs.statements()));
+        EngineProtocol.STATEMENTS,
+        _ -> CompletableFuture.completedFuture(costs.statements() - costs.discarded()));
+    transport.serve(
+        EngineProtocol.DISCARDED,
+        _ -> {
+          costs.countDiscarded();
+          return CompletableFuture.completedFuture(Method.NOTHING);
+        });
     transport.serve(
         EngineProtocol.LOCK_WAITS, _ -> CompletableFuture.completedFuture(writer.lockWaits()));
     transport.serveBlocking(EngineProtocol.CANCEL, silently(id -> jobs.cancel(id.request())));
@@ -171,6 +179,8 @@ public final class EngineNode implements AutoCloseable {
           costs
               .sample(() -> Preview.of(new Execution(services, job, call)))
               .thenApply(sample -> new Reply.Rows(Sample.CODEC.toBytes(sample), 1, false));
+      case Request.Read(Call call, Request.Purpose _) when call.isEarly() ->
+          CompletableFuture.completedFuture(readEarly(new Execution(services, job, call)));
       case Request.Read(Call call, Request.Purpose purpose) -> {
         if (purpose == Request.Purpose.CLIENT) {
           costs.countStatement();
@@ -195,7 +205,17 @@ public final class EngineNode implements AutoCloseable {
     };
   }
 
-  private Reply read(Execution execution) {
+  private Reply readEarly(Execution execution) {
+    Reply.Rows rows = read(execution);
+    if (rows.more()) {
+      throw AgainException.overtaken();
+    }
+    long[] versions = execution.versionsRead();
+    costs.countStatement();
+    return new Reply.Early(versions, rows);
+  }
+
+  private Reply.Rows read(Execution execution) {
     execution.loadTables();
     PlannedQuery query =
         switch (execution.statement().program()) {

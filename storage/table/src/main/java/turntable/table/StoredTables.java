@@ -3,6 +3,7 @@ package turntable.table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import turntable.blob.BlobStore;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.TableLog;
@@ -90,7 +91,17 @@ public final class StoredTables implements Tables, AutoCloseable {
     Contents contents = Failures.translate(() -> versions.at(tableId, recent, version, position));
     Base base =
         new Base(tableId, version, contents, () -> versions.reload(tableId, version, position));
+    recent.noteSeen(version, position, definition);
     return new LayeredSnapshot(store, base, recent.schema(definition, schemas), Contents.EMPTY);
+  }
+
+  @Override
+  public @Nullable Snapshot newestSeen(long tableId, Definition.Table definition) {
+    RecentVersions recent = versions.peek(tableId);
+    RecentVersions.Seen seen = recent == null ? null : recent.seen();
+    return seen == null || !seen.definition().equals(definition)
+        ? null
+        : at(tableId, seen.version(), seen.position(), definition);
   }
 
   @Override
@@ -122,6 +133,7 @@ public final class StoredTables implements Tables, AutoCloseable {
       recent.append(version, Edits.of(change, recent.schema(definition, schemas)));
       versions.reweigh(tableId, recent);
     }
+    recent.noteSeen(version, position, definition);
     Contents contents = recent.find(version);
     // A large change adds little to the tail, but may leave runs that every scan would have to
     // merge.

@@ -1,6 +1,7 @@
 package turntable.table;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.TableLog;
 import turntable.kernel.vector.BatchStream;
 import turntable.sql.schema.Definition;
@@ -12,6 +13,12 @@ public interface Tables {
    * is cached.
    */
   Snapshot at(long tableId, long version, long position, Definition.Table definition);
+
+  /**
+   * The newest version that this node has opened or committed, if it did so under this definition.
+   * Others may have been committed since.
+   */
+  @Nullable Snapshot newestSeen(long tableId, Definition.Table definition);
 
   /** The version that was the head at an earlier position. */
   Snapshot atPosition(long tableId, long position, Definition.Table definition);

@@ -115,13 +115,28 @@ public final class Execution {
     if (view == null) {
       Relation relation = slots.get(slot);
       for (int other = 0; other < views.length && view == null; other++) {
-        if (views[other] != null && slots.get(other).equals(relation)) {
+        if (views[other] != null
+            && slots.get(other).id() == relation.id()
+            && slots.get(other).definition().equals(relation.definition())) {
           view = views[other];
         }
       }
       views[slot] = view = view != null ? view : load(relation);
     }
     return view;
+  }
+
+  /** The version of each of the call's tables. */
+  public long[] versionsRead() {
+    long[] versions = new long[call.tables().size()];
+    for (int i = 0; i < versions.length; i++) {
+      int slot = 0;
+      while (slots.get(slot).id() != call.tables().get(i).id()) {
+        slot++;
+      }
+      versions[i] = view(slot).committed().version();
+    }
+    return versions;
   }
 
   private View load(Relation relation) {
@@ -157,6 +172,13 @@ public final class Execution {
   }
 
   private Snapshot committed(Call.Table table, Definition.Table definition) {
+    if (table.version() == Call.Table.NEWEST) {
+      Snapshot newest = services.tables().newestSeen(table.id(), definition);
+      if (newest == null) {
+        throw AgainException.overtaken();
+      }
+      return newest;
+    }
     if (table.version() == Call.Table.UNCOMMITTED) {
       return services.tables().empty(table.id(), definition);
     }

@@ -37,6 +37,9 @@ public final class Job {
   /** Longer than healthy storage takes. */
   private static final long STALL_NANOS = 200_000_000;
 
+  /** An early read may prove useless, and a longer one gains next to nothing by its head start. */
+  private static final Duration MAX_EARLY_TIME = Duration.ofMillis(3);
+
   private final long id;
   private final long owner;
   private final Address caller;
@@ -47,6 +50,7 @@ public final class Job {
   private final AtomicReference<@Nullable DataRows> rest = new AtomicReference<>();
   private final WorkMemory memory = new WorkMemory(MemoryAccount.ofHeap(), this::throwIfCancelled);
   private final boolean reads;
+  private final boolean early;
   private final AtomicLong worked = new AtomicLong();
 
   /**
@@ -74,6 +78,7 @@ public final class Job {
     this.terms = request.terms();
     this.patienceNanos = request.patienceNanos();
     this.reads = request.work() instanceof Request.Read;
+    this.early = request.work() instanceof Request.Read read && read.call().isEarly();
     if (request.work() instanceof Request.Recall) {
       memory.setStanding(Standing.COMMITTED);
     } else if (!reads && !(request.work() instanceof Request.Write write && write.step() <= 1)) {
@@ -138,6 +143,9 @@ public final class Job {
     throwIfCancelled();
     long slice = System.nanoTime() - sliceStart;
     if (slice > TIME_SLICE_NANOS) {
+      if (early && olderThan(MAX_EARLY_TIME)) {
+        throw AgainException.overtaken();
+      }
       if (idle) {
         sleptNanos = sleptNanos + slice;
       } else if (worked.addAndGet(slice) > LONG_WORK_NANOS) {

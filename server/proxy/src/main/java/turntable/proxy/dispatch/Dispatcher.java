@@ -18,6 +18,12 @@ public interface Dispatcher extends Runner {
 
   Transaction begin(Transaction.Isolation isolation);
 
+  /**
+   * Starts a read whose answer depends only on its tables, parameters and time zone, before its
+   * read point is asked for. Null if that is unlikely to help.
+   */
+  @Nullable EarlyRead startEarly(Statement statement, Invocation invocation);
+
   SequenceAccess sequences();
 
   /**

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.IdSource;
@@ -39,6 +40,7 @@ public final class FleetDispatcher implements Dispatcher {
   private static final Duration WARM_WAIT = Duration.ofMillis(500);
 
   private final Links links;
+  private final KnownHeads known = new KnownHeads();
 
   public FleetDispatcher(Transport transport, Catalog catalog, IdSource ids, Address self) {
     this.links =
@@ -56,8 +58,19 @@ public final class FleetDispatcher implements Dispatcher {
   @Override
   public ReadPoint readPoint(long[] tableIds) {
     try (RetryBudget budget = RetryBudget.resume()) {
-      return links.readPoint(tableIds, budget);
+      ReadPoint point = links.readPoint(tableIds, budget);
+      known.note(tableIds, point);
+      return point;
     }
+  }
+
+  @Override
+  public @Nullable EarlyRead startEarly(Statement statement, Invocation invocation) {
+    ReadPoint guess =
+        statement.earlyOdds().worthTrying() ? known.guess(statement.tableIds()) : null;
+    return guess == null
+        ? null
+        : new Reading(links, statement, invocation, Scope.of(guess)).startEarly(this);
   }
 
   @Override

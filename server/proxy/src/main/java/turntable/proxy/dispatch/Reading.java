@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.TableHead;
+import turntable.engineapi.Call;
 import turntable.engineapi.Futures;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
@@ -22,7 +23,8 @@ final class Reading {
   /** A node that has answered nothing for this long may be frozen, so a second one is asked too. */
   private static final long HEDGE_AFTER_NANOS = Duration.ofMillis(200).toNanos();
 
-  private record Attempt(Exchange exchange, Engine engine, Shipment shipment) {}
+  private record Attempt(
+      Exchange exchange, Engine engine, Shipment shipment, @Nullable EarlyRead early) {}
 
   private final Links links;
   private final Statement statement;
@@ -32,6 +34,7 @@ final class Reading {
 
   private final List<Attempt> attempts = new ArrayList<>(2);
   private final @Nullable TableHead largest;
+  private @Nullable EarlyRead early;
   private boolean resend;
   private int firstChunkBytes;
 
@@ -52,6 +55,26 @@ final class Reading {
       most = most == null || head.rows() > most.rows() ? head : most;
     }
     this.largest = most;
+  }
+
+  Reading after(EarlyRead started) {
+    early = started;
+    return this;
+  }
+
+  /** Only a plan that the node has run before is started early. */
+  @Nullable EarlyRead startEarly(Runner dispatcher) {
+    Engine engine = preferredEngine();
+    Shipment shipment =
+        engine == Engine.A
+            ? links.shipments().forA(statement)
+            : links.shipments().forB(statement, invocation.zone()).shipment();
+    Member node = largest == null ? null : links.nodes().reader(engine, largest.id(), List.of());
+    if (shipment == null || node == null || !shipment.isCachedOn(node)) {
+      return null;
+    }
+    Call call = scope.call(statement, shipment, invocation, node, false);
+    return new EarlyRead(links, dispatcher, statement, invocation, call, node);
   }
 
   /** The engine that should run it, blockers aside. */
@@ -112,6 +135,15 @@ final class Reading {
     } catch (RpcException _) {
       reply = new Reply.Again(Reply.Why.UNAVAILABLE);
     }
+    if (ended.early() != null) {
+      // An error may be that of other versions, so only an exact run's is believed.
+      Reply.Rows exact = ended.early().rowsAt(scope, reply);
+      if (exact == null) {
+        resend |= reply instanceof Reply.Again(Reply.Why why) && why == Reply.Why.NOT_CACHED;
+        return null;
+      }
+      reply = exact;
+    }
     if (reply instanceof Reply.Again(Reply.Why why)) {
       resend |= why == Reply.Why.NOT_CACHED;
       if (attempts.isEmpty()) {
@@ -144,28 +176,37 @@ final class Reading {
 
   private boolean startOn(Engine engine, long owner) {
     Shipment shipment = engine == Engine.A ? links.shipments().forA(statement) : shipmentForB();
+    if (shipment == null) {
+      return false;
+    }
+    Exchange started = early == null ? null : early.take(engine, shipment);
     List<Member> avoided =
         attempts.isEmpty() ? List.of() : List.of(attempts.getFirst().exchange().node());
     Member node =
-        shipment == null
-            ? null
+        started != null
+            ? started.node()
             : links
                 .nodes()
                 .reader(engine, largest != null ? largest.id() : shipment.hash().low(), avoided);
-    if (shipment == null
-        || node == null
-        || (engine == Engine.B && !invocation.guard().admitsB(scope.point()))) {
+    if (node == null || (engine == Engine.B && !invocation.guard().admitsB(scope.point()))) {
       return false;
     }
-    Request.Read read =
-        new Request.Read(scope.call(statement, shipment, invocation, node, resend), purpose);
-    Request request =
-        new Request(links.newId(), owner, links.self(), read, invocation.cancellation().terms());
-    attempts.add(new Attempt(Exchange.start(links, node, request), engine, shipment));
+    attempts.add(
+        started != null
+            ? new Attempt(started, engine, shipment, early)
+            : new Attempt(send(shipment, node, owner), engine, shipment, null));
     if (attempts.size() == 1) {
       EagerThreads.awaitBriefly(attempts.getFirst().exchange().reply());
     }
     return true;
+  }
+
+  private Exchange send(Shipment shipment, Member node, long owner) {
+    Request.Read read =
+        new Request.Read(scope.call(statement, shipment, invocation, node, resend), purpose);
+    Request request =
+        new Request(links.newId(), owner, links.self(), read, invocation.cancellation().terms());
+    return Exchange.start(links, node, request);
   }
 
   private @Nullable Shipment shipmentForB() {

@@ -27,6 +27,7 @@ public final class Statement {
   private final BoundStatement shipped;
   private final long[] tableIds;
   private final Map<ZoneId, Object> notes = new ConcurrentHashMap<>(1);
+  private final EarlyOdds earlyOdds = new EarlyOdds();
   private volatile @Nullable PlanHash planHash;
   private volatile byte @Nullable [] slots;
 
@@ -119,6 +120,10 @@ public final class Statement {
   /** Saves computing it, when this differs from {@code other} only in its tables. */
   public void takePlanHashOf(Statement other) {
     planHash = other.planHash();
+  }
+
+  EarlyOdds earlyOdds() {
+    return earlyOdds;
   }
 
   byte[] slots() {

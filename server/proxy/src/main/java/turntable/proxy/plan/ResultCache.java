@@ -18,9 +18,8 @@ import turntable.proxy.rows.RowSource;
 import turntable.sql.function.ScalarFunction;
 
 /**
- * Small answers to plain reads. A key holds the versions that a confirmed read point gave, so an
- * entry is never stale: after a write it is just not asked for again. The key holds the quarantine
- * too, so nothing outlives a finding of drift.
+ * Small answers to plain reads. An entry holds the versions that a confirmed read point gave, and
+ * serves only at those. Its key holds the quarantine, so nothing outlives a finding of drift.
  */
 public final class ResultCache {
   /** Holds a dashboard's answer, while no export can push many of those out. */
@@ -32,24 +31,26 @@ public final class ResultCache {
   private record Key(
       Object plan,
       List<@Nullable Object> parameters,
-      List<Long> versions,
       @Nullable Engine forced,
       long roleId,
       Quarantine quarantine,
       ZoneId zone,
       List<Boolean> binary) {}
 
-  private final Cache<Key, List<Chunk>> results;
+  /** {@code changing} says that its last reader found an older answer in its place. */
+  private record Entry(List<Long> versions, List<Chunk> chunks, boolean changing) {}
+
+  private final Cache<Key, Entry> results;
 
   public ResultCache(long maxBytes) {
     results =
         Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumWeight(maxBytes)
-            .weigher((Key key, List<Chunk> chunks) ->
+            .weigher((Key key, Entry entry) ->
                 ENTRY_BYTES
                     + (int) size(key.parameters())
-                    + chunks.stream().mapToInt(chunk -> chunk.dataRows().length).sum())
+                    + entry.chunks().stream().mapToInt(chunk -> chunk.dataRows().length).sum())
             .build();
   }
 
@@ -77,18 +78,35 @@ public final class ResultCache {
     for (long id : plan.statement().tableIds()) {
       versions.add(requireNonNull(point.tables().get(id)).version());
     }
-    Key key =
-        new Key(
-            plan.stamp(),
-            invocation.parameters(),
-            versions,
-            invocation.forced(),
-            roleId,
-            quarantine,
-            invocation.zone(),
-            invocation.binary());
-    List<Chunk> cached = results.getIfPresent(key);
-    return cached != null ? RowSource.of(cached) : new Recording(key, engine.get());
+    Key key = key(plan, invocation, roleId, quarantine);
+    Entry cached = results.getIfPresent(key);
+    if (cached == null || !cached.versions().equals(versions)) {
+      return new Recording(
+          key, new Entry(versions, new ArrayList<>(1), cached != null), engine.get());
+    }
+    if (cached.changing()) {
+      results.asMap().replace(key, cached, new Entry(versions, cached.chunks(), false));
+    }
+    return RowSource.of(cached.chunks());
+  }
+
+  /** Whether the answer is likely to be here, whatever the read point will be. */
+  public boolean mayHave(
+      CachedPlan plan, Invocation invocation, long roleId, Quarantine quarantine) {
+    Entry cached = results.getIfPresent(key(plan, invocation, roleId, quarantine));
+    return cached != null && !cached.changing();
+  }
+
+  private static Key key(
+      CachedPlan plan, Invocation invocation, long roleId, Quarantine quarantine) {
+    return new Key(
+        plan.stamp(),
+        invocation.parameters(),
+        invocation.forced(),
+        roleId,
+        quarantine,
+        invocation.zone(),
+        invocation.binary());
   }
 
   private static long size(@Nullable Object value) {
@@ -102,11 +120,13 @@ public final class ResultCache {
 
   private final class Recording implements RowSource {
     private final Key key;
+    private final Entry entry;
     private final RowSource rows;
-    private final List<Chunk> chunks = new ArrayList<>(1);
+
     private long bytes;
 
-    Recording(Key key, RowSource rows) {
+    Recording(Key key, Entry entry, RowSource rows) {
+      this.entry = entry;
       this.key = key;
       this.rows = rows;
       this.bytes = size(key.parameters());
@@ -117,9 +137,10 @@ public final class ResultCache {
       Chunk chunk = rows.next();
       bytes += chunk == null ? 0 : chunk.dataRows().length;
       if (bytes <= MAX_RESULT_BYTES && chunk == null) {
-        results.put(key, List.copyOf(chunks));
+        results.put(
+            key, new Entry(entry.versions(), List.copyOf(entry.chunks()), entry.changing()));
       } else if (bytes <= MAX_RESULT_BYTES) {
-        chunks.add(chunk);
+        entry.chunks().add(chunk);
       }
       return chunk;
     }

@@ -52,6 +52,7 @@ final class Conversation {
     } finally {
       memory.finish();
       leavePlace();
+      statements.endEarlyRead();
     }
   }
 
@@ -92,6 +93,7 @@ final class Conversation {
       }
       if (answeredWithReady) {
         leavePlace();
+        statements.endEarlyRead();
         session.ready();
       }
       idle = answeredWithReady;

@@ -81,8 +81,30 @@ final class ExtendedQuery {
     if (name.isEmpty()) {
       session.statements().close(name);
     }
-    session.statements().put(name, statements.prepare(text, List.copyOf(declared)));
+    session
+        .statements()
+        .put(
+            name,
+            statements.prepare(text, List.copyOf(declared), planned -> foresee(name, planned)));
     replies.parseComplete();
+  }
+
+  /**
+   * Drivers send a Bind right behind its Parse. It is still handled, errors and all, in its turn.
+   */
+  private @Nullable Call foresee(String name, Planned statement) {
+    Message bind = session.connection().preview();
+    if (bind == null || bind.type() != 'B') {
+      return null;
+    }
+    try {
+      bind.readString();
+      return bind.readString().equals(name)
+          ? new Call(readParameters(bind, name, statement.parameters()), readFormats(bind), true)
+          : null;
+    } catch (SqlException _) {
+      return null;
+    }
   }
 
   void bind(Message message) {

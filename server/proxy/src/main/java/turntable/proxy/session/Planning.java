@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.ReadPoint;
 import turntable.engineapi.StatementText;
@@ -11,6 +12,7 @@ import turntable.metadata.Entries;
 import turntable.net.EagerThreads;
 import turntable.proxy.dispatch.Runner;
 import turntable.proxy.dispatch.StalePlanException;
+import turntable.proxy.dispatch.Transaction;
 import turntable.proxy.plan.CachedPlan;
 import turntable.proxy.plan.Names;
 import turntable.proxy.plan.PlanCache;
@@ -93,8 +95,13 @@ final class Planning {
 
   /** Confirms a statement whose types the client is about to learn. */
   void confirmAndFix(Planned statement) {
+    confirmAndFix(statement, _ -> {});
+  }
+
+  /** {@code meanwhile} is as for {@link #confirm}. */
+  void confirmAndFix(Planned statement, Consumer<CachedPlan> meanwhile) {
     long messages = session.connection().received();
-    reusable = new Reusable(confirm(statement, true), messages);
+    reusable = new Reusable(confirm(statement, true, meanwhile), messages);
     statement.fixTypes();
   }
 
@@ -112,6 +119,11 @@ final class Planning {
 
   /** Binds the statement again if need be, until a newly confirmed read point agrees with it. */
   Confirmed confirm(Planned statement, boolean last) {
+    return confirm(statement, last, _ -> {});
+  }
+
+  /** {@code meanwhile} is given the likely plan just before a read point is asked for. */
+  Confirmed confirm(Planned statement, boolean last, Consumer<CachedPlan> meanwhile) {
     Reusable earlier = reusable;
     reusable = null;
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
@@ -125,6 +137,9 @@ final class Planning {
       }
       if (plan.selfContained() && !insistsOnEngine() && !runner.holdsLocks()) {
         return new Confirmed(plan, runner, null, transaction.entries());
+      }
+      if (attempt == 0 && !(runner instanceof Transaction)) {
+        meanwhile.accept(plan);
       }
       ReadPoint point = runner.readPoint(plan.statement().tableIds());
       Entries entries = transaction.entriesAt(point);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.ReadPoint;
@@ -40,21 +41,29 @@ final class Queries {
 
   private final Session session;
   private final Planning planning;
+  private final EarlyReads early;
 
-  Queries(Session session, Planning planning) {
+  Queries(Session session, Planning planning, EarlyReads early) {
+    this.early = early;
     this.session = session;
     this.planning = planning;
   }
 
   Answer run(Planned statement, Call call) {
     for (int attempt = 1; ; attempt++) {
-      Confirmed confirmed = authorize(statement, call.last());
+      Confirmed confirmed =
+          authorize(
+              statement,
+              call.last(),
+              plan -> early.start(plan, statement.arguments(call.parameters()), call.binary()));
       try {
         return run(statement, confirmed, call);
       } catch (StalePlanException stale) {
         if (attempt == MAX_ATTEMPTS) {
           throw stale;
         }
+      } finally {
+        early.end();
       }
     }
   }
@@ -89,7 +98,11 @@ final class Queries {
 
   /** Confirms the plan, and checks that the current role may run it. */
   Confirmed authorize(Planned statement, boolean last) {
-    Confirmed confirmed = planning.confirm(statement, last);
+    return authorize(statement, last, _ -> {});
+  }
+
+  private Confirmed authorize(Planned statement, boolean last, Consumer<CachedPlan> meanwhile) {
+    Confirmed confirmed = planning.confirm(statement, last, meanwhile);
     statement.releasePlan();
     session.roles().rights(confirmed.entries()).requireAll(confirmed.plan().bound().uses());
     return confirmed;
@@ -179,7 +192,7 @@ final class Queries {
         .services()
         .drift()
         .run(
-            confirmed.runner(),
+            early.inPlaceOf(confirmed.runner()),
             statement,
             invocation,
             requireNonNull(confirmed.point()),

@@ -1,6 +1,7 @@
 package turntable.proxy.session;
 
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.proxy.plan.PlanCache;
@@ -25,6 +26,7 @@ final class Statements {
   private final Session session;
   private final TransactionState transaction;
   private final Planning planning;
+  private final EarlyReads early;
   private final Queries queries;
   private final SchemaCommands schema;
 
@@ -32,7 +34,8 @@ final class Statements {
     this.session = session;
     this.transaction = session.transaction();
     this.planning = new Planning(session);
-    this.queries = new Queries(session, planning);
+    this.early = new EarlyReads(session);
+    this.queries = new Queries(session, planning, early);
     this.schema = new SchemaCommands(session, planning, queries);
   }
 
@@ -57,8 +60,11 @@ final class Statements {
         .toList();
   }
 
-  /** For a Parse message. */
-  Prepared prepare(String text, List<SqlType> declared) {
+  /**
+   * For a Parse message. {@code foreseen} gives the call that is about to follow, if it is known.
+   */
+  Prepared prepare(
+      String text, List<SqlType> declared, Function<Planned, @Nullable Call> foreseen) {
     Prepared prepared = transaction.failed() ? null : planning.find(text, declared);
     if (prepared == null) {
       List<Sourced<Statement>> script = parse(text);
@@ -72,7 +78,14 @@ final class Statements {
               : prepare(text, script.getFirst().tree(), declared);
     }
     if (prepared instanceof Planned planned) {
-      planning.confirmAndFix(planned);
+      planning.confirmAndFix(
+          planned,
+          plan -> {
+            Call call = EarlyReads.suit(plan) ? foreseen.apply(planned) : null;
+            if (call != null) {
+              early.start(plan, planned.arguments(call.parameters()), call.binary());
+            }
+          });
     }
     return prepared;
   }
@@ -114,6 +127,11 @@ final class Statements {
         yield execute(utility, call);
       }
     };
+  }
+
+  /** For when the client is about to be told that it may send more, or has gone. */
+  void endEarlyRead() {
+    early.end();
   }
 
   void endImplicitTransaction() {

@@ -124,6 +124,12 @@ public final class Connection {
     return next;
   }
 
+  /** A copy of the next message, if it has arrived and is short. */
+  public @Nullable Message preview() {
+    Message next = inbox.peek();
+    return next == null || cost(next) > SHORT_MESSAGE_BYTES ? null : new Message(next);
+  }
+
   /** Whether a message arrived in time. */
   public boolean await(Deadline deadline) {
     while (poll() == null) {

@@ -32,6 +32,14 @@ public final class Message {
     this.refusal = refusal;
   }
 
+  /** Reads the same bytes, and leaves the other's place in them. */
+  Message(Message other) {
+    this.type = other.type;
+    this.body = other.body.duplicate();
+    this.charge = null;
+    this.refusal = other.refusal;
+  }
+
   boolean isCharged() {
     return charge != null;
   }

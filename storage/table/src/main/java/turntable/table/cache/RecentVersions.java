@@ -36,11 +36,15 @@ public final class RecentVersions implements Weighed {
     }
   }
 
+  /** A committed version, a position that has it, and a definition under which it can be read. */
+  public record Seen(long version, long position, Definition.Table definition) {}
+
   /** In order, perhaps with gaps. */
   private final List<Version> versions = new ArrayList<>(1);
 
   private volatile @Nullable Version newest;
   private volatile @Nullable Schema schema;
+  private volatile @Nullable Seen seen;
   private byte @Nullable [] checkpoint;
   private long logPosition;
   private long weighedAt;
@@ -49,6 +53,20 @@ public final class RecentVersions implements Weighed {
   public long head() {
     Version head = newest;
     return head == null ? -1 : head.number();
+  }
+
+  public @Nullable Seen seen() {
+    return seen;
+  }
+
+  /** A race may keep the older of two, which is as true. */
+  public void noteSeen(long version, long position, Definition.Table definition) {
+    Seen last = seen;
+    if (last == null
+        || version > last.version()
+        || (version == last.version() && !definition.equals(last.definition()))) {
+      seen = new Seen(version, position, definition);
+    }
   }
 
   synchronized long logPosition() {
