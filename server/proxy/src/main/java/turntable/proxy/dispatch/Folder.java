@@ -22,7 +22,7 @@ record Folder(Links links, LockOwner owner, StagedWork work, RetryBudget budget)
   private static final long LEAST_BYTES = 32 << 10;
 
   /** A transaction that holds more does not leave small runs of parts behind. */
-  private static final long LARGE_TRANSACTION_BYTES = 4 << 20;
+  private static final long LARGE_TRANSACTION_BYTES = 1 << 20;
 
   /** Before a write to the table. No part of a step up to {@code savepoint} is touched. */
   void beforeWrite(long tableId, int savepoint) {
