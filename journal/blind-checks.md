@@ -32,6 +32,27 @@ whose other end is Netty's embedded channel. Three more things had to be tamed b
 prices drift samples; the static generator behind `Collections.shuffle`; and the driver's cleaner, which closed an earlier seed's
 connections from a real thread.
 
+## What they find
+
+On 891571a, 47 of the first 300 scripts failed, under the referee of that day. Thirty seconds of `turntable faults --observe`, with flips and
+no fault, lost 8 acknowledged writes, let 697 writes between a lock and its holder's write, and stored 29 serial values other than the one
+told. The simulation cannot be built against 891571a; on the commit before the new locks, with `Replay` already gone, 17 of 60 seeds failed.
+
+| Found in the mends themselves | By |
+| --- | --- |
+| A catalog leader whose connection to itself broke went on sending heartbeats and never served again | 5 of 1,500 seeds |
+| An engine that joined took over tables without their locks | Runs with only planned flips |
+| DDL and a repeated `LOCK TABLE` answered after the lock had gone to another | Interleavings |
+| An `ALTER SEQUENCE` that had waited for another was refused at `COMMIT`; DDL under the session's own cursor was accepted | Interleavings |
+
+Wrong guesses: a lock "lost at a planned flip" was the joining engine again, since the calm runs began before the fleet had formed. And several
+scripts lost locks with no fault at all, and never again: the check ran at a low priority on a machine with a load of 850. It now watches for
+such stalls.
+
+Most of the referee is permissions, and each was added for a script that was read and found harmless. Several are PostgreSQL's own quirks: a
+waiter that goes on waiting after `RELEASE` and `ROLLBACK TO`, a `NOWAIT` that fails behind those who wait for its own lock, and a
+`SKIP LOCKED` that waits. About 4 scripts in 100 end early under one of them.
+
 ## The runs that missed it
 
 Each of these runs of the fault check reported no broken promise. The longest wait is for one statement, and leaves out clients whose own

@@ -100,6 +100,9 @@ final class Referee {
       accept(session);
       return;
     }
+    if (session.mayHaveStartedOver() && statement.dependsOnOtherRows() && !actual.hasRows()) {
+      throw parted(STARTED_OVER);
+    }
     for (Session blocker : blockers) {
       if (involvesReader(statement, blocker.transaction)) {
         throw parted("readers take no lock");
