@@ -67,7 +67,7 @@ final class Campaign {
           }
         });
     return failures.values().stream()
-        .sorted(Comparator.comparing(failure -> -tally.of("wrong: " + failure.wrong().kind())))
+        .sorted(Comparator.comparingLong(failure -> -tally.of("wrong: " + failure.wrong().kind())))
         .toList();
   }
 

@@ -98,7 +98,7 @@ final class Play {
     return sessions.stream()
         .filter(Session::isBusy)
         .filter(test)
-        .sorted(Comparator.comparing(Session::sentAt).reversed())
+        .sorted(Comparator.comparingLong(Session::sentAt).reversed())
         .toList();
   }
 

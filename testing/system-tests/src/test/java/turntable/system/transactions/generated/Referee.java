@@ -329,7 +329,7 @@ final class Referee {
       return parted(STARTED_OVER);
     }
     if (session.transaction.meetsNewDefinition(statement) && !isJudgedBySnapshot(session)) {
-      return parted("a write met a table that was redefined after its snapshot");
+      return parted("a write or a cursor met a table that was redefined after its snapshot");
     }
     if (sessions.stream().anyMatch(each -> each.transaction.mayHaveLostLocks())
         && (statement.neverWaits() || othersWait(session))) {

@@ -134,6 +134,11 @@ final class Transaction {
   }
 
   boolean meetsNewDefinition(Statement statement) {
+    if (statement.startsWith("FETCH")) {
+      return statements.stream()
+          .filter(each -> each.startsWith("DECLARE"))
+          .anyMatch(this::meetsNewDefinition);
+    }
     return !Collections.disjoint(redefinedSinceSnapshot, statement.tables());
   }
 

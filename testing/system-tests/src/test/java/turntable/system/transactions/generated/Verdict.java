@@ -9,6 +9,8 @@ sealed interface Verdict {
   record Parted(String reason) implements Verdict {}
 
   /**
+   * Turntable answered, waited or ended as it must not.
+   *
    * @param kind is alike for like faults, and stays the same while a script is shrunk
    * @param transcript what was played, with its answers as comments
    */
