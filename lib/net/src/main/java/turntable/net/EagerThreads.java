@@ -28,6 +28,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class EagerThreads {
   private static final long LONG_TURN_NANOS = 2_000_000;
+  private static final long NEW_TURN_NANOS = 100_000;
   private static final ThreadMXBean CLOCKS = ManagementFactory.getThreadMXBean();
 
   /** Nodes that share a machine are told their part of it. */
@@ -38,10 +39,10 @@ public final class EagerThreads {
   /**
    * Strictly in order of arrival. The JDK's own pool takes a thread that gave way straight back.
    */
-  private static final Executor POOL = pool("work-", OWN_PROCESSORS);
+  private static final ThreadPoolExecutor POOL = pool("work-", OWN_PROCESSORS);
 
   /** Not at a low priority, since a long write ends by holding locks that short ones wait for. */
-  private static final Executor LONG_WORK = pool("long-work-", OWN_PROCESSORS);
+  private static final ThreadPoolExecutor LONG_WORK = pool("long-work-", OWN_PROCESSORS);
 
   private static final ScopedValue<Scheduler> OWN = ScopedValue.newInstance();
   private static final @Nullable Constructor<?> BUILDER = findBuilder();
@@ -60,6 +61,11 @@ public final class EagerThreads {
           .warn("requests will run on the JDK's own scheduler, which is slower: {}", e.toString());
       return null;
     }
+  }
+
+  /** For short work that may block. A network thread that starts it runs it too. */
+  public static void start(Runnable work) {
+    unstarted("task", work).start();
   }
 
   public static Thread unstarted(String name, Runnable work) {
@@ -124,6 +130,16 @@ public final class EagerThreads {
     }
   }
 
+  /**
+   * As {@link #giveWay}, for work that asks often. It stays, with its caches warm, if its turn has
+   * only just begun or nothing waits in its pool.
+   */
+  public static void giveWayIfDue() {
+    if (!OWN.isBound() || OWN.get().isDue()) {
+      giveWay();
+    }
+  }
+
   /** From its next turn on, this thread runs where no short request waits behind it. */
   public static void leaveForLongWork() {
     if (OWN.isBound()) {
@@ -138,7 +154,7 @@ public final class EagerThreads {
     }
   }
 
-  private static Executor pool(String name, int wanted) {
+  private static ThreadPoolExecutor pool(String name, int wanted) {
     int threads = Math.max(2, wanted);
     ThreadPoolExecutor pool =
         new ThreadPoolExecutor(
@@ -155,8 +171,10 @@ public final class EagerThreads {
   private static final class Scheduler implements Executor, Loop.Turn {
     private final @Nullable Loop home;
 
-    /** The loop that is running this thread. */
+    // Of the present turn: the loop or the pool that runs it, and when it began.
     private @Nullable Loop host;
+    private @Nullable ThreadPoolExecutor hostPool;
+    private long turnStart;
 
     private volatile @Nullable Thread thread;
 
@@ -166,7 +184,7 @@ public final class EagerThreads {
      */
     private volatile @Nullable Runnable ownTurn;
 
-    private volatile Executor pool = POOL;
+    private volatile ThreadPoolExecutor pool = POOL;
 
     /**
      * Also true during a turn, so a thread that asks for its next one then, by giving way, leaves
@@ -205,18 +223,29 @@ public final class EagerThreads {
 
     @Override
     public void runInPool() {
-      pool.execute(() -> run(null));
+      ThreadPoolExecutor chosen = pool;
+      chosen.execute(() -> run(null, chosen));
     }
 
     @Override
     public void runOn(Loop loop) {
-      run(loop);
+      run(loop, null);
     }
 
-    private void run(@Nullable Loop loop) {
+    @SuppressWarnings("ReferenceEquality")
+    boolean isDue() {
+      if (host != null && pool == POOL) {
+        return System.nanoTime() - turnStart > NEW_TURN_NANOS;
+      }
+      return hostPool != pool || !pool.getQueue().isEmpty();
+    }
+
+    private void run(@Nullable Loop loop, @Nullable ThreadPoolExecutor workers) {
       Runnable turn = requireNonNull(ownTurn);
       long start = System.nanoTime();
       host = loop;
+      hostPool = workers;
+      turnStart = start;
       lastTurnWasLong = true;
       if (cpuNanos == null) {
         turn.run();

@@ -69,7 +69,7 @@ public final class Job {
   private boolean committing;
 
   private volatile @Nullable Thread thread;
-  private volatile long sliceStart = arrived + FIRST_SLICE_NANOS - TIME_SLICE_NANOS;
+  private volatile long sliceStart = arrived;
 
   public Job(Request request) {
     this.id = request.id();
@@ -151,7 +151,7 @@ public final class Job {
       } else if (worked.addAndGet(slice) > LONG_WORK_NANOS) {
         EagerThreads.leaveForLongWork();
       }
-      EagerThreads.giveWay();
+      EagerThreads.giveWayIfDue();
       sliceStart = System.nanoTime();
     }
   }
@@ -222,6 +222,7 @@ public final class Job {
 
   public void runsOnThisThread() {
     thread = Thread.currentThread();
+    sliceStart = System.nanoTime() + FIRST_SLICE_NANOS - TIME_SLICE_NANOS;
   }
 
   /** Marks the time that it spends waiting for a lock or sleeping. */

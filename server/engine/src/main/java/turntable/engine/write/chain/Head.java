@@ -28,6 +28,7 @@ import turntable.engine.write.lock.BriefLock;
 import turntable.engine.write.lock.RowKey;
 import turntable.engine.write.seal.Expectations;
 import turntable.engineapi.Futures;
+import turntable.net.EagerThreads;
 import turntable.table.Change;
 import turntable.table.Row;
 import turntable.table.Snapshot;
@@ -227,7 +228,7 @@ public final class Head {
    */
   public void settleSoon() {
     if (!settlingSoon.get() && settlingSoon.compareAndSet(false, true)) {
-      Thread.startVirtualThread(() -> {
+      EagerThreads.start(() -> {
         try {
           inTurn(
               () -> false,
