@@ -34,7 +34,7 @@ connections from a real thread.
 
 ## What they find
 
-On 891571a, 47 of the first 300 scripts failed, under the referee of that day. Thirty seconds of `turntable faults --observe`, with flips and
+On 891571a, 45 of the first 300 scripts fail. Thirty seconds of `turntable faults --observe`, with flips and
 no fault, lost 8 acknowledged writes, let 697 writes between a lock and its holder's write, and stored 29 serial values other than the one
 told. The simulation cannot be built against 891571a; on the commit before the new locks, with `Replay` already gone, 17 of 60 seeds failed.
 
@@ -51,7 +51,7 @@ such stalls.
 
 Most of the referee is permissions, and each was added for a script that was read and found harmless. Several are PostgreSQL's own quirks: a
 waiter that goes on waiting after `RELEASE` and `ROLLBACK TO`, a `NOWAIT` that fails behind those who wait for its own lock, and a
-`SKIP LOCKED` that waits. About 4 scripts in 100 end early under one of them.
+`SKIP LOCKED` that waits. About 3 scripts in 100 end early under one of them.
 
 ## The runs that missed it
 
