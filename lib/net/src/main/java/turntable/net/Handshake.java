@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
@@ -19,8 +20,15 @@ import org.jspecify.annotations.Nullable;
  * Each end sends a nonce, then a MAC of its side and both nonces. The secret never travels, and
  * nothing that a stranger sends reaches a decoder. The handler removes itself once the peer has
  * proven itself.
+ *
+ * <p>A nonce starts with the protocol's name and version, as nodes of two versions would misread
+ * each other's messages.
  */
 final class Handshake extends ByteToMessageDecoder {
+  /** Raise it with each release that changes a message. Version 1 stated none. */
+  static final int VERSION = 2;
+
+  private static final long NAME = ByteBuffer.wrap("turntabl".getBytes(UTF_8)).getLong();
   private static final int BYTES = 32;
   private static final int TIME_LIMIT_SECONDS = 5;
   private static final SecureRandom RANDOM = new SecureRandom();
@@ -36,6 +44,7 @@ final class Handshake extends ByteToMessageDecoder {
     this.client = client;
     this.onProven = onProven;
     RANDOM.nextBytes(nonce);
+    ByteBuffer.wrap(nonce).putLong(NAME).putShort((short) VERSION);
   }
 
   @Override
@@ -64,6 +73,7 @@ final class Handshake extends ByteToMessageDecoder {
     byte[] received = new byte[BYTES];
     in.readBytes(received);
     if (expectedProof == null) {
+      requireOurVersion(ByteBuffer.wrap(received));
       expectedProof = proof(!client, received, nonce);
       var _ = context.writeAndFlush(Unpooled.wrappedBuffer(proof(client, nonce, received)));
     } else if (MessageDigest.isEqual(expectedProof, received)) {
@@ -71,6 +81,18 @@ final class Handshake extends ByteToMessageDecoder {
       context.pipeline().remove(this);
     } else {
       throw new GeneralSecurityException("the peer does not hold this cluster's secret");
+    }
+  }
+
+  private static void requireOurVersion(ByteBuffer nonce) throws GeneralSecurityException {
+    int version = nonce.getLong() == NAME ? nonce.getShort() : 1;
+    if (version != VERSION) {
+      throw new GeneralSecurityException(
+          "the peer speaks protocol "
+              + version
+              + " and this node "
+              + VERSION
+              + ": run the same release on every node");
     }
   }
 

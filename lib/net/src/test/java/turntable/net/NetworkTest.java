@@ -4,6 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -66,6 +70,23 @@ class NetworkTest {
       assertFails(echo(stranger, "hello"), Reason.NOT_SENT);
     }
     assertThat(served).hasValue(0);
+  }
+
+  @Test
+  void aNodeOfTheFirstReleaseIsRefusedByName() throws IOException {
+    try (ServerSocket old = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      CompletableFuture<String> call =
+          client.call(
+              new Address("127.0.0.1", old.getLocalPort()),
+              ECHO,
+              "hello",
+              Deadline.after(Duration.ofSeconds(30)));
+      try (Socket accepted = old.accept()) {
+        accepted.getOutputStream().write(new byte[32]);
+        assertThatThrownBy(() -> Transport.await(call))
+            .hasMessageContaining("speaks protocol 1 and this node " + Handshake.VERSION);
+      }
+    }
   }
 
   @Test
