@@ -25,8 +25,8 @@
     </dependency>
     <dependency>
       <groupId>io.airlift</groupId>
-      <artifactId>aircompressor</artifactId>
-      <version>2.0.3</version>
+      <artifactId>aircompressor-v3</artifactId>
+      <version>3.6</version>
     </dependency>
     <dependency>
       <groupId>org.brotli</groupId>

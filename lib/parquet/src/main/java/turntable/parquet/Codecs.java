@@ -2,12 +2,13 @@ package turntable.parquet;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
-import io.airlift.compress.MalformedInputException;
-import io.airlift.compress.lz4.Lz4Decompressor;
-import io.airlift.compress.snappy.SnappyDecompressor;
+import io.airlift.compress.v3.MalformedInputException;
+import io.airlift.compress.v3.lz4.Lz4NativeDecompressor;
+import io.airlift.compress.v3.snappy.SnappyNativeDecompressor;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.zip.GZIPInputStream;
@@ -34,17 +35,29 @@ final class Codecs {
                   packed.get(out);
                   yield length;
                 }
-                case SNAPPY -> new SnappyDecompressor().decompress(in, start, length, out, 0, size);
+                case SNAPPY ->
+                    new SnappyNativeDecompressor().decompress(in, start, length, out, 0, size);
                 case ZSTD -> Zstd.decompressByteArray(out, 0, size, in, start, length);
                 case GZIP ->
                     fill(new GZIPInputStream(new ByteArrayInputStream(in, start, length)), out);
                 case BROTLI ->
                     fill(new BrotliInputStream(new ByteArrayInputStream(in, start, length)), out);
-                case LZ4_RAW -> new Lz4Decompressor().decompress(in, start, length, out, 0, size);
-                case LZ4 -> expandHadoopBlocks(packed.slice(), out);
+                case LZ4_RAW ->
+                    new Lz4NativeDecompressor().decompress(in, start, length, out, 0, size);
+                case LZ4 -> {
+                  try {
+                    yield expandHadoopBlocks(packed.slice(), out);
+                  } catch (MalformedInputException
+                      | BufferUnderflowException
+                      | IllegalArgumentException _) {
+                    // The format notes that some writers leave out the framing, and nothing says
+                    // which did.
+                    yield new Lz4NativeDecompressor().decompress(in, start, length, out, 0, size);
+                  }
+                }
                 case LZO -> throw SqlException.unsupported("a Parquet file compressed with LZO");
               };
-    } catch (IOException | MalformedInputException | ZstdException _) {
+    } catch (IOException | MalformedInputException | IllegalArgumentException | ZstdException _) {
       written = -1;
     }
     if (written != size) {
@@ -66,12 +79,16 @@ final class Codecs {
   private static int expandHadoopBlocks(ByteBuffer in, byte[] out) {
     int written = 0;
     while (in.hasRemaining()) {
-      for (int end = written + in.getInt(); written < end; ) {
+      int block = in.getInt();
+      if (block < 0 || block > out.length - written) {
+        throw new MalformedInputException(in.position());
+      }
+      for (int end = written + block; written < end; ) {
         int length = in.getInt();
         int start = in.arrayOffset() + in.position();
         in.position(in.position() + length);
         written +=
-            new Lz4Decompressor()
+            new Lz4NativeDecompressor()
                 .decompress(in.array(), start, length, out, written, out.length - written);
       }
     }

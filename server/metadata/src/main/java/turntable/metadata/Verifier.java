@@ -5,12 +5,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.ongres.scram.common.ScramFunctions;
 import com.ongres.scram.common.ScramMechanism;
 import com.ongres.scram.common.StringPreparation;
+import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import javax.crypto.SecretKeyFactory;
+import javax.crypto.spec.PBEKeySpec;
 import org.jspecify.annotations.Nullable;
 
 /** What checks a password by SCRAM-SHA-256 (RFC 7677). */
@@ -49,18 +52,28 @@ public record Verifier(int iterations, byte[] salt, byte[] storedKey, byte[] ser
   }
 
   private static Verifier of(String password, byte[] salt, int iterations) {
-    byte[] salted =
-        ScramFunctions.saltedPassword(
-            MECHANISM,
-            StringPreparation.POSTGRESQL_PREPARATION,
-            password.toCharArray(),
-            salt,
-            iterations);
+    byte[] salted = salted(password.toCharArray(), salt, iterations);
     return new Verifier(
         iterations,
         salt,
         ScramFunctions.storedKey(MECHANISM, ScramFunctions.clientKey(MECHANISM, salted)),
         ScramFunctions.serverKey(MECHANISM, salted));
+  }
+
+  /** PostgreSQL takes a password as it is if SASLprep would leave nothing of it. */
+  private static byte[] salted(char[] password, byte[] salt, int iterations) {
+    try {
+      return ScramFunctions.saltedPassword(
+          MECHANISM, StringPreparation.POSTGRESQL_PREPARATION, password, salt, iterations);
+    } catch (IllegalArgumentException _) {
+      try {
+        return SecretKeyFactory.getInstance("PBKDF2WithHmacSHA256")
+            .generateSecret(new PBEKeySpec(password, salt, iterations, 256))
+            .getEncoded();
+      } catch (GeneralSecurityException e) {
+        throw new IllegalStateException(e);
+      }
+    }
   }
 
   /**
