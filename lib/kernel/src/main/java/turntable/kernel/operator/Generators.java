@@ -73,6 +73,9 @@ public final class Generators {
     @Override
     public @Nullable Rows next() {
       run.environment().checkCancelled();
+      if (!rows.hasNext()) {
+        return null;
+      }
       int capacity = made == 0 ? FIRST_BATCH_ROWS : Batches.ROWS;
       VectorBuilder[] builders = new VectorBuilder[types.size()];
       Arrays.setAll(builders, i -> new VectorBuilder(types.get(i), capacity));
@@ -87,10 +90,8 @@ public final class Generators {
           builders[width].appendLong(made);
         }
       }
-      return size == 0
-          ? null
-          : new Rows(
-              Arrays.stream(builders).map(VectorBuilder::build).toArray(Vector[]::new), size);
+      return new Rows(
+          Arrays.stream(builders).map(VectorBuilder::build).toArray(Vector[]::new), size);
     }
   }
 }

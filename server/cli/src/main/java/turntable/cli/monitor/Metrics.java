@@ -116,6 +116,10 @@ public final class Metrics {
         "engine_statements_total",
         "Statements that this node ran for clients.",
         engine.costs().statements());
+    page.value(
+        "engine_discarded_reads_total",
+        "Those of its statements that started before their read point, and whose rows went unused.",
+        engine.costs().discarded());
     page.values(
         "engine_cpu_seconds_total",
         "Processor time on clients' statements and on drift checks.",
