@@ -2,9 +2,9 @@ package turntable.catalog.host;
 
 import java.io.BufferedInputStream;
 import java.io.Closeable;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.RandomAccessFile;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
@@ -58,24 +58,10 @@ public final class FileDisk implements Disk, Closeable {
 
   @Override
   public Output create(String name) throws IOException {
-    FileOutputStream file = new FileOutputStream(directory.resolve(name).toFile());
+    RandomAccessFile file = new RandomAccessFile(directory.resolve(name).toFile(), "rw");
+    file.setLength(0);
     syncDirectory(directory);
-    return new Output() {
-      @Override
-      public void append(byte[] bytes) throws IOException {
-        file.write(bytes);
-      }
-
-      @Override
-      public void sync() throws IOException {
-        file.getChannel().force(false);
-      }
-
-      @Override
-      public void close() throws IOException {
-        file.close();
-      }
-    };
+    return new PaddedOutput(file);
   }
 
   @Override

@@ -7,7 +7,15 @@ import turntable.net.Deadline;
 public interface Scheduler {
   void execute(Runnable task);
 
+  /** Like execute, but the caller may run the task itself if no other is running or waiting. */
+  default void executeHere(Runnable task) {
+    execute(task);
+  }
+
   void schedule(Runnable task, Duration delay);
+
+  /** Runs a sync of the log beside the ordered tasks, without waiting behind background work. */
+  void sync(Runnable task);
 
   /** Runs a task beside the ordered ones. */
   void background(Runnable task);

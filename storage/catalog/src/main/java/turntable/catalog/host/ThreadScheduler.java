@@ -6,6 +6,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.ReentrantLock;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import turntable.net.Deadline;
@@ -21,6 +22,21 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
   /** Polling does not see timers, so they may be this late. */
   private static final Duration MAX_POLL = Duration.ofMillis(5);
 
+  /**
+   * Callers run tasks for up to a fifth of the time. Beyond that, tasks come in bursts that share a
+   * wake-up, and callers have their own work.
+   */
+  private static final int CALLERS_SHARE = 5;
+
+  private static final long CALLERS_BURST_NANOS = Duration.ofMillis(20).toNanos();
+
+  /** Held while an ordered task runs, on whichever thread. */
+  private final ReentrantLock turn = new ReentrantLock();
+
+  /** Callers have used their share up to this time. Guarded by {@code turn}. */
+  private long callersPaidUntil = System.nanoTime();
+
+  private final ThreadPoolExecutor syncs;
   private final ScheduledThreadPoolExecutor ordered;
   private final ThreadPoolExecutor beside;
   private final AtomicInteger waiting = new AtomicInteger();
@@ -33,25 +49,59 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
             Thread.ofPlatform().name(name).daemon().factory(),
             new ThreadPoolExecutor.DiscardPolicy());
     ordered.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
-    beside =
-        new ThreadPoolExecutor(
-            BACKGROUND_THREADS,
-            BACKGROUND_THREADS,
-            0,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().name(name + "-background-", 0).daemon().factory(),
-            new ThreadPoolExecutor.DiscardPolicy());
+    beside = pool(BACKGROUND_THREADS, name + "-background-");
+    syncs = pool(1, name + "-sync-");
+  }
+
+  private static ThreadPoolExecutor pool(int threads, String prefix) {
+    return new ThreadPoolExecutor(
+        threads,
+        threads,
+        0,
+        TimeUnit.SECONDS,
+        new LinkedBlockingQueue<>(),
+        Thread.ofPlatform().name(prefix, 0).daemon().factory(),
+        new ThreadPoolExecutor.DiscardPolicy());
   }
 
   @Override
   public void execute(Runnable task) {
-    Runnable logged = logged(task);
     waiting.incrementAndGet();
     ordered.execute(() -> {
-      logged.run();
+      runInTurn(task);
       pollForNext();
     });
+  }
+
+  @Override
+  public void executeHere(Runnable task) {
+    if (waiting.get() > 0 || turn.isHeldByCurrentThread() || !turn.tryLock()) {
+      execute(task);
+      return;
+    }
+    try {
+      long start = System.nanoTime();
+      if (callersPaidUntil - start > CALLERS_BURST_NANOS || ordered.isShutdown()) {
+        execute(task);
+        return;
+      }
+      runLogged(task);
+      callersPaidUntil =
+          start
+              + Math.max(0, callersPaidUntil - start)
+              + CALLERS_SHARE * (System.nanoTime() - start);
+    } finally {
+      turn.unlock();
+    }
+  }
+
+  private void runInTurn(Runnable task) {
+    turn.lock();
+    try {
+      runLogged(task);
+    } finally {
+      turn.unlock();
+    }
   }
 
   private void pollForNext() {
@@ -65,22 +115,25 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
 
   @Override
   public void schedule(Runnable task, Duration delay) {
-    var _ = ordered.schedule(logged(task), delay.toNanos(), TimeUnit.NANOSECONDS);
+    var _ = ordered.schedule(() -> runInTurn(task), delay.toNanos(), TimeUnit.NANOSECONDS);
   }
 
   @Override
   public void background(Runnable task) {
-    beside.execute(logged(task));
+    beside.execute(() -> runLogged(task));
   }
 
-  private static Runnable logged(Runnable task) {
-    return () -> {
-      try {
-        task.run();
-      } catch (RuntimeException | Error e) {
-        LOG.error("a catalog task failed", e);
-      }
-    };
+  @Override
+  public void sync(Runnable task) {
+    syncs.execute(() -> runLogged(task));
+  }
+
+  private static void runLogged(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException | Error e) {
+      LOG.error("a catalog task failed", e);
+    }
   }
 
   @Override
@@ -97,5 +150,6 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
   public void close() {
     ordered.close();
     beside.close();
+    syncs.close();
   }
 }

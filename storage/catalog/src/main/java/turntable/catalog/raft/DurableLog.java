@@ -23,9 +23,9 @@ final class DurableLog implements RaftStore {
   private final Disk disk;
   private final SnapshotFiles snapshots;
   private final Map<Integer, StateChunk> received = new TreeMap<>();
-  private final long[] recentSyncs = new long[3];
-  private int nextSync;
-  private volatile long syncNanos;
+  private final LogSyncs syncs;
+  private boolean deferring;
+
   private long receivingIndex;
   private boolean writingSnapshot;
   private @Nullable Snapshot waitingSnapshot;
@@ -35,6 +35,21 @@ final class DurableLog implements RaftStore {
     this.thread = thread;
     this.log = log;
     snapshots = new SnapshotFiles(disk);
+    syncs = new LogSyncs(thread, log);
+  }
+
+  LogSyncs syncs() {
+    return syncs;
+  }
+
+  /** While the step runs, a flush only starts a sync. Its answers must wait for {@link #syncs}. */
+  void deferringSyncs(Runnable step) {
+    deferring = true;
+    try {
+      step.run();
+    } finally {
+      deferring = false;
+    }
   }
 
   /**
@@ -48,21 +63,15 @@ final class DurableLog implements RaftStore {
     }
     writingSnapshot = true;
     waitingSnapshot = null;
-    // A leader can apply entries that only its followers have synced.
-    flush();
     thread.background(() -> {
+      // A member can apply entries that only the others have synced.
+      log.flush();
       snapshots.write(snapshot);
       snapshots.deleteBefore(snapshot.header().index());
-      thread.post(() -> deleteInBackground(log.releaseThrough(snapshot.header().index())));
-    });
-  }
-
-  /** Deleting a full segment takes milliseconds. */
-  private void deleteInBackground(List<String> segments) {
-    thread.background(() -> {
-      for (String name : segments) {
+      for (String name : log.releaseThrough(snapshot.header().index())) {
         disk.delete(name);
       }
+
       thread.post(() -> {
         writingSnapshot = false;
         if (waitingSnapshot != null) {
@@ -110,7 +119,7 @@ final class DurableLog implements RaftStore {
     RaftEndpoint candidate = state.getVotedFor();
     log.add(
         new LogRecord.Vote(state.getTerm(), candidate == null ? null : Seat.addressOf(candidate)));
-    flush();
+    thread.runOrThrow(log::flush);
   }
 
   @Override
@@ -127,19 +136,11 @@ final class DurableLog implements RaftStore {
 
   @Override
   public void flush() {
-    boolean syncs = !log.isFlushed();
-    long start = thread.scheduler().nanoTime();
-    thread.runOrThrow(log::flush);
-    if (syncs) {
-      recentSyncs[nextSync] = thread.scheduler().nanoTime() - start;
-      nextSync = (nextSync + 1) % recentSyncs.length;
-      syncNanos = Math.min(recentSyncs[0], Math.min(recentSyncs[1], recentSyncs[2]));
+    if (deferring) {
+      syncs.start();
+    } else {
+      thread.runOrThrow(log::flush);
     }
-  }
-
-  /** For any thread: the quickest of the last three syncs, so that one stall does not count. */
-  long syncNanos() {
-    return syncNanos;
   }
 
   @Override

@@ -37,7 +37,7 @@ final class Feed {
   private long unansweredBytes;
   private long heldIndex;
   private long sentIndex;
-  private long toldCommitIndex;
+
   private boolean searching = true;
   private long flow;
 
@@ -110,7 +110,10 @@ final class Feed {
     ask();
   }
 
-  /** Sends new entries, as far as there is room, or else news of a commit. */
+  /**
+   * Sends new entries, as far as there is room. News of a commit goes with those, or with a
+   * heartbeat.
+   */
   void sendNews() {
     if (!searching && needsSnapshot()) {
       searchFrom(sentIndex);
@@ -122,12 +125,9 @@ final class Feed {
         items.add(LibraryModel.toItem(log.getLogEntry(sentIndex + items.size() + 1)));
         bytes += items.getLast().operation().weight();
       }
-      append(items, ++flow);
+      append(items);
       unanswered.add(new Unanswered(flow, bytes));
       unansweredBytes += bytes;
-    }
-    if (hasRoom() && toldCommitIndex < state.commitIndex()) {
-      append(List.of(), Message.NO_ANSWER);
     }
   }
 
@@ -142,11 +142,11 @@ final class Feed {
     if (needsSnapshot()) {
       offer(-1);
     } else {
-      append(List.of(), ++flow);
+      append(List.of());
     }
   }
 
-  private void append(List<LogRecord.Item> items, long number) {
+  private void append(List<LogRecord.Item> items) {
     send.accept(
         new Message.Append(
             sentIndex,
@@ -154,12 +154,9 @@ final class Feed {
             items,
             state.commitIndex(),
             log.lastLogOrSnapshotIndex(),
-            number));
+            ++flow));
     sentIndex += items.size();
-    toldCommitIndex = state.commitIndex();
-    if (number != Message.NO_ANSWER) {
-      unsentTicks = 0;
-    }
+    unsentTicks = 0;
   }
 
   private boolean needsSnapshot() {

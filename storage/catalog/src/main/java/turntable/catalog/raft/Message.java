@@ -10,8 +10,6 @@ import turntable.net.Method;
 
 /** Raft's messages as they travel. {@code flow} pairs an answer with its request. */
 sealed interface Message {
-  /** The flow of an append that only brings news of a commit. */
-  long NO_ANSWER = -1;
 
   /** What a follower says to its leader. */
   sealed interface Answer extends Message {}

@@ -19,7 +19,7 @@ import turntable.catalog.store.Operation;
  */
 final class Proposals {
   /** More entries would only be smaller, since each waits for a sync. */
-  private static final int MAX_OPEN_ENTRIES = 2;
+  private static final int MAX_OPEN_ENTRIES = Integer.getInteger("open", 4);
 
   private static final long MAX_ENTRY_BYTES = 1 << 20;
 
@@ -45,22 +45,31 @@ final class Proposals {
     this.thread = thread;
   }
 
-  synchronized CompletableFuture<Reply> add(int term, byte[] batch) {
-    if (waitingBytes >= MAX_WAITING_BYTES) {
-      return CompletableFuture.completedFuture(new Reply.Unavailable());
-    }
+  CompletableFuture<Reply> add(int term, byte[] batch) {
     Proposal proposal = new Proposal(term, batch, new CompletableFuture<>());
-    waiting.add(proposal);
-    waitingBytes += batch.length;
-    postIfDue();
+    synchronized (this) {
+      if (waitingBytes >= MAX_WAITING_BYTES) {
+        return CompletableFuture.completedFuture(new Reply.Unavailable());
+      }
+      waiting.add(proposal);
+      waitingBytes += batch.length;
+    }
+    if (claimTurn()) {
+      thread.postOrRun(this::propose);
+    }
     return proposal.reply();
   }
 
-  private synchronized void postIfDue() {
-    if (!posted && !waiting.isEmpty() && openEntries < MAX_OPEN_ENTRIES) {
-      posted = true;
+  private void postIfDue() {
+    if (claimTurn()) {
       thread.post(this::propose);
     }
+  }
+
+  private synchronized boolean claimTurn() {
+    boolean due = !posted && !waiting.isEmpty() && openEntries < MAX_OPEN_ENTRIES;
+    posted |= due;
+    return due;
   }
 
   private synchronized List<Proposal> take() {

@@ -49,6 +49,15 @@ final class RaftThread implements RaftNodeExecutor {
     scheduler.schedule(() -> run(task), delay);
   }
 
+  /** For a short task, which need not wake the member's thread. The caller must hold no lock. */
+  void postOrRun(Task task) {
+    scheduler.executeHere(() -> run(task));
+  }
+
+  void sync(Task task) {
+    scheduler.sync(() -> run(task));
+  }
+
   void background(Task task) {
     scheduler.background(() -> run(task));
   }

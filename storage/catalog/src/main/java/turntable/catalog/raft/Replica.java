@@ -62,7 +62,7 @@ public final class Replica {
   private final CompletableFuture<Method.Nothing> ready = new CompletableFuture<>();
   private final Set<Long> rejoining = new HashSet<>();
   private @Nullable Replication replication;
-  private boolean syncPosted;
+
   private int announcedTerm;
   private volatile Identity identity;
   private volatile Lag majorityLag = Lag.NONE;
@@ -130,7 +130,12 @@ public final class Replica {
     transport.serve(
         Envelope.METHOD,
         envelope -> {
-          thread.post(() -> receive(envelope));
+          if (envelope.message() instanceof Message.Append
+              || envelope.message() instanceof Message.Appended) {
+            thread.postOrRun(() -> receive(envelope));
+          } else {
+            thread.post(() -> receive(envelope));
+          }
           return CompletableFuture.completedFuture(Method.NOTHING);
         });
     tick();
@@ -143,7 +148,10 @@ public final class Replica {
       }
       return;
     }
-    if (!(arrived.message() instanceof Message.Answer answer)) {
+    if (arrived.message() instanceof Message.Append) {
+      RaftMessage append = LibraryModel.toLibrary(arrived.with(guard.admit(arrived)));
+      store.deferringSyncs(() -> node.handle(append));
+    } else if (!(arrived.message() instanceof Message.Answer answer)) {
       for (Envelope envelope : suspicion.admit(arrived)) {
         node.handle(LibraryModel.toLibrary(envelope.with(guard.admit(envelope))));
       }
@@ -156,7 +164,7 @@ public final class Replica {
   }
 
   /** If this member leads, sends out what is new in its log and has that synced. */
-  private void replicate() {
+  private void replicate() throws IOException {
     if (state.leaderState() == null) {
       replication = null;
       return;
@@ -164,23 +172,18 @@ public final class Replica {
     if (replication == null || !replication.isCurrent()) {
       replication = new Replication(node, (to, message) -> send(to, state.term(), message));
     }
-    replication.spread();
-    if (replication.isUnsynced()) {
-      postSync();
-    }
-  }
-
-  private void postSync() {
-    if (!syncPosted) {
-      syncPosted = true;
-      thread.post(() -> {
-        syncPosted = false;
-        store.flush();
-        if (replication != null && replication.isCurrent()) {
-          replication.synced(state.log().lastLogOrSnapshotIndex());
-        }
-        review();
-      });
+    Replication leading = replication;
+    leading.spread();
+    if (leading.takeGrowth()) {
+      long index = state.log().lastLogOrSnapshotIndex();
+      store
+          .syncs()
+          .then(() -> {
+            if (leading.isCurrent()) {
+              leading.synced(index);
+              review();
+            }
+          });
     }
   }
 
@@ -197,12 +200,11 @@ public final class Replica {
       Message ours =
           LibraryModel.toMessage(
               message, state.log().lastLogOrSnapshotIndex(), state.commitIndex());
-      if (ours == null
-          || (ours instanceof Message.Appended appended && appended.flow() == Message.NO_ANSWER)) {
-        return;
-      }
-      Message released = suspicion.release(to, ours);
-      if (released != null) {
+      Message released = ours == null ? null : suspicion.release(to, ours);
+      if (released instanceof Message.Answer) {
+        thread.runOrThrow(
+            () -> store.syncs().then(() -> Replica.this.send(to, message.getTerm(), released)));
+      } else if (released != null) {
         Replica.this.send(to, message.getTerm(), released);
       }
     }
@@ -261,6 +263,7 @@ public final class Replica {
     suspicion.review();
     replicate();
     if (suspicion.trusted() && !identity.whole()) {
+      store.flush();
       identity = new Identity(identity.members(), true);
       identity.write(disk);
     }
@@ -349,7 +352,7 @@ public final class Replica {
         leader == null ? null : Seat.addressOf(leader),
         end.getTerm(),
         end.getIndex(),
-        store.syncNanos(),
+        store.syncs().nanos(),
         majorityLag,
         members());
   }

@@ -24,6 +24,7 @@ final class Replication {
   private final BiConsumer<Address, Message> send;
   private final Map<Address, Feed> feeds = new LinkedHashMap<>();
   private long membersIndex = -1;
+  private long seenIndex;
   private long syncedIndex;
 
   Replication(RaftNodeImpl node, BiConsumer<Address, Message> send) {
@@ -66,9 +67,11 @@ final class Replication {
     }
   }
 
-  /** Whether this member has yet to sync some of its log. */
-  boolean isUnsynced() {
-    return syncedIndex < state.log().lastLogOrSnapshotIndex();
+  /** Whether the log has grown since this was last asked. */
+  boolean takeGrowth() {
+    long before = seenIndex;
+    seenIndex = state.log().lastLogOrSnapshotIndex();
+    return seenIndex > before;
   }
 
   /** This member's own disk holds the log through this index. */

@@ -6,13 +6,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.NavigableMap;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.host.Disk;
 import turntable.net.Codec;
 
 /**
  * The log's files. Records wait in memory until a flush writes them as one frame, with one sync.
- * Used by one thread.
+ * One thread may add while another flushes.
  */
 public final class SegmentedLog implements Closeable {
   static final String PREFIX = "log-";
@@ -27,10 +28,19 @@ public final class SegmentedLog implements Closeable {
   /** For each file, the highest index that it speaks of. */
   private final NavigableMap<String, Long> highestIndexes;
 
-  private final List<LogRecord> unflushed = new ArrayList<>();
-  private LogRecord.Vote vote;
+  /** Held while the files are used. It guards these three, and the map above. */
+  private final ReentrantLock files = new ReentrantLock();
+
   private Disk.@Nullable Output output;
   private long written;
+  private boolean failed;
+
+  // Guarded by this.
+  private List<LogRecord> unflushed = new ArrayList<>();
+  private LogRecord.Vote vote;
+  private long added;
+
+  private volatile long flushed;
 
   SegmentedLog(
       Disk disk,
@@ -43,30 +53,66 @@ public final class SegmentedLog implements Closeable {
     this.vote = vote;
   }
 
-  public void add(LogRecord record) {
+  public synchronized void add(LogRecord record) {
     if (!record.equals(vote)) {
       unflushed.add(record);
+      added++;
     }
     if (record instanceof LogRecord.Vote newer) {
       vote = newer;
     }
   }
 
-  public boolean isFlushed() {
-    return unflushed.isEmpty();
+  /** How many records have been added. */
+  public synchronized long added() {
+    return added;
   }
 
+  /** How many of them are on disk. */
+  public long flushed() {
+    return flushed;
+  }
+
+  /**
+   * Returns once every record added before the call is on disk. After one failure it always fails.
+   */
   public void flush() throws IOException {
-    if (isFlushed()) {
-      return;
+    files.lock();
+    try {
+      if (failed) {
+        throw new IOException("an earlier write of the log failed");
+      }
+      List<LogRecord> records;
+      LogRecord.Vote lastVote;
+      synchronized (this) {
+        records = unflushed;
+        lastVote = vote;
+        unflushed = new ArrayList<>();
+      }
+      if (!records.isEmpty()) {
+        long through = flushed + records.size();
+        failed = true;
+        write(records, lastVote);
+        failed = false;
+        flushed = through;
+      }
+    } finally {
+      files.unlock();
     }
-    Disk.Output file = output == null || written >= segmentBytes ? nextSegment() : output;
-    byte[] frame = FramedFile.frame(Group.CODEC.toBytes(new Group(unflushed)));
+  }
+
+  private void write(List<LogRecord> records, LogRecord.Vote lastVote) throws IOException {
+    Disk.Output file = output;
+    if (file == null || written >= segmentBytes) {
+      file = nextSegment();
+      // Every file repeats the vote, so that older ones can be deleted.
+      records.add(lastVote);
+    }
+    byte[] frame = FramedFile.frame(Group.CODEC.toBytes(new Group(records)));
     file.append(frame);
     file.sync();
     written += frame.length;
-    highestIndexes.merge(highestIndexes.lastKey(), highestIndex(unflushed), Math::max);
-    unflushed.clear();
+    highestIndexes.merge(highestIndexes.lastKey(), highestIndex(records), Math::max);
   }
 
   private Disk.Output nextSegment() throws IOException {
@@ -76,8 +122,7 @@ public final class SegmentedLog implements Closeable {
     output = FramedFile.create(disk, name);
     highestIndexes.put(name, 0L);
     written = 0;
-    // Every file repeats the vote, so that older ones can be deleted.
-    unflushed.add(vote);
+
     return output;
   }
 
@@ -87,10 +132,15 @@ public final class SegmentedLog implements Closeable {
    */
   public List<String> releaseThrough(long index) {
     List<String> released = new ArrayList<>();
-    while (output != null
-        && highestIndexes.size() > 1
-        && highestIndexes.firstEntry().getValue() <= index) {
-      released.add(highestIndexes.pollFirstEntry().getKey());
+    files.lock();
+    try {
+      while (output != null
+          && highestIndexes.size() > 1
+          && highestIndexes.firstEntry().getValue() <= index) {
+        released.add(highestIndexes.pollFirstEntry().getKey());
+      }
+    } finally {
+      files.unlock();
     }
     return released;
   }
@@ -111,8 +161,13 @@ public final class SegmentedLog implements Closeable {
 
   @Override
   public void close() throws IOException {
-    if (output != null) {
-      output.close();
+    files.lock();
+    try {
+      if (output != null) {
+        output.close();
+      }
+    } finally {
+      files.unlock();
     }
   }
 }

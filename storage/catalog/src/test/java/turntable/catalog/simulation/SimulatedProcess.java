@@ -69,6 +69,11 @@ final class SimulatedProcess implements Scheduler {
   }
 
   @Override
+  public void sync(Runnable task) {
+    world.within(Duration.ofMillis(world.oneIn(50) ? 100 : 1), () -> run(task));
+  }
+
+  @Override
   public long nanoTime() {
     return world.now();
   }

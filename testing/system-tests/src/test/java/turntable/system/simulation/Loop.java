@@ -52,8 +52,9 @@ final class Loop implements Scheduler {
     world.within(Duration.ofMillis(20), () -> process.start(task));
   }
 
-  @Override
-  public long nanoTime() {
+  @Override public void sync(Runnable task) { process.start(task); }
+
+@Override public long nanoTime() {
     return world.now();
   }
 

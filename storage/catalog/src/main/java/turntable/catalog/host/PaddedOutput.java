@@ -1,0 +1,53 @@
+package turntable.catalog.host;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+
+/**
+ * A file that is kept ahead of its small appends with zeros. A sync then has only to overwrite a
+ * page, and not also to record a new length, which takes the file system twice as long. Closing
+ * cuts the zeros off; after a crash they look like a torn write.
+ */
+final class PaddedOutput implements Disk.Output {
+  private static final byte[] PADDING = new byte[128 << 10];
+
+  /** For larger appends, writing every byte twice would cost more than it saves. */
+  private static final int SMALL_BYTES = PADDING.length / 16;
+
+  private final RandomAccessFile file;
+  private long end;
+  private long paddedEnd;
+  private boolean syncedBefore;
+
+  PaddedOutput(RandomAccessFile file) {
+    this.file = file;
+  }
+
+  @Override
+  public void append(byte[] bytes) throws IOException {
+    file.write(bytes);
+    end += bytes.length;
+    if (syncedBefore && end > paddedEnd && bytes.length <= SMALL_BYTES) {
+      file.write(PADDING);
+      file.seek(end);
+      paddedEnd = end + PADDING.length;
+    }
+  }
+
+  @Override
+  public void sync() throws IOException {
+    file.getChannel().force(false);
+    syncedBefore = true;
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (file) {
+      if (paddedEnd > end) {
+        paddedEnd = end;
+        file.setLength(end);
+        file.getChannel().force(true);
+      }
+    }
+  }
+}
