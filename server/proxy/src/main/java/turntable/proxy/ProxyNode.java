@@ -100,7 +100,7 @@ public final class ProxyNode implements AutoCloseable {
             system,
             Resources.serial(),
             MemoryAccount.ofHeap(),
-            new Admission(Admission.Limits.DEFAULT),
+            new Admission(Admission.Limits.DEFAULT, catalog::roundTripNanos),
             new Sessions(transport, catalog, settings),
             new Tally(),
             Numbers.entryIds(catalog),

@@ -19,6 +19,7 @@ import turntable.catalog.client.CommandStream;
 import turntable.catalog.client.EntryReader;
 import turntable.catalog.client.Heartbeats;
 import turntable.catalog.client.LeaderLink;
+import turntable.catalog.client.LogPulls;
 import turntable.catalog.client.ReadPoints;
 import turntable.catalog.client.Relay;
 import turntable.catalog.host.Scheduler;
@@ -40,6 +41,7 @@ public final class CatalogClient extends CommandCatalog implements AutoCloseable
   private final LeaderLink link;
   private final CommandStream commands;
   private final ReadPoints readPoints;
+  private final LogPulls logs;
   private final Heartbeats heartbeats;
   private final Runnable onClose;
   private volatile @Nullable Relay relay;
@@ -55,6 +57,7 @@ public final class CatalogClient extends CommandCatalog implements AutoCloseable
     link = new LeaderLink(transport, scheduler, members, relays);
     commands = new CommandStream(link);
     readPoints = new ReadPoints(link);
+    logs = new LogPulls(link);
     heartbeats = new Heartbeats(link);
     scheduler.execute(this::tick);
     scheduler.execute(heartbeats::beat);
@@ -108,6 +111,7 @@ public final class CatalogClient extends CommandCatalog implements AutoCloseable
   private void expire() {
     commands.expire();
     readPoints.expire();
+    logs.expire();
     Relay serving = relay;
     if (serving != null) {
       serving.expire();
@@ -149,7 +153,8 @@ public final class CatalogClient extends CommandCatalog implements AutoCloseable
   @Override
   public CompletableFuture<Optional<TableLog>> tableLog(
       long tableId, long afterVersion, long minPosition, Deadline deadline) {
-    return link.ask(new Request.ReadLog(tableId, afterVersion, minPosition), deadline)
+    Request.ReadLog pull = new Request.ReadLog(tableId, afterVersion, minPosition);
+    return (link.slotNanos() == 0 ? link.ask(pull, deadline) : logs.pull(pull, deadline))
         .thenApply(reply -> Optional.ofNullable(((Reply.Log) reply).log()));
   }
 
@@ -175,6 +180,11 @@ public final class CatalogClient extends CommandCatalog implements AutoCloseable
   @Override
   public Fleet fleet() {
     return heartbeats.fleet();
+  }
+
+  @Override
+  public long roundTripNanos() {
+    return heartbeats.roundTripNanos();
   }
 
   /** Never fails: members that do not answer are shown as down. */

@@ -1,5 +1,7 @@
 package turntable.proxy.session;
 
+import java.util.function.LongSupplier;
+import turntable.net.Cores;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -28,7 +30,7 @@ public final class Admission {
    */
   public record Limits(int places, Duration lapse, Duration longestWait) {
     /**
-     * The places keep the engines busy across a slow network. A lapse is many short statements
+     * The places keep the engines busy. A lapse is many short statements
      * long, and the wait leaves most of a statement's ten seconds for its work.
      */
     public static final Limits DEFAULT =
@@ -46,16 +48,27 @@ public final class Admission {
 
   private static final long TICK_NANOS = Duration.ofMillis(10).toNanos();
 
-  private final Limits limits;
+  /** Round trips inside one machine take less. */
+private static final long NEARBY_NANOS = 300_000;
+
+/** A statement makes about six round trips, and a core can start one every 50 microseconds. */
+private static final long ROUND_TRIP_NANOS_PER_PLACE = 8_000;
+
+private static final long LONGEST_ROUND_TRIP_NANOS = 3_000_000;
+
+private final double cores = Cores.ofThisNode();
+private final LongSupplier roundTripNanos;
+private final Limits limits;
 
   // Guarded by this. Both are oldest first.
   private final SequencedSet<Ticket> admitted = new LinkedHashSet<>();
   private final Queue<Ticket> waiting = new ArrayDeque<>();
   private boolean ticking;
 
-  public Admission(Limits limits) {
-    this.limits = limits;
-  }
+  public Admission(Limits limits) { this(limits, () -> 0); }
+
+/** {@code roundTripNanos} is that of the idle network between the nodes. */
+public Admission(Limits limits, LongSupplier roundTripNanos) { this.limits = limits; this.roundTripNanos = roundTripNanos; }
 
   /** Takes a place, or joins the queue for one. It must be awaited, and then left. */
   Ticket arrive() {
@@ -115,12 +128,17 @@ public final class Admission {
   }
 
   private boolean makeRoom(long now) {
-    if (admitted.size() == limits.places()
-        && now - admitted.getFirst().since > limits.lapse().toNanos()) {
+    int places = places();
+ while (admitted.size() >= places && now - admitted.getFirst().since > limits.lapse().toNanos()) {
       admitted.removeFirst();
     }
-    return admitted.size() < limits.places();
-  }
+    return admitted.size() < places; }
+
+/** A statement keeps its place while it travels, so a longer way needs more places for the same work. */
+private int places() {
+ long travel = Math.clamp(roundTripNanos.getAsLong() - NEARBY_NANOS, 0, LONGEST_ROUND_TRIP_NANOS);
+ return limits.places() + (int) (cores * travel / ROUND_TRIP_NANOS_PER_PLACE);
+}
 
   private @Nullable Ticket admitNext(long now) {
     return waiting.isEmpty() || !makeRoom(now) ? null : admit(waiting.remove(), now);

@@ -86,4 +86,11 @@ public interface Catalog {
 
   /** The newest fleet heard of. Never blocks. */
   Fleet fleet();
+
+  /**
+   * The quickest of the last seconds' heartbeats, which shows how far apart the nodes are, or 0.
+   */
+  default long roundTripNanos() {
+    return 0;
+  }
 }

@@ -42,20 +42,16 @@ final class Batcher<I, O> {
 
   private final LeaderLink link;
   private final int maxInFlight;
-  private final long slotNanos;
+
   private final Exchange<I, O> exchange;
   private final Deque<Waiter<I, O>> waiting = new ArrayDeque<>();
   private final List<Batch<I, O>> inFlight = new ArrayList<>();
   private boolean paused;
-  private long usedSlot = Long.MIN_VALUE;
+  private final Pace pace = new Pace();
   private boolean awaitingSlot;
 
-  /**
-   * Unless {@code slot} is zero, at most one batch leaves in each such span of the clock. Batchers
-   * with the same slot send together, so their batches share a packet.
-   */
-  Batcher(LeaderLink link, int maxInFlight, Duration slot, Exchange<I, O> exchange) {
-    slotNanos = slot.toNanos();
+  Batcher(LeaderLink link, int maxInFlight, Exchange<I, O> exchange) {
+
     this.link = link;
     this.maxInFlight = maxInFlight;
     this.exchange = exchange;
@@ -95,27 +91,18 @@ final class Batcher<I, O> {
   }
 
   private synchronized boolean takeSlot() {
-    if (slotNanos == 0) {
-      return true;
-    }
-    long now = link.scheduler().nanoTime();
-    long slot = Math.floorDiv(now, slotNanos);
-    if (slot != usedSlot) {
-      usedSlot = slot;
-      return true;
-    }
-    if (!awaitingSlot) {
+    long wait = pace.take(link.scheduler().nanoTime(), link.slotNanos());
+    if (wait > 0 && !awaitingSlot) {
       awaitingSlot = true;
-      link.scheduler().schedule(this::slotBegan, Duration.ofNanos((slot + 1) * slotNanos - now));
+      link.scheduler().schedule(this::slotBegan, Duration.ofNanos(wait));
     }
-    return false;
+    return wait == 0;
   }
 
   private void slotBegan() {
     synchronized (this) {
       awaitingSlot = false;
-      // A timer that fires early must not be set again and again.
-      usedSlot = Long.MIN_VALUE;
+      pace.waited(link.scheduler().nanoTime());
     }
     sendWhatFits();
   }

@@ -23,15 +23,11 @@ public final class CommandStream {
   private final Batcher<Command, Command.Result> batcher;
 
   public CommandStream(LeaderLink link) {
-    this(link, Duration.ZERO);
-  }
 
-  CommandStream(LeaderLink link, Duration slot) {
     batcher =
         new Batcher<>(
             link,
             MAX_IN_FLIGHT,
-            slot,
             new Batcher.Exchange<>() {
               @Override
               public CompletableFuture<Reply> send(List<Command> batch) {

@@ -54,6 +54,10 @@ public final class Heartbeats {
     return fleet;
   }
 
+  public long roundTripNanos() {
+    return pulse.roundTripNanos();
+  }
+
   public synchronized void join(Member self, LongSupplier oldestOpenPosition) {
     if (joined != null) {
       throw new IllegalStateException(
@@ -122,14 +126,16 @@ public final class Heartbeats {
         link.attempt(view, heartbeat, link.scheduler().after(MAX_WAIT))
             .thenAccept(reply -> {
               if (node != null) {
-                pulse.ended();
+                pulse.ended(reply instanceof Reply.Alive);
               }
               if (reply instanceof Reply.Alive alive) {
                 FleetUpdate update = alive.update();
                 fleet = update == null ? known : update.appliedTo(known);
                 periodMillis = alive.nextHeartbeatMillis();
                 inTouchUntil = link.scheduler().after(IN_TOUCH);
-                link.fleetIs(fleet);
+                if (update != null) {
+                  link.fleetIs(fleet);
+                }
                 Duration pause =
                     relaying ? RELAY_PERIOD : Duration.ofMillis(alive.nextHeartbeatMillis());
                 pulse.nextIn(pause);

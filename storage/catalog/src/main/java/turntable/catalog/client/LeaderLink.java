@@ -75,6 +75,7 @@ public final class LeaderLink {
   private boolean doubted = true;
   private volatile View view;
   private volatile Deadline watchedUntil;
+  private volatile long slotNanos;
   private volatile boolean closed;
   private volatile boolean logsWays;
 
@@ -256,6 +257,12 @@ public final class LeaderLink {
 
   void fleetIs(Fleet fleet) {
     relays.fleetIs(fleet);
+    slotNanos = Pace.slotNanos(fleet);
+  }
+
+  /** What {@link Pace} allows. A relay paces for the nodes behind it. */
+  public long slotNanos() {
+    return view.relay() == null ? slotNanos : 0;
   }
 
   synchronized void membersAre(List<Address> members) {

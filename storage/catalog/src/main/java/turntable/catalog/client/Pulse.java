@@ -18,6 +18,9 @@ import turntable.net.Transport;
 final class Pulse {
   private static final Duration MAX_WAIT = Duration.ofSeconds(1);
 
+  /** Several seconds, in which even an overloaded node gets one answer without queueing. */
+  private static final int ANSWERS_PER_RUN = 50;
+
   private final Transport transport;
   private final Scheduler scheduler;
   private final Lag.Meter travel = new Lag.Meter();
@@ -28,6 +31,10 @@ final class Pulse {
   private @Nullable Address nextHop;
   private @Nullable Deadline due;
   private long sentAt;
+  private long answers;
+  private long quickestOfRun = Long.MAX_VALUE;
+
+  private volatile long roundTripNanos;
 
   Pulse(Transport transport, Scheduler scheduler) {
     this.transport = transport;
@@ -55,9 +62,16 @@ final class Pulse {
     }
   }
 
-  /** With an answer or without. */
-  void ended() {
-    travel.add(scheduler.nanoTime() - sentAt);
+  void ended(boolean answered) {
+    long nanos = scheduler.nanoTime() - sentAt;
+    travel.add(nanos);
+    if (answered) {
+      quickestOfRun = Math.min(quickestOfRun, nanos);
+      if (++answers % ANSWERS_PER_RUN == 0) {
+        roundTripNanos = quickestOfRun;
+        quickestOfRun = Long.MAX_VALUE;
+      }
+    }
   }
 
   void nextIn(Duration pause) {
@@ -67,6 +81,10 @@ final class Pulse {
   Lag travel() {
     Lag lag = travel.read();
     return lag.standsOutFrom(queueing.read().usualMillis()) ? lag : new Lag(0, lag.worstMillis());
+  }
+
+  long roundTripNanos() {
+    return roundTripNanos;
   }
 
   Lag stalls() {

@@ -19,11 +19,6 @@ import turntable.net.RpcException;
  * statement did. It holds nothing that a node would miss, so a node may change relays at any time.
  */
 public final class Relay {
-  /**
-   * The leader hears from a relay at most this often, however many nodes are behind it. Sent as
-   * fast as round trips allow, the packets alone filled a core.
-   */
-  private static final Duration SLOT = Duration.ofMillis(5);
 
   /** As long as the node itself waits before it sends again. */
   private static final Duration MAX_WAIT = Duration.ofSeconds(4);
@@ -39,9 +34,9 @@ public final class Relay {
   public Relay(LeaderLink link, Heartbeats heartbeats) {
     this.link = link;
     this.heartbeats = heartbeats;
-    readPoints = new ReadPoints(link, SLOT);
-    commands = new CommandStream(link, SLOT);
-    logs = new LogPulls(link, SLOT);
+    readPoints = new ReadPoints(link);
+    commands = new CommandStream(link);
+    logs = new LogPulls(link);
     entries = new EntryPulls(link);
     heartbeats.keepInTouch();
     link.transport()

@@ -30,7 +30,7 @@ public sealed interface Request {
   record EntryPage(Copy copy, int index) implements Request {}
 
   /** Answered by Logs. */
-  record ReadLogs(List<ReadLog> pulls) implements Request {}
+  record ReadLogs(long minPosition, List<ReadLog> pulls) implements Request {}
 
   /** Answered by Exported, with the first chunk of a copy of the state. */
   record Export(long minPosition) implements Request {}

@@ -87,7 +87,8 @@ public final class CatalogService {
                   find.minPosition(),
                   state -> new Reply.Found(state.entry(find.name()).orElse(null))));
       case Request.ReadLog pull -> completedFuture(log(pull));
-      case Request.ReadLogs(List<Request.ReadLog> pulls) -> completedFuture(logs(pulls));
+      case Request.ReadLogs(long min, List<Request.ReadLog> pulls) ->
+          completedFuture(from(min, _ -> logs(pulls)));
       case Request.Export(long min) -> slowly(() -> from(min, state -> exports.begin(state, min)));
       case Request.ExportedChunk(long position, int index) ->
           slowly(() -> exports.chunk(position, index));

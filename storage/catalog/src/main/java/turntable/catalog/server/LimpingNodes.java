@@ -94,10 +94,22 @@ final class LimpingNodes {
         .collect(Collectors.groupingBy(Report::via))
         .forEach((via, callers) ->
             travel.put(via, median(callers, beat -> beat.travel().worstMillis())));
+    for (Report report : reports) {
+      travel.computeIfPresent(
+          report.beat().member().name(),
+          (_, usual) -> Math.max(usual, report.beat().travel().worstMillis()));
+    }
+    // The callers of a relay that has dropped out have no fair measure.
+    travel
+        .keySet()
+        .removeIf(via ->
+            !via.isEmpty()
+                && reports.stream().noneMatch(each -> each.beat().member().name().equals(via)));
     int stalls = median(reports, beat -> beat.stalls().worstMillis());
     return slow.stream()
         .filter(each ->
-            each.beat().travel().standsOutFrom(travel.getOrDefault(each.via(), 0))
+            (travel.containsKey(each.via())
+                    && each.beat().travel().standsOutFrom(travel.get(each.via())))
                 || each.beat().stalls().standsOutFrom(Math.max(stalls, Lag.NOTICEABLE_MILLIS / 2)))
         .map(Report::beat)
         .toList();

@@ -17,7 +17,7 @@ class LimpingNodesTest {
   private final LimpingNodes limping = new LimpingNodes();
   private long tick;
 
-  /** Four engine nodes, and eight proxies of which the last four are behind a relay. */
+  /** Four engine nodes, and eight proxies of which the last four are behind the fourth. */
   private static Member member(int number) {
     return new Member(
         "n" + number,
@@ -39,7 +39,7 @@ class LimpingNodesTest {
                           0,
                           slow.contains(number) ? new Lag(200, 400) : new Lag(1, 5),
                           Lag.NONE),
-                      number < 8 ? "" : "relay"))
+                      number < 8 ? "" : "n7"))
               .toList());
     }
     return limping.names();
@@ -60,6 +60,11 @@ class LimpingNodesTest {
     assertThat(after(1, Set.of(0, 1, 2, 4, 5, 6))).isEmpty();
     assertThat(after(1, Set.of(8, 9, 10, 11))).isEmpty();
     assertThat(after(1, Set.of(8))).containsExactly("n8");
+  }
+
+  @Test
+  void aSlowRelayIsBlamedBeforeAllItsNodesHaveNoticed() {
+    assertThat(after(1, Set.of(7, 8))).containsExactly("n7");
   }
 
   @Test
