@@ -14,7 +14,7 @@ for file in "$WORK"/cluster/run/*.pid; do
   case $file in */catalog-*) ;; *) "$TURNTABLE" node stop "$(basename "$file" .pid)" --dir "$WORK/cluster" >/dev/null & ;; esac
 done
 wait
-mapfile -t members < <(cat "$WORK"/cluster/run/catalog-*.pid)
+mapfile -t members < <(awk 1 "$WORK"/cluster/run/catalog-*.pid)
 lib=$(dirname "$TURNTABLE")/target/current
 read -ra options <<<"${TURNTABLE_JAVA_OPTIONS:-}"
 before=$(ticks "${members[@]}")

@@ -1,7 +1,5 @@
 package turntable.proxy.session;
 
-import java.util.function.LongSupplier;
-import turntable.net.Cores;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -11,7 +9,9 @@ import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import turntable.net.Cores;
 import turntable.net.TimeLimits;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -30,8 +30,8 @@ public final class Admission {
    */
   public record Limits(int places, Duration lapse, Duration longestWait) {
     /**
-     * The places keep the engines busy. A lapse is many short statements
-     * long, and the wait leaves most of a statement's ten seconds for its work.
+     * The places keep the engines busy. A lapse is many short statements long, and the wait leaves
+     * most of a statement's ten seconds for its work.
      */
     public static final Limits DEFAULT =
         new Limits(
@@ -49,26 +49,31 @@ public final class Admission {
   private static final long TICK_NANOS = Duration.ofMillis(10).toNanos();
 
   /** Round trips inside one machine take less. */
-private static final long NEARBY_NANOS = 300_000;
+  private static final long NEARBY_NANOS = 300_000;
 
-/** A statement makes about six round trips, and a core can start one every 50 microseconds. */
-private static final long ROUND_TRIP_NANOS_PER_PLACE = 8_000;
+  /** A statement makes about six round trips, and a core can start one every 50 microseconds. */
+  private static final long ROUND_TRIP_NANOS_PER_PLACE = 8_000;
 
-private static final long LONGEST_ROUND_TRIP_NANOS = 3_000_000;
+  private static final long LONGEST_ROUND_TRIP_NANOS = 3_000_000;
 
-private final double cores = Cores.ofThisNode();
-private final LongSupplier roundTripNanos;
-private final Limits limits;
+  private final double cores = Cores.ofThisNode();
+  private final LongSupplier roundTripNanos;
+  private final Limits limits;
 
   // Guarded by this. Both are oldest first.
   private final SequencedSet<Ticket> admitted = new LinkedHashSet<>();
   private final Queue<Ticket> waiting = new ArrayDeque<>();
   private boolean ticking;
 
-  public Admission(Limits limits) { this(limits, () -> 0); }
+  public Admission(Limits limits) {
+    this(limits, () -> 0);
+  }
 
-/** {@code roundTripNanos} is that of the idle network between the nodes. */
-public Admission(Limits limits, LongSupplier roundTripNanos) { this.limits = limits; this.roundTripNanos = roundTripNanos; }
+  /** {@code roundTripNanos} is that of the idle network between the nodes. */
+  public Admission(Limits limits, LongSupplier roundTripNanos) {
+    this.limits = limits;
+    this.roundTripNanos = roundTripNanos;
+  }
 
   /** Takes a place, or joins the queue for one. It must be awaited, and then left. */
   Ticket arrive() {
@@ -129,16 +134,22 @@ public Admission(Limits limits, LongSupplier roundTripNanos) { this.limits = lim
 
   private boolean makeRoom(long now) {
     int places = places();
- while (admitted.size() >= places && now - admitted.getFirst().since > limits.lapse().toNanos()) {
+    while (admitted.size() >= places
+        && now - admitted.getFirst().since > limits.lapse().toNanos()) {
       admitted.removeFirst();
     }
-    return admitted.size() < places; }
+    return admitted.size() < places;
+  }
 
-/** A statement keeps its place while it travels, so a longer way needs more places for the same work. */
-private int places() {
- long travel = Math.clamp(roundTripNanos.getAsLong() - NEARBY_NANOS, 0, LONGEST_ROUND_TRIP_NANOS);
- return limits.places() + (int) (cores * travel / ROUND_TRIP_NANOS_PER_PLACE);
-}
+  /**
+   * A statement keeps its place while it travels, so a longer way needs more places for the same
+   * work.
+   */
+  private int places() {
+    long travel =
+        Math.clamp(roundTripNanos.getAsLong() - NEARBY_NANOS, 0, LONGEST_ROUND_TRIP_NANOS);
+    return limits.places() + (int) (cores * travel / ROUND_TRIP_NANOS_PER_PLACE);
+  }
 
   private @Nullable Ticket admitNext(long now) {
     return waiting.isEmpty() || !makeRoom(now) ? null : admit(waiting.remove(), now);

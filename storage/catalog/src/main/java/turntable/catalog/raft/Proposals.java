@@ -19,7 +19,7 @@ import turntable.catalog.store.Operation;
  */
 final class Proposals {
   /** More entries would only be smaller, since each waits for a sync. */
-  private static final int MAX_OPEN_ENTRIES = Integer.getInteger("open", 4);
+  private static final int MAX_OPEN_ENTRIES = 4;
 
   private static final long MAX_ENTRY_BYTES = 1 << 20;
 

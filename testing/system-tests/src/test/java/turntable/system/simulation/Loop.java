@@ -52,9 +52,13 @@ final class Loop implements Scheduler {
     world.within(Duration.ofMillis(20), () -> process.start(task));
   }
 
-  @Override public void sync(Runnable task) { process.start(task); }
+  @Override
+  public void sync(Runnable task) {
+    process.start(task);
+  }
 
-@Override public long nanoTime() {
+  @Override
+  public long nanoTime() {
     return world.now();
   }
 
