@@ -1,6 +1,7 @@
 package turntable.kernel;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import turntable.kernel.vector.BatchStream;
 
 /** The rows in one slot of a running query. Safe for several threads. */
@@ -14,4 +15,16 @@ public interface DataSource {
    * key is a scan too.
    */
   List<BatchStream> scan(int[] fields, List<Restriction> restrictions, int maxStreams);
+
+  default IndexOffer indexes() {
+    return IndexOffer.NONE;
+  }
+
+  /**
+   * As {@link #scan}, in the order of an index; null if none has the order, or a scan is cheaper.
+   */
+  default @Nullable OrderedRows scanInOrder(
+      int[] fields, List<Restriction> restrictions, OrderedRows.Wanted wanted) {
+    return null;
+  }
 }

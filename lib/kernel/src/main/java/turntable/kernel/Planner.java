@@ -32,10 +32,20 @@ public final class Planner {
    */
   public static PreparedQuery prepare(
       Plan plan, List<Source> sources, IntToLongFunction estimatedRows, Resources resources) {
+    return prepare(plan, sources, estimatedRows, _ -> IndexOffer.NONE, resources);
+  }
+
+  /** Plans a query for sources that make just these offers, by slot. */
+  public static PreparedQuery prepare(
+      Plan plan,
+      List<Source> sources,
+      IntToLongFunction estimatedRows,
+      IntFunction<IndexOffer> offers,
+      Resources resources) {
     Scope scope = new Scope();
     Operator root;
     try {
-      root = NodePlanner.plan(plan, sources, estimatedRows, scope);
+      root = NodePlanner.plan(plan, sources, estimatedRows, offers, scope);
     } catch (StackOverflowError _) {
       throw tooDeep();
     }

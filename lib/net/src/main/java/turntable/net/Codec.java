@@ -20,9 +20,14 @@ public interface Codec<T> {
    * boxes, strings, byte, int and long arrays, lists and maps. A component may be null only if it
    * is marked Nullable.
    */
-  @SuppressWarnings("unchecked")
   static <T> Codec<T> of(Class<T> type) {
-    return (Codec<T>) new DerivedCodecs().derive((Type) type, Map.of());
+    return of(type, Integer.MAX_VALUE);
+  }
+
+  /** The codec of a stored format's version, which lacks what is {@link Since} a later one. */
+  @SuppressWarnings("unchecked")
+  static <T> Codec<T> of(Class<T> type, int version) {
+    return (Codec<T>) new DerivedCodecs(version).derive((Type) type, Map.of());
   }
 
   default byte[] toBytes(T value) {

@@ -23,6 +23,11 @@ final class DerivedCodecs {
   private record Instance(Class<?> type, List<Codec<Object>> arguments) {}
 
   private final Map<Instance, Codec<Object>> started = new HashMap<>();
+  private final int version;
+
+  DerivedCodecs(int version) {
+    this.version = version;
+  }
 
   Codec<Object> derive(Type type, Map<String, Codec<Object>> variables) {
     return switch (type) {
@@ -119,7 +124,11 @@ final class DerivedCodecs {
     }
     List<Codec<Object>> components = new ArrayList<>();
     for (RecordComponent component : type.getRecordComponents()) {
-      Codec<Object> codec = derive(component.getGenericType(), variables);
+      Since since = component.getAnnotation(Since.class);
+      Codec<Object> codec =
+          since != null && since.value() > version
+              ? BasicCodecs.of((_, _) -> {}, _ -> List.of())
+              : derive(component.getGenericType(), variables);
       components.add(
           component.getAnnotatedType().isAnnotationPresent(Nullable.class)
               ? optional(codec)

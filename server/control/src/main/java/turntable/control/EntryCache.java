@@ -64,6 +64,15 @@ final class EntryCache {
     return point.position();
   }
 
+  synchronized long definitionsAt() {
+    return definitionsAt;
+  }
+
+  /** Every entry but the records, by id. */
+  synchronized Map<Long, Entry> objects() {
+    return new HashMap<>(objects);
+  }
+
   synchronized Stream<Entry> records() {
     return List.copyOf(records.values()).stream();
   }

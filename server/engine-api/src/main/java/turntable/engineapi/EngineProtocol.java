@@ -7,9 +7,11 @@ import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.TableLog;
 import turntable.net.Address;
+import turntable.net.Codec;
 import turntable.net.Method;
 import turntable.net.Method.Nothing;
 import turntable.sql.SqlException;
+import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
 
 /** The methods that engines serve, and the two that they call on proxies. */
@@ -46,6 +48,17 @@ public final class EngineProtocol {
 
   public static final Method<Warm, Nothing> WARM =
       Method.of("engine.warm", Warm.class, Nothing.class);
+
+  /**
+   * Has a node build the indexes that a table lacks. It answers within a second whether all are
+   * built.
+   */
+  public static final Method<TableAt, Boolean> BUILD_INDEXES =
+      Method.of("engine.buildIndexes", TableAt.class, Boolean.class);
+
+  public static final Method<Nothing, IndexBuilds> INDEX_BUILDS =
+      Method.of("engine.indexBuilds", Nothing.class, IndexBuilds.class);
+
   public static final Method<Nothing, Long> STATEMENTS =
       Method.of("engine.statements", Nothing.class, Long.class);
   public static final Method<Nothing, LockWaits> LOCK_WAITS =
@@ -136,6 +149,20 @@ public final class EngineProtocol {
   public record LockWait(long tableId, long waiter, long holder, long waitedMillis) {}
 
   public record LockWaits(List<LockWait> waits) {}
+
+  public record TableAt(long tableId, long position) {}
+
+  /** {@code done} of {@code total} steps. */
+  public record IndexBuild(long tableId, long done, long total) {}
+
+  public record IndexBuilds(List<IndexBuild> builds) {}
+
+  /** A slot was read through an index, and with {@code ordered} in its order. */
+  public record IndexUse(int slot, Definition.Index index, boolean ordered) {}
+
+  public record IndexUses(List<IndexUse> uses) {
+    public static final Codec<IndexUses> CODEC = Codec.of(IndexUses.class);
+  }
 
   public record HistoryOf(long tableId, long position) {}
 

@@ -59,7 +59,9 @@ public record Request(
     /** Warms the engine. Of a write, only the {@code changes} query runs. */
     REHEARSAL,
     /** For a drift check. In place of rows, the reply's bytes are one {@link Sample}. */
-    SAMPLE
+    SAMPLE,
+    /** For EXPLAIN. In place of rows, the reply's bytes are {@link EngineProtocol.IndexUses}. */
+    EXPLAIN
   }
 
   /**

@@ -1,5 +1,6 @@
 package turntable.engine;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -10,6 +11,7 @@ import turntable.catalog.api.IdSource;
 import turntable.catalog.api.Member;
 import turntable.engine.run.AgainException;
 import turntable.engine.run.Execution;
+import turntable.engine.run.IndexTrial;
 import turntable.engine.run.Job;
 import turntable.engine.run.PlanCache;
 import turntable.engine.run.PlannedQuery;
@@ -54,6 +56,7 @@ public final class EngineNode implements AutoCloseable {
   }
 
   private static final int LIGHT_BYTES = 8 << 10;
+  private static final Duration BUILD_WAIT = Duration.ofSeconds(1);
 
   private final Services services;
   private final QueryEngine queries;
@@ -125,6 +128,17 @@ public final class EngineNode implements AutoCloseable {
                     tables.warm(
                         table.id(), warm.position(), (Definition.Table) table.definition()))));
     transport.serveBlocking(
+        EngineProtocol.BUILD_INDEXES,
+        at -> tables.buildIndexes(at.tableId(), at.position(), BUILD_WAIT));
+    transport.serveBlocking(
+        EngineProtocol.INDEX_BUILDS,
+        _ ->
+            new EngineProtocol.IndexBuilds(
+                tables.indexBuilds().stream()
+                    .map(build ->
+                        new EngineProtocol.IndexBuild(build.tableId(), build.done(), build.total()))
+                    .toList()));
+    transport.serveBlocking(
         EngineProtocol.HISTORY,
         of -> new EngineProtocol.History(tables.history(of.tableId(), of.position())));
   }
@@ -174,6 +188,14 @@ public final class EngineNode implements AutoCloseable {
       EagerThreads.giveWay();
     }
     return switch (work) {
+      case Request.Read(Call call, Request.Purpose purpose)
+          when purpose == Request.Purpose.EXPLAIN ->
+          CompletableFuture.completedFuture(
+              new Reply.Rows(
+                  EngineProtocol.IndexUses.CODEC.toBytes(
+                      IndexTrial.of(new Execution(services, job, call))),
+                  1,
+                  false));
       case Request.Read(Call call, Request.Purpose purpose)
           when purpose == Request.Purpose.SAMPLE ->
           costs

@@ -34,7 +34,8 @@ public final class Item {
                     table.primaryKey(),
                     table.uniqueKeys(),
                     table.checks(),
-                    table.nextColumnId()))
+                    table.nextColumnId(),
+                    table.indexes()))
             : decoded;
   }
 

@@ -3,6 +3,8 @@ package turntable.table;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.DataSource;
+import turntable.kernel.OrderedRows;
+import turntable.kernel.Restriction;
 import turntable.sql.schema.Definition;
 
 /**
@@ -22,6 +24,10 @@ public interface Snapshot extends DataSource {
 
   /** The live row with these values in one of the definition's unique keys. */
   @Nullable Row findUnique(Definition.Key constraint, List<Object> values);
+
+  /** For EXPLAIN: the index that a scan would use, or with {@code wanted} a scan in order. */
+  Definition.@Nullable Index indexFor(
+      List<Restriction> restrictions, OrderedRows.@Nullable Wanted wanted);
 
   /** This snapshot with a change laid on top, in time proportional to the change. */
   Snapshot with(Change change);

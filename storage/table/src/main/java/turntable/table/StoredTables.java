@@ -1,7 +1,9 @@
 package turntable.table;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import turntable.blob.BlobStore;
@@ -35,6 +37,7 @@ import turntable.table.read.LayerReader;
 import turntable.table.read.LayeredSnapshot;
 import turntable.table.read.Projection;
 import turntable.table.upkeep.Background;
+import turntable.table.upkeep.IndexUpkeep;
 import turntable.table.upkeep.Upkeep;
 import turntable.table.write.RunMerger;
 import turntable.table.write.SortingWriter;
@@ -74,6 +77,7 @@ public final class StoredTables implements Tables, AutoCloseable {
   private final TableHistory history;
   private final VersionCache versions;
   private final Upkeep upkeep;
+  private final IndexUpkeep indexes;
   private final Background flushes = new Background("flush", 2);
   private final Background compactions = new Background("compaction", 1);
 
@@ -83,16 +87,23 @@ public final class StoredTables implements Tables, AutoCloseable {
     history = new TableHistory(catalog, store);
     versions = new VersionCache(history, store.cache());
     upkeep = new Upkeep(history, store);
+    indexes = new IndexUpkeep(upkeep);
   }
 
   @Override
   public Snapshot at(long tableId, long version, long position, Definition.Table definition) {
     RecentVersions recent = versions.recent(tableId);
     Contents contents = Failures.translate(() -> versions.at(tableId, recent, version, position));
+    Schema schema = recent.schema(definition, schemas);
+    // Building an index takes no version, so nothing else would tell this node of it.
+    if (!schema.indexes().areBuilt(contents.layers()) && recent.isDueForRecheck()) {
+      Failures.run(() -> versions.refresh(tableId, position));
+      contents = Objects.requireNonNullElse(recent.find(version), contents);
+    }
     Base base =
         new Base(tableId, version, contents, () -> versions.reload(tableId, version, position));
     recent.noteSeen(version, position, definition);
-    return new LayeredSnapshot(store, base, recent.schema(definition, schemas), Contents.EMPTY);
+    return new LayeredSnapshot(store, base, schema, Contents.EMPTY);
   }
 
   @Override
@@ -135,6 +146,11 @@ public final class StoredTables implements Tables, AutoCloseable {
     }
     recent.noteSeen(version, position, definition);
     Contents contents = recent.find(version);
+    if (contents != null
+        && definition.isIndexed()
+        && !recent.schema(definition, schemas).indexes().areBuilt(contents.layers())) {
+      indexes.request(tableId, position);
+    }
     // A large change adds little to the tail, but may leave runs that every scan would have to
     // merge.
     boolean overgrown =
@@ -260,6 +276,7 @@ public final class StoredTables implements Tables, AutoCloseable {
     Failures.run(() -> {
       for (Layer layer : versions.refresh(tableId, position).layers()) {
         if (layer instanceof Run run) {
+          preloader.openIndexes(run);
           preloader.load(run);
         }
       }
@@ -284,6 +301,16 @@ public final class StoredTables implements Tables, AutoCloseable {
             .between(
                 Contents.EMPTY.with(Edits.of(first, schema)),
                 Contents.EMPTY.with(Edits.of(second, schema))));
+  }
+
+  @Override
+  public boolean buildIndexes(long tableId, long position, Duration wait) {
+    return Failures.translate(() -> indexes.await(tableId, position, wait));
+  }
+
+  @Override
+  public List<IndexUpkeep.Progress> indexBuilds() {
+    return indexes.progress();
   }
 
   private boolean needsFlush(Contents contents) {
@@ -317,5 +344,6 @@ public final class StoredTables implements Tables, AutoCloseable {
   public void close() {
     flushes.close();
     compactions.close();
+    indexes.close();
   }
 }

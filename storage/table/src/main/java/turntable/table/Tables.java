@@ -1,10 +1,12 @@
 package turntable.table;
 
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.TableLog;
 import turntable.kernel.vector.BatchStream;
 import turntable.sql.schema.Definition;
+import turntable.table.upkeep.IndexUpkeep;
 
 /** A node's access to stored tables, with its caches. Calls block. */
 public interface Tables {
@@ -80,4 +82,13 @@ public interface Tables {
    * if needed. Takes no version.
    */
   void upkeep(long tableId, boolean now);
+
+  /**
+   * Whether the indexes that the table had at {@code position} are all built. If not, this node
+   * builds them, and the call waits for that no longer than {@code wait}.
+   */
+  boolean buildIndexes(long tableId, long position, Duration wait);
+
+  /** The builds under way on this node. */
+  List<IndexUpkeep.Progress> indexBuilds();
 }

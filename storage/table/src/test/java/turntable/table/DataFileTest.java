@@ -218,9 +218,10 @@ class DataFileTest {
   @Test
   void damagedAndNewerMetadataIsRefused() {
     byte[] stored = new Checkpoint(3, 9, List.of(), null).toBytes();
-    Envelope<Checkpoint> envelope = new Envelope<>(Checkpoint.class, "checkpoint");
+    Envelope<Checkpoint> envelope =
+        new Envelope<>(Checkpoint.class, "checkpoint", Envelope.WITH_INDEXES);
     stored[0]++;
-    assertThatThrownBy(() -> envelope.unwrap(stored)).hasMessageContaining("format version 2");
+    assertThatThrownBy(() -> envelope.unwrap(stored)).hasMessageContaining("format version 3");
     stored[stored.length - 1] ^= 1;
     assertThatThrownBy(() -> envelope.unwrap(stored)).hasMessageContaining("checksum");
   }

@@ -72,6 +72,11 @@ final class Fixture implements AutoCloseable {
         types.length + 1);
   }
 
+  static Definition.Table withUnique(Definition.Key key, Definition.Table table) {
+    return new Definition.Table(
+        table.columns(), table.primaryKey(), List.of(key), table.checks(), table.nextColumnId());
+  }
+
   static Definition.TableColumn column(int id, SqlType type, Object missing) {
     return new Definition.TableColumn(
         id,

@@ -62,13 +62,15 @@ class TableModelTest {
     keySpace = seed % 4 == 0 ? 6000 : 300;
     fixture =
         new Fixture(
-            Fixture.table(
-                List.of(2, 1),
-                SqlType.TEXT,
-                SqlType.INT4,
-                SqlType.numeric(12, 2),
-                SqlType.INT8,
-                SqlType.TEXT));
+            Fixture.withUnique(
+                UNIQUE,
+                Fixture.table(
+                    List.of(2, 1),
+                    SqlType.TEXT,
+                    SqlType.INT4,
+                    SqlType.numeric(12, 2),
+                    SqlType.INT8,
+                    SqlType.TEXT)));
     nodes =
         List.of(
             fixture.node(),
@@ -235,7 +237,7 @@ class TableModelTest {
         Fixture.column(old.nextColumnId(), SqlType.INT8, random.nextBoolean() ? null : 42L));
     fixture.redefine(
         new Definition.Table(
-            columns, old.primaryKey(), List.of(), List.of(), old.nextColumnId() + 1));
+            columns, old.primaryKey(), old.uniqueKeys(), List.of(), old.nextColumnId() + 1));
   }
 
   private void check(Snapshot snapshot, NavigableMap<List<Object>, Map<Integer, Object>> rows) {

@@ -3,9 +3,12 @@ package turntable.kernel.planning;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
+import turntable.kernel.IndexOffer;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
+import turntable.sql.plan.Plan;
 import turntable.sql.plan.Source;
 import turntable.sql.type.SqlType;
 
@@ -13,10 +16,17 @@ import turntable.sql.type.SqlType;
 final class Catalogue {
   private final List<Source> sources;
   private final IntToLongFunction estimatedRows;
+  private final IntFunction<IndexOffer> offers;
+  private final Map<Plan.Scan, FirstRowsPlanner.Feed> feeds = new HashMap<>();
   private final Map<Integer, Double> distinctValues = new HashMap<>();
   private int highestColumnId;
 
-  Catalogue(List<Source> sources, IntToLongFunction estimatedRows, int highestColumnId) {
+  Catalogue(
+      List<Source> sources,
+      IntToLongFunction estimatedRows,
+      IntFunction<IndexOffer> offers,
+      int highestColumnId) {
+    this.offers = offers;
     this.sources = sources;
     this.estimatedRows = estimatedRows;
     this.highestColumnId = highestColumnId;
@@ -29,6 +39,15 @@ final class Catalogue {
   /** Tables that are nearly empty now may grow while the plan is cached, so none counts as tiny. */
   double rows(int slot) {
     return (double) Math.max(10, estimatedRows.applyAsLong(slot));
+  }
+
+  IndexOffer offer(int slot) {
+    return offers.apply(slot);
+  }
+
+  /** The scans whose rows, in the plan being made, are handed in from above. */
+  Map<Plan.Scan, FirstRowsPlanner.Feed> feeds() {
+    return feeds;
   }
 
   Column newColumn(SqlType type) {

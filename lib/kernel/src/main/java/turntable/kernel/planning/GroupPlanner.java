@@ -69,10 +69,15 @@ final class GroupPlanner {
         Plans.expressions(new Plan.Aggregate(aggregate.input(), List.of(), List.of(), calls, null));
     List<Expr> keys = aggregate.keys().stream().map(Assignment::value).toList();
     BitSet read = Terms.with(new BitSet(), arguments);
-    Planned input =
-        planner.plan(aggregate.input(), new Demand(pushed, Terms.with(read, keys), null));
-    if (keys.isEmpty() && calls.size() == 1) {
-      input = new OrderPlanner(planner).decisiveRow(input, calls.getFirst());
+    Demand below = new Demand(pushed, Terms.with(read, keys), null);
+    Planned input = planner.plan(aggregate.input(), below);
+    if (keys.isEmpty()) {
+      Planned decisive =
+          calls.size() == 1 ? new OrderPlanner(planner).decisiveRow(input, calls.getFirst()) : null;
+      input =
+          decisive != null
+              ? decisive
+              : new FirstRowsPlanner(planner).extremes(aggregate.input(), below, input, calls);
     }
     Planned keyed = planner.keysFirst(input, keys, read);
     List<Column> layout =

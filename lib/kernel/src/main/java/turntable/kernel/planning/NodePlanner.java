@@ -7,8 +7,10 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
+import turntable.kernel.IndexOffer;
 import turntable.kernel.eval.Compiler;
 import turntable.kernel.eval.Scope;
 import turntable.kernel.operator.Filter;
@@ -48,10 +50,14 @@ public final class NodePlanner {
 
   /** Plans a whole query, whose runs need the slots that {@code scope} then counts. */
   public static Operator plan(
-      Plan query, List<Source> sources, IntToLongFunction estimatedRows, Scope scope) {
+      Plan query,
+      List<Source> sources,
+      IntToLongFunction estimatedRows,
+      IntFunction<IndexOffer> offers,
+      Scope scope) {
     Normalizer normalizer = new Normalizer(query);
     return new NodePlanner(
-            new Catalogue(sources, estimatedRows, normalizer.highestColumnId()), scope)
+            new Catalogue(sources, estimatedRows, offers, normalizer.highestColumnId()), scope)
         .exactly(normalizer.whole(query))
         .operator();
   }

@@ -49,9 +49,16 @@ final class OrderPlanner {
             Terms.with(demand.columns(), Terms.values(sort.keys())),
             demand.firstBy() == null ? null : sort.keys());
     Planned input = planner.plan(sort.input(), below);
-    return input.traits().order().satisfies(sort.keys())
-        ? input
-        : sorted(input, sort.keys(), demand.columns(), counts);
+    Traits.Order order = input.traits().order();
+    if (order.satisfies(sort.keys())) {
+      return input;
+    }
+    if (counts != null && !(order.byKey() && order.reversed().satisfies(sort.keys()))) {
+      input =
+          new FirstRowsPlanner(planner)
+              .sorted(sort.input(), below, input, sort.keys(), counts::total);
+    }
+    return sorted(input, sort.keys(), demand.columns(), counts);
   }
 
   /** Sorts rows, which then have the keys as their first columns. */
@@ -117,9 +124,9 @@ final class OrderPlanner {
 
   /**
    * For the minimum or maximum of a key that the rows are sorted by, just the row at that end.
-   * Otherwise all the rows.
+   * Otherwise null.
    */
-  Planned decisiveRow(Planned input, AggregateCall call) {
+  @Nullable Planned decisiveRow(Planned input, AggregateCall call) {
     Traits.Order order = input.traits().order();
     AggregateFunction.Intrinsic kind = call.function().intrinsic();
     boolean last = kind == AggregateFunction.Intrinsic.MAX;
@@ -128,7 +135,7 @@ final class OrderPlanner {
         || !order.byKey()
         || order.keys().isEmpty()
         || !order.keys().getFirst().value().equals(call.arguments().getFirst())) {
-      return input;
+      return null;
     }
     Operator rows =
         last

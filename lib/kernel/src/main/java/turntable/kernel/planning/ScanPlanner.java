@@ -1,16 +1,13 @@
 package turntable.kernel.planning;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import turntable.kernel.eval.Comparer;
+import turntable.kernel.IndexOffer;
 import turntable.kernel.eval.Compiler;
 import turntable.kernel.eval.Scope;
-import turntable.kernel.runtime.Operator;
 import turntable.kernel.scan.Bound;
 import turntable.kernel.scan.Field;
 import turntable.kernel.scan.HintFilter;
@@ -32,6 +29,9 @@ final class ScanPlanner {
 
   private static final double KEY_LIST_ROWS = 10;
 
+  /** A guess at the rows that share a value of an index which is not unique. */
+  private static final double INDEXED_ROWS = 1000;
+
   /** A system view builds each row from the catalog's objects. */
   private static final double SYSTEM_ROW_COST = 20;
 
@@ -42,12 +42,16 @@ final class ScanPlanner {
   private final Plan.Scan scan;
   private final Source source;
   private final BitSet own;
+  private final ScanTerms bounding;
+  private final IndexOffer offer;
 
   ScanPlanner(NodePlanner planner, Plan.Scan scan) {
     this.planner = planner;
     this.scan = scan;
     this.source = planner.catalogue().source(scan.slot());
     this.own = Terms.ids(scan.output());
+    this.bounding = new ScanTerms(own);
+    this.offer = planner.catalogue().offer(scan.slot());
   }
 
   Planned plan(Demand demand) {
@@ -60,6 +64,14 @@ final class ScanPlanner {
                 !Exprs.any(
                     term, node -> Terms.asksSubquery(node) && Terms.reads(node).intersects(own)));
     Traits traits = traits(key(), terms);
+    if (!offer.indexes().isEmpty()) {
+      FirstRowsPlanner.Feed feed = planner.catalogue().feeds().get(scan);
+      if (feed != null) {
+        return planner.filter(
+            fed(feed, terms, demand.allColumns(), traits), later, demand.columns(), false);
+      }
+      traits = withIndexes(traits, terms);
+    }
     boolean readsAll = traits.cost() >= traits.tableRows() && source.role() != Source.Role.SYSTEM;
     Planned indexed =
         readsAll ? RescanPlanner.plan(planner, scan, terms, demand.allColumns()) : null;
@@ -71,9 +83,33 @@ final class ScanPlanner {
   }
 
   private Planned read(List<Expr> terms, BitSet needed, Traits traits) {
+    List<Column> layout = layout(needed);
+    Compiler compiler = planner.compiler(layout);
+    return new Planned(
+        NodePlanner.filter(new HintFilter(operator(terms, layout, compiler)), terms, compiler),
+        layout,
+        traits);
+  }
+
+  /** Filters rows that are handed in from above, where the source is read. */
+  private Planned fed(FirstRowsPlanner.Feed feed, List<Expr> terms, BitSet needed, Traits whole) {
+    List<Column> layout = layout(needed);
+    Compiler compiler = planner.compiler(layout);
+    feed.scans().add(operator(terms, layout, compiler));
+    double rows = OrderPlanner.LIMITED_ROWS;
+    return new Planned(
+        NodePlanner.filter(feed.rows(), terms, compiler),
+        layout,
+        new Traits(rows, rows, whole.tableRows(), whole.key(), null, Traits.Order.NONE));
+  }
+
+  private List<Column> layout(BitSet needed) {
     List<Column> layout = new ArrayList<>(scan.output());
     layout.removeIf(column -> !needed.get(column.id()));
-    Compiler compiler = planner.compiler(layout);
+    return layout;
+  }
+
+  private Scan operator(List<Expr> terms, List<Column> layout, Compiler compiler) {
     int[] indexes =
         layout.stream()
             .mapToInt(column -> scan.fields().get(Scope.indexOf(scan.output(), column)))
@@ -82,7 +118,7 @@ final class ScanPlanner {
     @Nullable Bound[] bounds = new Bound[indexes.length];
     for (int i = 0; i < indexes.length; i++) {
       fields.add(new Field(indexes[i], Types.codec(layout.get(i).type())));
-      bounds[i] = allOf(terms, layout.get(i), compiler);
+      bounds[i] = bounding.allOf(terms, layout.get(i), compiler);
     }
     List<Column> key = key();
     int[] keyPlaces =
@@ -90,10 +126,39 @@ final class ScanPlanner {
             .mapToInt(column -> Scope.indexOf(layout, column))
             .takeWhile(place -> place >= 0)
             .toArray();
-    Operator rows =
-        new Scan(
-            scan.slot(), indexes, fields, bounds, keyPlaces, source.role() == Source.Role.SYSTEM);
-    return new Planned(NodePlanner.filter(new HintFilter(rows), terms, compiler), layout, traits);
+    return new Scan(
+        scan.slot(),
+        indexes,
+        fields,
+        bounds,
+        keyPlaces,
+        source.role() == Source.Role.SYSTEM,
+        offer.indexes().isEmpty() ? List.of() : new IndexMatcher(planner, scan).bounds(terms));
+  }
+
+  /**
+   * Lowers the guesses where the terms fix the start of an index. The source chooses its way as it
+   * runs, when it knows the values, so these only guide joins and subqueries.
+   */
+  private Traits withIndexes(Traits traits, List<Expr> terms) {
+    Set<Integer> fixed = new IndexMatcher(planner, scan).fixedFields(terms);
+    double cost = traits.cost();
+    Traits.Seek seek = traits.seek();
+    for (IndexOffer.Index index : offer.indexes()) {
+      if (index.unique() && fixed.containsAll(index.fields())) {
+        cost = 1;
+        seek = null;
+      } else if (!index.partial() && fixed.contains(index.fields().getFirst())) {
+        cost = Math.min(cost, Math.min(INDEXED_ROWS, traits.tableRows() / 2));
+      }
+    }
+    return new Traits(
+        Math.min(traits.rows(), cost),
+        cost,
+        traits.tableRows(),
+        traits.key(),
+        seek,
+        traits.order());
   }
 
   private List<Column> key() {
@@ -115,7 +180,7 @@ final class ScanPlanner {
     }
     BitSet fixed = new BitSet();
     for (Expr term : terms) {
-      if (withColumnFirst(term)
+      if (bounding.withColumnFirst(term)
               instanceof Expr.Compare(var comparison, Expr.Reference(var column), _)
           && comparison == Comparison.EQUAL) {
         fixed.set(column.id());
@@ -150,7 +215,7 @@ final class ScanPlanner {
   private double keyShare(List<Column> key, BitSet fixed, List<Expr> terms, double tableRows) {
     double share = 1;
     for (Column column : key) {
-      List<Expr> bounds = Terms.take(terms, term -> isBound(term, column));
+      List<Expr> bounds = Terms.take(terms, term -> bounding.isBound(term, column));
       double oneValue = Math.pow(tableRows, -1.0 / key.size());
       if (fixed.get(column.id())) {
         share *= oneValue;
@@ -174,10 +239,10 @@ final class ScanPlanner {
       boolean identifies =
           Simplifier.isPlainText(column.type()) || column.type().kind() == TypeKind.OID;
       for (Expr term : terms) {
-        if (term instanceof Expr.Call call && isLike(call, column)) {
+        if (term instanceof Expr.Call call && bounding.isLike(call, column)) {
           share = Math.min(share, PATTERN_SHARE);
         } else if (identifies
-            && isBound(term, column)
+            && bounding.isBound(term, column)
             && !(term instanceof Expr.Compare compare
                 && compare.comparison() != Comparison.EQUAL)) {
           share = NAME_SHARE;
@@ -186,95 +251,5 @@ final class ScanPlanner {
     }
     terms.clear();
     return share;
-  }
-
-  private boolean isBound(Expr term, Column column) {
-    return switch (withColumnFirst(term)) {
-      case Expr.Compare(var comparison, Expr.Reference(var read), _) ->
-          read.id() == column.id()
-              && comparison.compareTo(Comparison.DISTINCT) < 0
-              && comparison != Comparison.NOT_EQUAL;
-      case null, default ->
-          switch (term) {
-            case Expr.InList(Expr.Reference(var read), var values) ->
-                read.id() == column.id()
-                    && values.stream().allMatch(value -> Terms.isFixed(value, own));
-            case Expr.CompareArray(
-                    var comparison,
-                    boolean all,
-                    Expr.Reference(var read),
-                    var array) ->
-                read.id() == column.id()
-                    && comparison == Comparison.EQUAL
-                    && !all
-                    && Terms.isFixed(array, own);
-            default -> false;
-          };
-    };
-  }
-
-  /**
-   * A comparison of a column with a fixed value, written in that order, or null if the term is
-   * none.
-   */
-  private Expr.@Nullable Compare withColumnFirst(Expr term) {
-    if (!(term instanceof Expr.Compare compare)) {
-      return null;
-    }
-    if (isOwnColumn(compare.left()) && Terms.isFixed(compare.right(), own)) {
-      return compare;
-    }
-    return isOwnColumn(compare.right()) && Terms.isFixed(compare.left(), own)
-        ? new Expr.Compare(Comparer.mirror(compare.comparison()), compare.right(), compare.left())
-        : null;
-  }
-
-  private boolean isOwnColumn(Expr expr) {
-    return expr instanceof Expr.Reference(var column) && own.get(column.id());
-  }
-
-  private @Nullable Bound allOf(List<Expr> terms, Column column, Compiler compiler) {
-    List<Bound> bounds = bounds(terms, column, compiler);
-    return bounds.isEmpty() ? null : bounds.size() == 1 ? bounds.getFirst() : Bound.allOf(bounds);
-  }
-
-  private List<Bound> bounds(List<Expr> terms, Column column, Compiler compiler) {
-    List<Bound> bounds = new ArrayList<>();
-    for (Expr term : terms) {
-      Bound bound = bound(term, column, compiler);
-      if (bound != null) {
-        bounds.add(bound);
-      }
-    }
-    return bounds;
-  }
-
-  private @Nullable Bound bound(Expr term, Column column, Compiler compiler) {
-    return switch (term) {
-      case Expr.And and -> allOf(and.terms(), column, compiler);
-      case Expr.Or or -> {
-        List<Bound> branches = bounds(or.terms(), column, compiler);
-        yield branches.size() == or.terms().size() ? Bound.anyOf(branches) : null;
-      }
-      case Expr.Call call when isLike(call, column) ->
-          Bound.like(compiler.compile(call.arguments().get(1)), call.function().name().equals("~"));
-      case Expr.Compare _ when isBound(term, column) -> {
-        Expr.Compare compare = requireNonNull(withColumnFirst(term));
-        yield Bound.compare(compare.comparison(), compiler.compile(compare.right()));
-      }
-      case Expr.InList in when isBound(term, column) ->
-          Bound.inList(compiler.compile(in.candidates()));
-      case Expr.CompareArray any when isBound(term, column) ->
-          Bound.inArray(compiler.compile(any.array()));
-      default -> null;
-    };
-  }
-
-  private boolean isLike(Expr.Call call, Column column) {
-    return Set.of("~~", "~").contains(call.function().name())
-        && Simplifier.isPlainText(column.type())
-        && call.arguments().getFirst() instanceof Expr.Reference(var read)
-        && read.id() == column.id()
-        && Terms.isFixed(call.arguments().get(1), own);
   }
 }

@@ -95,6 +95,17 @@ public record Field(int index, TypeCodec codec) {
     return order != 0 ? order : Boolean.compare(bIncluded, aIncluded);
   }
 
+  /** Whether every value that {@code inner} allows is one that {@code outer} does. */
+  public boolean covers(Restriction outer, Restriction inner) {
+    return switch (inner) {
+      case OneOf listed -> listed.values().stream().allMatch(value -> contains(outer, value));
+      case Range a ->
+          outer instanceof Range b
+              && tightness(a.low(), a.lowIncluded(), b.low(), b.lowIncluded(), 1) >= 0
+              && tightness(a.high(), a.highIncluded(), b.high(), b.highIncluded(), -1) >= 0;
+    };
+  }
+
   private boolean contains(Restriction restriction, Object value) {
     return switch (restriction) {
       case OneOf listed -> Collections.binarySearch(listed.values(), value, codec::compare) >= 0;

@@ -15,7 +15,6 @@ import turntable.kernel.runtime.Run;
 import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.BatchStream;
 import turntable.kernel.vector.Batches;
-import turntable.sql.SqlException;
 
 /**
  * Reads some fields of a source. It may return rows outside its bounds and hints.
@@ -23,6 +22,7 @@ import turntable.sql.SqlException;
  * @param bounds for each column, what the filter above implies about it, if anything
  * @param key the columns that begin the source's key, in its order
  * @param seeksAnyField whether a list of values helps the source on other fields too
+ * @param computed what the filter implies for the source's indexes besides
  */
 public record Scan(
     int slot,
@@ -30,7 +30,8 @@ public record Scan(
     List<Field> fields,
     @Nullable Bound[] bounds,
     int[] key,
-    boolean seeksAnyField)
+    boolean seeksAnyField,
+    List<FieldBound> computed)
     implements Operator {
   /** Seeking a key costs about as much as reading and joining this many rows. */
   public static final int SEEK_ROWS = 8;
@@ -46,6 +47,9 @@ public record Scan(
 
   private static final int SEEKS_PER_STREAM = 2048;
 
+  /** With more keys than one for this many rows, no index beats reading them all. */
+  private static final int ROWS_PER_INDEX_SEEK = 32;
+
   /**
    * Keys this close together, on average, share pages, and reading past the rows between them is
    * cheap.
@@ -55,21 +59,13 @@ public record Scan(
   @Override
   public List<RowStream> open(Run run, List<KeyHint> hints, int maxStreams) {
     DataSource source = run.source(slot);
-    @Nullable Restriction[] byColumn = new Restriction[bounds.length];
-    for (int column = 0; column < byColumn.length; column++) {
-      byColumn[column] = resolve(run, column);
-    }
+    @Nullable Restriction[] byColumn = resolve(run);
     if (!hints.isEmpty()) {
-      narrow(byColumn, hints, source.estimatedRows());
+      narrow(byColumn, hints, source);
     }
-    List<Restriction> restrictions = new ArrayList<>();
-    for (Restriction restriction : byColumn) {
-      if (Field.isEmpty(restriction)) {
-        return List.of(RowStream.EMPTY);
-      }
-      if (restriction != null) {
-        restrictions.add(restriction);
-      }
+    List<Restriction> restrictions = restrictions(run, byColumn);
+    if (restrictions == null) {
+      return List.of(RowStream.EMPTY);
     }
     Restriction.OneOf sought = maxStreams == 1 ? null : firstKeyList(byColumn);
     return sought == null || sought.values().size() < 2 * SEEKS_PER_STREAM
@@ -122,22 +118,46 @@ public record Scan(
     return streams.isEmpty() ? List.of(RowStream.EMPTY) : streams;
   }
 
-  private @Nullable Restriction resolve(Run run, int column) {
-    Bound bound = bounds[column];
-    try {
-      return bound == null ? null : bound.resolve(run, fields.get(column));
-    } catch (SqlException _) {
-      // The filter raises the same error if a row reaches this value, and none may.
-      return null;
-    }
+  /** Null if no row can pass. */
+  @Nullable List<Restriction> restrictions(Run run) {
+    return restrictions(run, resolve(run));
   }
 
-  private void narrow(@Nullable Restriction[] byColumn, List<KeyHint> hints, long sourceRows) {
+  private @Nullable List<Restriction> restrictions(Run run, @Nullable Restriction[] byColumn) {
+    List<Restriction> restrictions = new ArrayList<>();
+    for (int i = 0; i < byColumn.length + computed.size(); i++) {
+      Restriction restriction =
+          i < byColumn.length ? byColumn[i] : computed.get(i - byColumn.length).resolve(run);
+      if (Field.isEmpty(restriction)) {
+        return null;
+      }
+      if (restriction != null) {
+        restrictions.add(restriction);
+      }
+    }
+    return restrictions;
+  }
+
+  private @Nullable Restriction[] resolve(Run run) {
+    @Nullable Restriction[] byColumn = new Restriction[bounds.length];
+    for (int column = 0; column < byColumn.length; column++) {
+      Bound bound = bounds[column];
+      byColumn[column] =
+          bound == null ? null : new FieldBound(fields.get(column), bound).resolve(run);
+    }
+    return byColumn;
+  }
+
+  private void narrow(@Nullable Restriction[] byColumn, List<KeyHint> hints, DataSource source) {
+    long sourceRows = source.estimatedRows();
     for (KeyHint hint : hints) {
       Field field = fields.get(hint.column());
       if (hint.keys().size() == 0) {
         byColumn[hint.column()] = field.oneOf(List.of());
-      } else if (seeksAnyField && hint.keys().size() <= MAX_SEEKS) {
+      } else if (hint.keys().size() <= MAX_SEEKS
+          && (seeksAnyField
+              || (hint.keys().size() <= sourceRows / ROWS_PER_INDEX_SEEK
+                  && source.indexes().sortsBy(field.index())))) {
         byColumn[hint.column()] =
             field.intersect(field.oneOf(hint.keys().sortedValues()), byColumn[hint.column()]);
       } else if (hint.keys() instanceof LongDictionary longs) {

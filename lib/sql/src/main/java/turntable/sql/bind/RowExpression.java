@@ -3,6 +3,8 @@ package turntable.sql.bind;
 import java.util.List;
 import java.util.function.Predicate;
 import turntable.sql.function.ScalarFunction;
+import turntable.sql.parse.Parser;
+import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
 import turntable.sql.plan.PlanningTime;
@@ -27,6 +29,22 @@ public record RowExpression(
       Expression written, boolean condition, Relation table, Namespace namespace) {
     Scope scope = Scope.root(new Binding(namespace, List.of())).overRowOf(table).in(Clause.CHECK);
     return of(condition ? scope.condition(written) : scope.typed(written), table, scope);
+  }
+
+  /** Binds stored text. Each column that it reads has its place in the table as its id. */
+  public static Expr overPlaces(String text, boolean condition, Definition.Table table) {
+    Scope scope =
+        Scope.root(new Binding(Namespace.EMPTY, List.of()))
+            .overRowOf(new Relation(0, "", "", table))
+            .in(Clause.CHECK);
+    Expression written = Parser.parseExpression(text);
+    List<Expr> row = Field.values(scope.ranges().getFirst().fields());
+    return Exprs.rewrite(
+        condition ? scope.condition(written) : scope.typed(written),
+        node ->
+            node instanceof Expr.Reference
+                ? new Expr.Reference(new Column(row.indexOf(node), "", node.type()))
+                : node);
   }
 
   /** {@code scope} is {@linkplain Scope#overRowOf over the table's row}. */

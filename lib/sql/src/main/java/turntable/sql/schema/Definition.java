@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import turntable.net.Since;
 import turntable.sql.type.SequenceRef;
 import turntable.sql.type.SqlType;
 
@@ -15,14 +16,33 @@ public sealed interface Definition {
    *
    * @param columns the columns that have not been dropped
    * @param nextColumnId ids are never reused, because old files still carry them
+   * @param indexes those that storage keeps besides one for each unique key
    */
   record Table(
       List<TableColumn> columns,
       @Nullable Key primaryKey,
       List<Key> uniqueKeys,
       List<Check> checks,
-      int nextColumnId)
+      int nextColumnId,
+      @Since(2) List<Index> indexes)
       implements Definition {
+    public Table(
+        List<TableColumn> columns,
+        @Nullable Key primaryKey,
+        List<Key> uniqueKeys,
+        List<Check> checks,
+        int nextColumnId) {
+      this(columns, primaryKey, uniqueKeys, checks, nextColumnId, List.of());
+    }
+
+    public Table withIndexes(List<Index> others) {
+      return new Table(columns, primaryKey, uniqueKeys, checks, nextColumnId, others);
+    }
+
+    public boolean isIndexed() {
+      return !indexes.isEmpty() || !uniqueKeys.isEmpty();
+    }
+
     /** The columns of a COPY that names none. */
     public List<TableColumn> copiedColumns() {
       return columns.stream().filter(column -> !column.generated()).toList();
@@ -146,6 +166,19 @@ public sealed interface Definition {
   }
 
   record Key(String name, List<Integer> columnIds) {}
+
+  /** What an index sorts by, and the condition on the rows that it holds. */
+  record Index(List<IndexPart> parts, @Nullable String where) {
+    /** The index that serves a unique key. */
+    public static Index of(Key key) {
+      return new Index(
+          key.columnIds().stream().map(id -> new IndexPart(id, null, false, false)).toList(), null);
+    }
+  }
+
+  /** A column, or with the id 0 an expression. */
+  record IndexPart(
+      int columnId, @Nullable String expression, boolean descending, boolean nullsFirst) {}
 
   record Check(String name, String expression) {
     /**

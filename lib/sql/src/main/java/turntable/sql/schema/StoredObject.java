@@ -1,8 +1,12 @@
 package turntable.sql.schema;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import turntable.sql.parse.Parser;
+import turntable.sql.syntax.IndexShape;
 
 /** What a catalog entry's bytes say. docs/formats/definitions.md gives the layout. */
 public sealed interface StoredObject {
@@ -36,14 +40,44 @@ public sealed interface StoredObject {
   }
 
   /**
-   * The name of an index. A unique one is enforced as the table's key of the same name; any other
-   * is only recorded.
+   * The name of an index. A unique one is enforced as the table's key of the same name.
    *
    * @param columnIds the keys, with 0 for an expression
    * @param text what follows the table's name in its CREATE INDEX, such as {@code USING btree (a)}
    */
   record Index(long tableId, IndexKind kind, List<Integer> columnIds, String text)
-      implements StoredObject {}
+      implements StoredObject {
+    /**
+     * What storage keeps for it; null for the primary key, and for a method that does not compare.
+     */
+    public Definition.@Nullable Index kept() {
+      if (kind != IndexKind.PLAIN) {
+        return kind == IndexKind.PRIMARY_KEY
+            ? null
+            : Definition.Index.of(new Definition.Key("", columnIds));
+      }
+      IndexShape shape = Parser.parseIndexShape(text);
+      List<Definition.IndexPart> parts = new ArrayList<>();
+      for (IndexShape.Key key : shape.keys()) {
+        int id = columnIds.get(parts.size());
+        parts.add(
+            new Definition.IndexPart(
+                id, id == 0 ? key.value().text() : null, key.descending(), key.nullsFirst()));
+      }
+      return shape.isBuilt()
+          ? new Definition.Index(parts, shape.where() == null ? null : shape.where().text())
+          : null;
+    }
+
+    /** What a table with these entries, given oldest first, has in its definition. */
+    public static List<Definition.Index> declared(Stream<Index> entries) {
+      return entries
+          .filter(index -> index.kind == IndexKind.PLAIN)
+          .flatMap(index -> Stream.ofNullable(index.kept()))
+          .distinct()
+          .toList();
+    }
+  }
 
   enum IndexKind {
     PRIMARY_KEY,

@@ -11,8 +11,9 @@ import turntable.sql.SqlState;
 
 /** A version byte, the object, and a checksum of both. */
 final class StoredObjectFormat {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final Codec<StoredObject> CODEC = Codec.of(StoredObject.class);
+  private static final Codec<StoredObject> FIRST = Codec.of(StoredObject.class, 1);
 
   private StoredObjectFormat() {}
 
@@ -27,15 +28,15 @@ final class StoredObjectFormat {
     if (end < 1 || checksum(ByteBuffer.wrap(bytes, 0, end)) != ByteBuffer.wrap(bytes).getInt(end)) {
       throw new SqlException(SqlState.DATA_CORRUPTED, "a stored definition fails its checksum");
     }
-    if (bytes[0] != VERSION) {
+    if (bytes[0] < 1 || bytes[0] > VERSION) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "a stored definition has format version "
               + bytes[0]
-              + ", and this release reads version "
+              + ", and this release reads up to version "
               + VERSION);
     }
-    return CODEC.read(Unpooled.wrappedBuffer(bytes, 1, end - 1));
+    return (bytes[0] == 1 ? FIRST : CODEC).read(Unpooled.wrappedBuffer(bytes, 1, end - 1));
   }
 
   private static int checksum(ByteBuffer bytes) {

@@ -35,6 +35,11 @@ public record IndexShape(
     }
   }
 
+  /** Whether storage keeps such an index. A sorted one serves for a hash index too. */
+  public boolean isBuilt() {
+    return method.equals(BTREE) || method.equals("hash");
+  }
+
   /** That of a primary key or a unique constraint. */
   public static IndexShape ofColumns(List<String> columns, List<String> included) {
     return new IndexShape(

@@ -43,9 +43,9 @@ final class StoredObjectTest {
   @Test
   void aNewerVersionIsRefusedByNumber() {
     CRC32C checksum = new CRC32C();
-    checksum.update(2);
-    byte[] newer = ByteBuffer.allocate(5).put((byte) 2).putInt((int) checksum.getValue()).array();
+    checksum.update(3);
+    byte[] newer = ByteBuffer.allocate(5).put((byte) 3).putInt((int) checksum.getValue()).array();
     assertThatThrownBy(() -> StoredObject.fromBytes(newer))
-        .hasMessageContaining("format version 2");
+        .hasMessageContaining("format version 3");
   }
 }

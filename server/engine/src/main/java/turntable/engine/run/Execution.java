@@ -212,8 +212,16 @@ public final class Execution {
   }
 
   private BatchStream open(PlannedQuery query, IntFunction<DataSource> data, boolean recheck) {
-    ZoneId zone = services.engine() == Engine.A ? sessionZone : ZoneOffset.UTC;
-    return query.open(data, parameters, new Surroundings(zone, recheck));
+    return open(query, data, surroundings(recheck));
+  }
+
+  BatchStream open(PlannedQuery query, IntFunction<DataSource> data, Environment environment) {
+    return query.open(data, parameters, environment);
+  }
+
+  /** The environment in which this engine runs queries. */
+  Environment surroundings(boolean recheck) {
+    return new Surroundings(services.engine() == Engine.A ? sessionZone : ZoneOffset.UTC, recheck);
   }
 
   /** Encodes rows of these types for the client, and returns the first chunk. */

@@ -1,5 +1,6 @@
 package turntable.engine.standin;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -21,7 +22,10 @@ import turntable.sql.plan.Source;
 import turntable.sql.type.Environment;
 import turntable.sql.type.SqlType;
 
-/** One query of a statement. It is planned anew for each mix of table sizes that it meets. */
+/**
+ * One query of a statement. It is planned anew for each mix of table sizes and indexes that it
+ * meets.
+ */
 final class KernelQuery implements PlannedQuery {
   private static final int MAX_PLANS = 64;
 
@@ -71,10 +75,11 @@ final class KernelQuery implements PlannedQuery {
 
   private PreparedQuery preparedFor(IntFunction<DataSource> data) {
     long sizes = 0;
-    if (scannedSlots.length > 1) {
-      for (int slot : scannedSlots) {
-        sizes = sizes * 31 + sizeClass(data.apply(slot).estimatedRows());
-      }
+    for (int slot : scannedSlots) {
+      DataSource source = data.apply(slot);
+      sizes =
+          HashCommon.murmurHash3(sizes + source.indexes().digest())
+              + (scannedSlots.length > 1 ? sizeClass(source.estimatedRows()) : 0);
     }
     PreparedQuery prepared = bySizes.get(sizes);
     if (prepared == null) {
@@ -86,6 +91,7 @@ final class KernelQuery implements PlannedQuery {
                   Arrays.stream(scannedSlots).anyMatch(scanned -> scanned == slot)
                       ? data.apply(slot).estimatedRows()
                       : 1,
+              slot -> data.apply(slot).indexes(),
               resources);
       if (bySizes.size() >= MAX_PLANS) {
         bySizes.clear();

@@ -8,7 +8,10 @@ import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
 
-/** Which indexes each access method can build. No index is built here, but a dump must restore. */
+/**
+ * Which indexes each access method accepts. Most methods build nothing here, but a dump must
+ * restore.
+ */
 final class IndexMethods {
   private static final Set<String> METHODS =
       Set.of(IndexShape.BTREE, "hash", "gin", "gist", "spgist", "brin");

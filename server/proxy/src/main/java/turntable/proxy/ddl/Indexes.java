@@ -1,5 +1,6 @@
 package turntable.proxy.ddl;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -26,8 +27,9 @@ import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 
 /**
- * A table's indexes. A unique one is a key of the table. Any other is only recorded, but its
- * expressions are computed for each new row, since their errors keep that row out.
+ * A table's indexes. A unique one is a key of the table, and any other is listed in its definition.
+ * Their expressions are computed for each new row, since their errors keep that row out. Storage
+ * builds an index once it is committed.
  */
 final class Indexes {
   private final Editor editor;
@@ -42,6 +44,12 @@ final class Indexes {
         .dependents(table.id())
         .filter(item -> item.kind() == Entry.Kind.INDEX)
         .toList();
+  }
+
+  /** What storage is to keep for the table's entries. */
+  static List<Definition.Index> declared(Item table, Editor editor) {
+    return StoredObject.Index.declared(
+        of(table, editor).stream().sorted(Comparator.comparingLong(Item::id)).map(Indexes::index));
   }
 
   static StoredObject.Index index(Item item) {
@@ -62,6 +70,16 @@ final class Indexes {
     if (create.name() != null
         && !editor.claim(table.parent(), create.name(), create.ifNotExists())) {
       return;
+    }
+    if (!shape.isBuilt()) {
+      editor
+          .workspace()
+          .notice(
+              new SqlException(
+                  SqlState.SUCCESSFUL_COMPLETION,
+                  "an index with access method \""
+                      + shape.method()
+                      + "\" is recorded, but speeds nothing up"));
     }
     if (!create.unique()) {
       editor
@@ -111,9 +129,7 @@ final class Indexes {
       return;
     }
     editor.drop(item);
-    if (!table.table().checks().stream().allMatch(Definition.Check::isConstraint)) {
-      saveComputations(table.id());
-    }
+    saveComputations(table.id());
   }
 
   /** Those with the column as a key, in an expression, in their condition or included. */

@@ -108,7 +108,8 @@ final class TableDraft {
 
   Item save() {
     Item table = editor.get(id);
-    return editor.replace(table, table.rel().with(definition()));
+    return editor.replace(
+        table, table.rel().with(definition().withIndexes(Indexes.declared(table, editor))));
   }
 
   @Nullable TableColumn findColumn(String column) {

@@ -52,6 +52,16 @@ public interface Dispatcher extends Runner {
   /** How many statements the running nodes of each engine have run. */
   Map<Engine, Long> statementCounts();
 
+  /** For EXPLAIN: the indexes through which an engine would read the committed tables. */
+  List<EngineProtocol.IndexUse> indexUses(
+      Statement statement, Invocation invocation, ReadPoint point);
+
+  /** Returns once a table's committed indexes are built. */
+  void awaitIndexes(long tableId, Cancellation cancellation);
+
+  /** The index builds under way on the nodes that answer. */
+  List<EngineProtocol.IndexBuild> indexBuilds();
+
   /** Who is waiting for a lock on the nodes that answer. */
   List<EngineProtocol.LockWait> lockWaits();
 

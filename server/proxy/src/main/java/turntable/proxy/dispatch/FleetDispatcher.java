@@ -212,6 +212,32 @@ public final class FleetDispatcher implements Dispatcher {
         .toList();
   }
 
+  @Override
+  public List<EngineProtocol.IndexUse> indexUses(
+      Statement statement, Invocation invocation, ReadPoint point) {
+    try (Result result =
+        new Reading(links, statement, invocation, Scope.of(point))
+            .asA(Request.Purpose.EXPLAIN)
+            .run()) {
+      return EngineProtocol.IndexUses.CODEC
+          .fromBytes(requireNonNull(result.next()).dataRows())
+          .uses();
+    }
+  }
+
+  @Override
+  public void awaitIndexes(long tableId, Cancellation cancellation) {
+    new IndexBuilding(links, tableId).await(cancellation);
+  }
+
+  @Override
+  public List<EngineProtocol.IndexBuild> indexBuilds() {
+    return Stream.of(Engine.values())
+        .flatMap(engine -> askAll(engine, EngineProtocol.INDEX_BUILDS))
+        .flatMap(node -> node.builds().stream())
+        .toList();
+  }
+
   /** The answers of those nodes that give one in time. */
   private <R> Stream<R> askAll(Engine engine, Method<Method.Nothing, R> question) {
     Deadline deadline = Deadline.after(QUESTION_WAIT);

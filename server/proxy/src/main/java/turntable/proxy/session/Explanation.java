@@ -1,6 +1,7 @@
 package turntable.proxy.session;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -8,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableHead;
+import turntable.engineapi.EngineProtocol;
+import turntable.metadata.Item;
 import turntable.proxy.dispatch.Dispatcher;
 import turntable.proxy.plan.CachedPlan;
 import turntable.proxy.session.Planning.Confirmed;
@@ -20,7 +23,9 @@ import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Program;
 import turntable.sql.plan.Rewritten;
 import turntable.sql.plan.Source;
+import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
+import turntable.sql.schema.StoredObject;
 import turntable.sql.syntax.Statement;
 import turntable.sql.type.SqlType;
 
@@ -77,6 +82,9 @@ final class Explanation {
     if (point != null) {
       add("Read point: " + point.position());
       describeTables(plan.bound(), point);
+      if (routing != null && (routing.blocker() == null || routing.engine() == Engine.A)) {
+        describeIndexes(plan, arguments, point);
+      }
     }
     if (routing != null && routing.blocker() != null) {
       add("Blocked on engine b: " + routing.blocker());
@@ -111,6 +119,37 @@ final class Explanation {
                         + ", version "
                         + head.version()));
       }
+    }
+  }
+
+  /** An engine is asked, as it chooses among a table's indexes by the values that are sought. */
+  private void describeIndexes(CachedPlan plan, List<@Nullable Object> arguments, ReadPoint point) {
+    List<Relation> slots = plan.bound().relations();
+    if (session.transaction().changesSchema()
+        || slots.stream()
+            .noneMatch(
+                slot -> slot.definition() instanceof Definition.Table table && table.isIndexed())) {
+      return;
+    }
+    for (EngineProtocol.IndexUse use :
+        session
+            .services()
+            .dispatcher()
+            .indexUses(plan.statement(), queries.invocation(arguments, List.of(), null), point)) {
+      session
+          .transaction()
+          .entries()
+          .dependents(slots.get(use.slot()).id())
+          .filter(item ->
+              item.object() instanceof StoredObject.Index index && use.index().equals(index.kept()))
+          .min(Comparator.comparingLong(Item::id))
+          .ifPresent(index ->
+              add(
+                  "Index on t"
+                      + use.slot()
+                      + ": "
+                      + Identifiers.quote(index.name())
+                      + (use.ordered() ? ", in order" : "")));
     }
   }
 

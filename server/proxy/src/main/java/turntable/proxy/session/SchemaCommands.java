@@ -76,10 +76,26 @@ final class SchemaCommands {
 
   /** Commits, with what was put off until then. */
   void commit() {
+    List<Long> indexed = transaction.newlyIndexed();
     if (!transaction.atCommit().isEmpty()) {
       commitWithDeferred();
     } else {
       transaction.commit();
+    }
+    awaitIndexes(indexed);
+  }
+
+  /** The indexes are committed and the locks are free, so nothing here can fail the statement. */
+  private void awaitIndexes(List<Long> tableIds) {
+    try {
+      for (long tableId : tableIds) {
+        session.cancellably(
+            cancellation -> session.services().dispatcher().awaitIndexes(tableId, cancellation));
+      }
+    } catch (SqlException failure) {
+      session.warn(
+          SqlState.WARNING,
+          "the index is committed, and will be built in the background: " + failure.getMessage());
     }
   }
 
@@ -132,7 +148,9 @@ final class SchemaCommands {
           transaction.pinNow();
         }
         if (alone && transaction.atCommit().isEmpty()) {
+          List<Long> indexed = transaction.newlyIndexed();
           transaction.commitWork();
+          awaitIndexes(indexed);
         }
         return Answer.done(tag);
       } catch (StalePlanException stale) {

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.engineapi.Terms;
@@ -285,6 +286,20 @@ final class Session {
         values.traced()
             ? values.terms().tracedAs(processId + "." + ++tracedStatements)
             : values.terms());
+  }
+
+  /** Runs work that the client can cancel, whether or not a statement is running. */
+  void cancellably(Consumer<Cancellation> work) {
+    if (running != null) {
+      work.accept(running);
+      return;
+    }
+    startRunning(new Cancellation());
+    try {
+      work.accept(cancellation());
+    } finally {
+      stopRunning();
+    }
   }
 
   Cancellation cancellation() {

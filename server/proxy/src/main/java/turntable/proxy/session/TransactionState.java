@@ -5,8 +5,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
+import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.ReadPoint;
 import turntable.metadata.Entries;
@@ -17,6 +19,7 @@ import turntable.proxy.plan.CachedPlan;
 import turntable.proxy.settings.Settings;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.schema.StoredObject;
 import turntable.sql.syntax.QualifiedName;
 
 /**
@@ -319,6 +322,24 @@ final class TransactionState {
             .skip(last == null ? 0 : last.staged())
             .anyMatch(change ->
                 change instanceof EntryChange.Create create && create.entry().id() == tableId);
+  }
+
+  /** The tables that get a new or changed index at the commit. */
+  List<Long> newlyIndexed() {
+    return staged.isEmpty()
+        ? List.of()
+        : staged.stream()
+            .flatMap(change ->
+                Stream.ofNullable(
+                    change instanceof EntryChange.Create create
+                        ? create.entry()
+                        : change instanceof EntryChange.Replace replace ? replace.entry() : null))
+            .filter(entry -> entry.kind() == Entry.Kind.INDEX)
+            .map(entry -> (StoredObject.Index) StoredObject.fromBytes(entry.definition()))
+            .filter(index -> index.kept() != null)
+            .map(StoredObject.Index::tableId)
+            .distinct()
+            .toList();
   }
 
   List<Deferred> atCommit() {

@@ -3,6 +3,8 @@ package turntable.proxy.system;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import turntable.catalog.api.Catalog;
@@ -23,6 +25,8 @@ record ClusterViews(Catalog catalog, Dispatcher dispatcher) {
   private record Routed(RelationInfo table, TableHead head) {}
 
   private record Blocked(RelationInfo table, EngineProtocol.LockWait blocked) {}
+
+  private record Building(RelationInfo table, EngineProtocol.IndexBuild build) {}
 
   private record Committed(RelationInfo table, TableLog.Version version) {}
 
@@ -63,6 +67,11 @@ record ClusterViews(Catalog catalog, Dispatcher dispatcher) {
             .with("transaction_id", b -> b.blocked().waiter())
             .with("blocked_by", b -> b.blocked().holder())
             .with("waited_ms", b -> b.blocked().waitedMillis()));
+    add.accept(
+        "index_builds",
+        new Contents<>(Contents.FEW, this::indexBuilds)
+            .named("table_schema", "table_name", Building::table)
+            .with("percent_done", b -> 100 * b.build().done() / Math.max(1, b.build().total())));
     add.accept(
         "nodes",
         new Contents<>(Contents.FEW, _ -> catalog.fleet().members().stream())
@@ -110,16 +119,25 @@ record ClusterViews(Catalog catalog, Dispatcher dispatcher) {
   }
 
   private Stream<Blocked> lockWaits(Seek seek) {
-    Map<Long, List<EngineProtocol.LockWait>> byTable =
-        dispatcher.lockWaits().stream()
-            .collect(Collectors.groupingBy(EngineProtocol.LockWait::tableId));
+    return byTable(seek, dispatcher.lockWaits(), EngineProtocol.LockWait::tableId, Blocked::new);
+  }
+
+  private Stream<Building> indexBuilds(Seek seek) {
+    return byTable(
+        seek, dispatcher.indexBuilds(), EngineProtocol.IndexBuild::tableId, Building::new);
+  }
+
+  /** Pairs what the engines have said with the tables that the session may see. */
+  private static <T, R> Stream<R> byTable(
+      Seek seek, List<T> reports, Function<T, Long> tableId, BiFunction<RelationInfo, T, R> row) {
+    Map<Long, List<T>> byTable = reports.stream().collect(Collectors.groupingBy(tableId));
     return byTable.isEmpty()
         ? Stream.empty()
         : seek.relations()
             .filter(table -> byTable.containsKey(table.id()) && seek.directory().isDisclosed(table))
             .flatMap(table ->
                 byTable.getOrDefault(table.id(), List.of()).stream()
-                    .map(blocked -> new Blocked(table, blocked)));
+                    .map(report -> row.apply(table, report)));
   }
 
   private Stream<Map.Entry<Engine, Long>> statementCounts() {

@@ -40,6 +40,8 @@ public final class FileStore {
   /** From a store that takes this long, a read opens its first few files side by side. */
   private static final long SLOW_NANOS = Duration.ofMillis(5).toNanos();
 
+  private static final long RECENT_NANOS = Duration.ofMillis(100).toNanos();
+
   private static final int FILES_AHEAD = 3;
 
   private static final int MANIFESTS_AT_ONCE = 16;
@@ -54,6 +56,8 @@ public final class FileStore {
    * for a distant store.
    */
   private final AtomicLong requestNanos = new AtomicLong(-1);
+
+  private volatile long lastRequestAt = System.nanoTime();
 
   public FileStore(BlobStore blobs, SharedCache cache) {
     this.blobs = blobs;
@@ -91,6 +95,7 @@ public final class FileStore {
 
   public byte[] get(FileName file, int[] offsets, int[] lengths) {
     long start = System.nanoTime();
+    lastRequestAt = start;
     byte[] bytes = blobs.get(file.toString(), offsets, lengths);
     requestNanos.accumulateAndGet(
         System.nanoTime() - start,
@@ -114,9 +119,12 @@ public final class FileStore {
   }
 
   public DataFile open(Segment data) {
-    return open(
-        data,
-        Math.clamp(requestNanos.get() / NANOS_PER_BYTE, SMALL_FILE_BYTES, MAX_WHOLE_FILE_BYTES));
+    return open(data, wholeFileBytes());
+  }
+
+  /** The size up to which a file is now worth fetching whole. */
+  int wholeFileBytes() {
+    return Math.clamp(requestNanos.get() / NANOS_PER_BYTE, SMALL_FILE_BYTES, MAX_WHOLE_FILE_BYTES);
   }
 
   /** For a reader that will want every page. */
@@ -150,6 +158,11 @@ public final class FileStore {
    */
   public Supplier<@Nullable Segment> dataFiles(Segment root, KeyRange range, Pruner pruner) {
     return new FileWalk(this, root, range, pruner);
+  }
+
+  /** Whether reads have lately had to go to the store, so that the next one may too. */
+  public boolean isMissing() {
+    return System.nanoTime() - lastRequestAt < RECENT_NANOS;
   }
 
   public boolean isSlow() {
@@ -224,6 +237,11 @@ public final class FileStore {
     } else {
       entries(run.root());
     }
+  }
+
+  /** As for a segment, through a run's rows and its indexes. */
+  public void walk(Run run, Predicate<Segment> visitor) {
+    run.roots().forEach(root -> walk(root, visitor));
   }
 
   /** Visits a segment and all under it, except under those for which the visitor says false. */

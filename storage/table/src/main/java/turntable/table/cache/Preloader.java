@@ -38,11 +38,27 @@ public final class Preloader {
         });
   }
 
+  /** Loads the directories of a run's indexes, which every look-up and unique check needs. */
+  public void openIndexes(Run run) {
+    run.roots().stream()
+        .skip(1)
+        .forEach(root ->
+            store.walk(
+                root,
+                segment -> {
+                  boolean fits = bytesLeft > 0 && store.cache().hasRoom();
+                  if (fits && segment.isData()) {
+                    bytesLeft -= IndexFile.open(store, segment).weight();
+                  }
+                  return fits;
+                }));
+  }
+
   private void load(Segment segment) {
     DataFile file = store.openWhole(segment);
     PageReader reader = new PageReader(file, projection, true);
     for (int page = 0; page < file.index().pages(); page++) {
-      bytesLeft -= reader.preload(page);
+      bytesLeft -= reader.preload(page, file.index().pages());
       EagerThreads.giveWay();
     }
     file.dropContents();

@@ -23,6 +23,8 @@ public final class RecentVersions implements Weighed {
 
   private static final long KEPT_NANOS = Duration.ofSeconds(2).toNanos();
 
+  private static final long RECHECK_NANOS = Duration.ofMillis(100).toNanos();
+
   /** These stay whatever their age: a reader's version is seldom further behind. */
   static final int ALWAYS_KEPT = 4;
 
@@ -48,6 +50,7 @@ public final class RecentVersions implements Weighed {
   private byte @Nullable [] checkpoint;
   private long logPosition;
   private long weighedAt;
+  private long recheckedAt = System.nanoTime() - RECHECK_NANOS;
 
   /** The newest version's number, or -1. */
   public long head() {
@@ -71,6 +74,14 @@ public final class RecentVersions implements Weighed {
 
   synchronized long logPosition() {
     return logPosition;
+  }
+
+  /** For readers that hope for a newer checkpoint: true only now and then. */
+  public synchronized boolean isDueForRecheck() {
+    long now = System.nanoTime();
+    boolean due = now - recheckedAt >= RECHECK_NANOS;
+    recheckedAt = due ? now : recheckedAt;
+    return due;
   }
 
   /** Whether the newest version is built on this checkpoint. */

@@ -63,7 +63,7 @@ public record Export(
         && file.tableId() == tableId
         && switch (file.kind()) {
           case PARQUET, AVRO, JSON -> true;
-          case MANIFEST, HISTORY, LEASE -> false;
+          case MANIFEST, HISTORY, LEASE, INDEX -> false;
         };
   }
 }

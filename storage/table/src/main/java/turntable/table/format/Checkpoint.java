@@ -14,7 +14,8 @@ import turntable.table.layer.Run;
  * @param history how the table got here; null at version 0
  */
 public record Checkpoint(long version, long position, List<Run> runs, @Nullable History history) {
-  private static final Envelope<Checkpoint> STORED = new Envelope<>(Checkpoint.class, "checkpoint");
+  private static final Envelope<Checkpoint> STORED =
+      new Envelope<>(Checkpoint.class, "checkpoint", Envelope.WITH_INDEXES);
   private static final Checkpoint FIRST = new Checkpoint(0, 0, List.of(), null);
 
   public static Checkpoint of(TableLog log) {

@@ -12,7 +12,7 @@ public final class Decompressors {
 
   private final Queue<ZstdDecompressCtx> idle = new ArrayBlockingQueue<>(MAX_IDLE);
 
-  byte[] decompress(byte[] source, int start, int length, int rawLength) {
+  public byte[] decompress(byte[] source, int start, int length, int rawLength) {
     ZstdDecompressCtx spare = idle.poll();
     ZstdDecompressCtx zstd = spare == null ? new ZstdDecompressCtx() : spare;
     try {

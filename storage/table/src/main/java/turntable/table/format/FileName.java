@@ -18,14 +18,15 @@ public record FileName(long tableId, long position, long unique, Kind kind) {
     LEASE,
     /** With JSON, what describes an export. */
     AVRO,
-    JSON
+    JSON,
+    INDEX
   }
 
   public static final String PREFIX = "tables/";
   private static final Pattern FORM =
       Pattern.compile(
           PREFIX
-              + "(\\p{XDigit}{16})/(\\p{XDigit}{16})-(\\p{XDigit}{16})\\.(parquet|manifest|history|lease|avro|json)");
+              + "(\\p{XDigit}{16})/(\\p{XDigit}{16})-(\\p{XDigit}{16})\\.(parquet|manifest|history|lease|avro|json|index)");
 
   public static @Nullable FileName parse(String name) {
     Matcher parts = FORM.matcher(name);

@@ -16,7 +16,8 @@ public record History(FileName file, int linkBytes, int commitBytes) {
 
   private record Commits(List<TableLog.Version> versions) {}
 
-  private static final Envelope<Link> LINK = new Envelope<>(Link.class, "history link");
+  private static final Envelope<Link> LINK =
+      new Envelope<>(Link.class, "history link", Envelope.WITH_INDEXES);
   private static final Envelope<Commits> COMMITS = new Envelope<>(Commits.class, "history");
 
   public static History write(

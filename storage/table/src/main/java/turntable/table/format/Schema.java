@@ -7,10 +7,12 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import turntable.kernel.Restriction;
 import turntable.sql.schema.Definition;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Types;
 import turntable.table.Row;
+import turntable.table.index.TableIndexes;
 
 /** A definition as storage uses it: the columns, then the row id and the stamp. */
 public final class Schema {
@@ -33,6 +35,7 @@ public final class Schema {
   private final RowLayout layout;
   private final KeyOrder order;
   private final int[] allFields;
+  private final TableIndexes indexes;
 
   public Schema(Definition.Table definition) {
     this.definition = definition;
@@ -50,6 +53,7 @@ public final class Schema {
             Arrays.stream(keyFields).mapToObj(index -> fields[index].type()).toList());
     order = new KeyOrder(layout.keyTypes());
     allFields = IntStream.range(0, fields.length).toArray();
+    indexes = new TableIndexes(definition, List.of(fields), keyFields);
   }
 
   private Schema(Definition.Table definition, Schema like) {
@@ -59,9 +63,10 @@ public final class Schema {
     layout = like.layout;
     order = like.order;
     allFields = like.allFields;
+    indexes = like.indexes;
   }
 
-  /** The schema of a definition with the same columns and primary key. */
+  /** The schema of a definition with the same columns, keys and indexes. */
   Schema sharedWith(Definition.Table other) {
     return new Schema(other, this);
   }
@@ -108,6 +113,17 @@ public final class Schema {
 
   public KeyOrder order() {
     return order;
+  }
+
+  public TableIndexes indexes() {
+    return indexes;
+  }
+
+  /** Leaves out the restrictions on fields that only an index computes. */
+  public List<Restriction> stored(List<Restriction> restrictions) {
+    return indexes.isEmpty()
+        ? restrictions
+        : restrictions.stream().filter(restriction -> restriction.field() < fields.length).toList();
   }
 
   public int[] allFields() {

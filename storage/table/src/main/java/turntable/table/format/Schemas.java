@@ -13,7 +13,11 @@ public final class Schemas {
   private static final int MAX_KEPT = 1_000;
 
   /** All that storage takes from a definition. */
-  private record Likeness(List<Definition.TableColumn> columns, List<Integer> keyIds) {}
+  private record Likeness(
+      List<Definition.TableColumn> columns,
+      List<Integer> keyIds,
+      List<List<Integer>> uniqueKeys,
+      List<Definition.Index> indexes) {}
 
   private final Cache<Likeness, Schema> shared =
       Caffeine.newBuilder().maximumSize(MAX_KEPT).executor(Runnable::run).build();
@@ -22,7 +26,11 @@ public final class Schemas {
     Definition.Key key = definition.primaryKey();
     return shared
         .get(
-            new Likeness(definition.columns(), key == null ? List.of() : key.columnIds()),
+            new Likeness(
+                definition.columns(),
+                key == null ? List.of() : key.columnIds(),
+                definition.uniqueKeys().stream().map(Definition.Key::columnIds).toList(),
+                definition.indexes()),
             _ -> new Schema(definition))
         .sharedWith(definition);
   }

@@ -52,7 +52,7 @@ public final class Values {
   }
 
   /** Reads {@code count} values that are not NULL. */
-  static Object[] readKey(byte[] bytes, int start, int count) {
+  public static Object[] readKey(byte[] bytes, int start, int count) {
     ByteBuffer in = ByteBuffer.wrap(bytes).position(start);
     Object[] key = new Object[count];
     for (int i = 0; i < count; i++) {

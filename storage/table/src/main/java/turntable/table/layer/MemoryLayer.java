@@ -10,16 +10,18 @@ import turntable.table.format.KeyOrder;
 import turntable.table.format.RowLayout;
 import turntable.table.format.Schema;
 import turntable.table.format.Values;
+import turntable.table.index.TailIndexes;
 import turntable.table.read.KeyRanges;
 import turntable.table.read.Projection;
 
 /** Rows from the log's tail, or staged ones, that share a layout. */
-public record MemoryLayer(RowLayout layout, KeyOrder order, RowTree tree) implements Layer {
+public record MemoryLayer(RowLayout layout, KeyOrder order, RowTree tree, TailIndexes indexes)
+    implements Layer {
   /** A scan starts with few rows, because a LIMIT may end it. */
   private static final int FIRST_CHUNK_ROWS = 128;
 
   MemoryLayer(RowLayout layout) {
-    this(layout, new KeyOrder(layout.keyTypes()), new RowTree());
+    this(layout, new KeyOrder(layout.keyTypes()), new RowTree(), new TailIndexes());
   }
 
   @Override
@@ -37,7 +39,7 @@ public record MemoryLayer(RowLayout layout, KeyOrder order, RowTree tree) implem
     for (byte[] row : rows) {
       grown = grown.put(order, layout.key(row), row);
     }
-    return new MemoryLayer(layout, order, grown);
+    return new MemoryLayer(layout, order, grown, indexes);
   }
 
   public @Nullable Chunk find(Object[] key, Projection projection) {

@@ -1,8 +1,11 @@
 package turntable.table.layer;
 
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
-import java.util.function.Function;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import turntable.table.format.KeyOrder;
 import turntable.table.read.KeyRange;
@@ -13,17 +16,11 @@ import turntable.table.read.KeyRange;
 public final class RowTree {
   private static final int MAX_ENTRIES = 32;
 
-  /** The hashes of a leaf's rows under one unique key, and then under any others. */
-  private record Hashes(Object uniqueKey, int[] values, @Nullable Hashes others) {}
-
   /** A leaf holds rows. An inner node holds nodes, and its first key is never consulted. */
   private static final class Node {
     private final NodeKeys keys;
     private final Object[] entries;
     private final boolean leaf;
-
-    /** Filled in at first use. Threads that race do the same work twice. */
-    private volatile @Nullable Hashes hashes;
 
     Node(NodeKeys keys, Object[] entries, boolean leaf) {
       this.keys = keys;
@@ -31,19 +28,8 @@ public final class RowTree {
       this.leaf = leaf;
     }
 
-    int[] hashes(Object uniqueKey, Function<List<byte[]>, int[]> hasher) {
-      for (Hashes known = hashes; known != null; known = known.others()) {
-        if (known.uniqueKey().equals(uniqueKey)) {
-          return known.values();
-        }
-      }
-      Hashes made =
-          new Hashes(
-              uniqueKey,
-              hasher.apply(Arrays.stream(entries).map(byte[].class::cast).toList()),
-              hashes);
-      hashes = made;
-      return made.values();
+    int height() {
+      return leaf ? 0 : 1 + child(0).height();
     }
 
     Node child(int index) {
@@ -95,7 +81,7 @@ public final class RowTree {
   private final int size;
   private final long bytes;
 
-  RowTree() {
+  public RowTree() {
     this(new Node(new NodeKeys.General(new Object[0][]), new Object[0], true), 0, 0);
   }
 
@@ -144,33 +130,34 @@ public final class RowTree {
     return child.entries.length > MAX_ENTRIES ? changed.splitChild(index) : changed;
   }
 
-  /**
-   * Adds the keys of the rows that have this hash. Each leaf remembers its rows' hashes, and
-   * versions share most leaves.
-   */
-  public void collectByHash(
-      Object uniqueKey, Function<List<byte[]>, int[]> hasher, int hash, List<Object[]> out) {
-    collectByHash(root, uniqueKey, hasher, hash, out);
-  }
-
-  private static void collectByHash(
-      Node node,
-      Object uniqueKey,
-      Function<List<byte[]>, int[]> hasher,
-      int hash,
-      List<Object[]> out) {
-    if (node.leaf) {
-      int[] hashes = node.hashes(uniqueKey, hasher);
-      for (int i = 0; i < hashes.length; i++) {
-        if (hashes[i] == hash) {
-          out.add(node.keys.get(i));
-        }
+  /** The rows that another version lacks, in time that follows how much the two differ. */
+  public List<byte[]> rowsNotIn(RowTree other) {
+    List<Object> ours = List.of(root);
+    List<Object> theirs = List.of(other.root);
+    for (int ourHeight = root.height(), theirHeight = other.root.height();
+        ourHeight >= 0;
+        ourHeight--) {
+      for (; theirHeight >= ourHeight; theirHeight--) {
+        theirs = entriesOf(theirs);
       }
-    } else {
-      for (Object child : node.entries) {
-        collectByHash((Node) child, uniqueKey, hasher, hash, out);
+      ours = entriesOf(ours);
+      if (theirHeight == ourHeight - 1) {
+        // Nodes and arrays are equal only to themselves.
+        Set<Object> shared = new ObjectOpenHashSet<>(theirs);
+        shared.retainAll(new ObjectOpenHashSet<>(ours));
+        ours.removeIf(shared::contains);
+        theirs = theirs.stream().filter(entry -> !shared.contains(entry)).toList();
       }
     }
+    List<byte[]> rows = new ArrayList<>(ours.size());
+    ours.forEach(row -> rows.add((byte[]) row));
+    return rows;
+  }
+
+  private static List<Object> entriesOf(List<Object> nodes) {
+    List<Object> entries = new ArrayList<>(MAX_ENTRIES);
+    nodes.forEach(node -> Collections.addAll(entries, ((Node) node).entries));
+    return entries;
   }
 
   /** Adds the first rows of a range, up to a limit. */

@@ -1,12 +1,52 @@
 package turntable.table.layer;
 
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import turntable.net.Since;
 import turntable.table.format.Envelope;
 import turntable.table.format.Segment;
 
 /** A layer in the blob store: data files with consecutive keys, under a tree of manifests. */
-public record Run(List<Integer> keyIds, Segment root) implements Layer {
-  public static final Envelope<Run> STORED = new Envelope<>(Run.class, "run");
+public record Run(List<Integer> keyIds, Segment root, @Since(2) List<Index> indexes)
+    implements Layer {
+  public static final Envelope<Run> STORED =
+      new Envelope<>(Run.class, "run", Envelope.WITH_INDEXES);
+
+  /** A run up to this size stores no index, as a reader can sort it in about a millisecond. */
+  public static final int MAX_UNINDEXED_ROWS = 2048;
+
+  /**
+   * The entries of this run's rows in one index.
+   *
+   * @param fingerprint names what the index holds, whatever it is called
+   * @param root null if no row belongs in the index
+   */
+  public record Index(long fingerprint, @Nullable Segment root) {}
+
+  public Run(List<Integer> keyIds, Segment root) {
+    this(keyIds, root, List.of());
+  }
+
+  public boolean needsStoredIndexes() {
+    return rows() > MAX_UNINDEXED_ROWS;
+  }
+
+  public @Nullable Index index(long fingerprint) {
+    for (Index index : indexes) {
+      if (index.fingerprint == fingerprint) {
+        return index;
+      }
+    }
+    return null;
+  }
+
+  /** The top of its rows and of each index. All its files are under these. */
+  public List<Segment> roots() {
+    return Stream.concat(
+            Stream.of(root), indexes.stream().flatMap(index -> Stream.ofNullable(index.root)))
+        .toList();
+  }
 
   @Override
   public long rows() {

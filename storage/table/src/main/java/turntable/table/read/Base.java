@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.blob.BlobException;
 import turntable.table.Failures;
 import turntable.table.format.FileName;
+import turntable.table.format.Segment;
 import turntable.table.layer.Contents;
 import turntable.table.layer.Run;
 
@@ -33,12 +34,12 @@ public final class Base {
     return version;
   }
 
-  Contents contents() {
+  public Contents contents() {
     return contents;
   }
 
   /** Runs a read, and again on the version's newer files if one of the old ones cannot be had. */
-  <T extends @Nullable Object> T read(Function<Contents, T> read) {
+  public <T extends @Nullable Object> T read(Function<Contents, T> read) {
     for (Contents tried = contents; ; tried = contents) {
       try {
         return read.apply(tried);
@@ -54,7 +55,8 @@ public final class Base {
 
   private static List<FileName> rootsOf(Contents contents) {
     return contents.layers().stream()
-        .flatMap(layer -> layer instanceof Run run ? Stream.of(run.root().file()) : Stream.empty())
+        .flatMap(layer ->
+            layer instanceof Run run ? run.roots().stream().map(Segment::file) : Stream.empty())
         .toList();
   }
 }

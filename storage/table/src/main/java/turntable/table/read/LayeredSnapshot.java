@@ -3,15 +3,20 @@ package turntable.table.read;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import turntable.kernel.IndexOffer;
+import turntable.kernel.OrderedRows;
 import turntable.kernel.Restriction;
 import turntable.kernel.vector.BatchStream;
 import turntable.sql.schema.Definition;
+import turntable.sql.type.Types;
 import turntable.table.Change;
 import turntable.table.Row;
 import turntable.table.Snapshot;
 import turntable.table.cache.FileStore;
 import turntable.table.format.Edits;
 import turntable.table.format.Schema;
+import turntable.table.index.AccessPaths;
+import turntable.table.index.OrderedRead;
 import turntable.table.layer.Chunk;
 import turntable.table.layer.Contents;
 import turntable.table.layer.Layer;
@@ -82,24 +87,99 @@ public final class LayeredSnapshot implements Snapshot {
     if (constraint.columnIds().equals(schema.layout().keyIds())) {
       return find(values);
     }
-    UniqueProbe probe = new UniqueProbe(store, schema, constraint, values);
-    for (Object[] key : base.read(contents -> probe.candidates(staged.over(contents)))) {
+    for (Object[] key :
+        base.read(contents -> candidates(staged.over(contents), constraint, values))) {
       Row row = find(List.of(key));
-      if (row != null && probe.matches(row)) {
+      if (row != null && has(row, constraint, values)) {
         return row;
       }
     }
     return null;
   }
 
+  /** The primary keys of the rows, live or not, that may have the values. */
+  private List<Object[]> candidates(
+      List<Layer> layers, Definition.Key constraint, List<Object> values) {
+    List<Object[]> keys = new ArrayList<>();
+    for (Layer layer : layers) {
+      List<Object[]> indexed = AccessPaths.byUniqueKey(store, schema, layer, constraint, values);
+      keys.addAll(
+          indexed != null
+              ? indexed
+              : new UniqueProbe(store, schema, constraint, values).candidates((Run) layer));
+    }
+    return keys;
+  }
+
+  private boolean has(Row row, Definition.Key constraint, List<Object> values) {
+    int[] fields = schema.indexesOf(constraint.columnIds());
+    for (int i = 0; i < fields.length; i++) {
+      Object value = row.values()[fields[i]];
+      if (value == null
+          || Types.codec(schema.field(fields[i]).type()).compare(value, values.get(i)) != 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public IndexOffer indexes() {
+    return schema.indexes().isEmpty()
+        ? IndexOffer.NONE
+        : schema.indexes().offer(staged.over(base.contents()));
+  }
+
+  @Override
+  public @Nullable OrderedRead scanInOrder(
+      int[] fields, List<Restriction> restrictions, OrderedRows.Wanted wanted) {
+    return base.<@Nullable OrderedRead>read(contents ->
+        OrderedRead.start(
+            new KeyFetcher(store, base, staged),
+            new AccessPaths(store, schema, staged.over(contents), restrictions),
+            schema,
+            fields,
+            restrictions,
+            wanted));
+  }
+
+  @Override
+  public Definition.@Nullable Index indexFor(
+      List<Restriction> restrictions, OrderedRows.@Nullable Wanted wanted) {
+    if (wanted != null) {
+      return scanInOrder(new int[0], restrictions, wanted) instanceof OrderedRead read
+          ? read.index().declared()
+          : null;
+    }
+    return byIndex(restrictions, KeyRanges.of(KeyRange.covering(schema, restrictions)))
+            instanceof AccessPaths.Found found
+        ? found.index().declared()
+        : null;
+  }
+
+  private AccessPaths.@Nullable Found byIndex(
+      List<Restriction> restrictions, @Nullable KeyRanges ranges) {
+    return schema.indexes().isEmpty()
+            || ranges == null
+            || (ranges.isOneRange() && ranges.first().isOneKey())
+        ? null
+        : base.<AccessPaths.@Nullable Found>read(
+            contents -> new AccessPaths(store, schema, staged.over(contents), restrictions).find());
+  }
+
   @Override
   public List<BatchStream> scan(int[] fields, List<Restriction> restrictions, int maxStreams) {
-    LayerReader reader = new LayerReader(store, new Projection(schema, fields), true);
-    Pruner pruner = Pruner.besideKeyRanges(schema, restrictions);
+    Projection projection = new Projection(schema, fields);
     KeyRanges ranges = KeyRanges.of(KeyRange.covering(schema, restrictions));
     if (ranges == null) {
       return List.of(() -> null);
     }
+    AccessPaths.Found found = byIndex(restrictions, ranges);
+    if (found != null) {
+      return new KeyFetcher(store, base, staged).fetch(found.keys(), projection, maxStreams);
+    }
+    LayerReader reader = new LayerReader(store, projection, true);
+    Pruner pruner = Pruner.besideKeyRanges(schema, schema.stored(restrictions));
     // With other restrictions, the first files may be ones that the scan skips.
     if (store.isSlow() && pruner.restrictions().isEmpty()) {
       base.read(contents -> {

@@ -117,12 +117,8 @@ public final class PageReader {
   }
 
   /** Brings a page into the cache, and returns its size there. */
-  public int preload(int page) {
-    return load(
-            PackedPage.of(index, page, file.page(page).glance()),
-            columns.length,
-            page,
-            index.pages())
+  public int preload(int page, int aheadTo) {
+    return load(PackedPage.of(index, page, file.page(page).glance()), columns.length, page, aheadTo)
         .bytes()
         .length;
   }

@@ -15,7 +15,6 @@ import turntable.kernel.vector.Batches;
 import turntable.sql.schema.Definition;
 import turntable.sql.type.TypeCodec;
 import turntable.sql.type.Types;
-import turntable.table.Row;
 import turntable.table.cache.DataFile;
 import turntable.table.cache.FileStore;
 import turntable.table.cache.Weighed;
@@ -24,14 +23,12 @@ import turntable.table.format.KeyOrder;
 import turntable.table.format.Schema;
 import turntable.table.format.Segment;
 import turntable.table.layer.Chunk;
-import turntable.table.layer.Layer;
-import turntable.table.layer.MemoryLayer;
 import turntable.table.layer.Run;
 import turntable.table.write.RunWriter;
 
 /**
- * Finds rows by a unique key other than the primary one. No index of it is stored: each data file's
- * is built in the cache at first use, and rows in memory keep their hashes beside them.
+ * Finds rows by a unique key in a run whose index is still being built, as writes cannot wait for
+ * that. Each data file's hashes are put in the cache at first use.
  */
 final class UniqueProbe {
   private static final long ROW_MASK = RunWriter.FILE_ROWS - 1;
@@ -48,7 +45,7 @@ final class UniqueProbe {
 
   private final FileStore store;
   private final List<Integer> columnIds;
-  private final int[] fields;
+
   private final TypeCodec[] codecs;
   private final Projection projection;
   private final Pruner pruner;
@@ -58,7 +55,7 @@ final class UniqueProbe {
     this.store = store;
     this.values = values;
     columnIds = constraint.columnIds();
-    fields = schema.indexesOf(columnIds);
+    int[] fields = schema.indexesOf(columnIds);
     codecs =
         Arrays.stream(fields)
             .mapToObj(field -> Types.codec(schema.field(field).type()))
@@ -73,48 +70,15 @@ final class UniqueProbe {
                 .toList());
   }
 
-  boolean matches(Row row) {
-
-    for (int i = 0; i < codecs.length; i++) {
-      Object value = row.values()[fields[i]];
-      if (value == null || codecs[i].compare(value, values.get(i)) != 0) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  /** The primary keys of the rows, live or not, that may have the values. */
-  List<Object[]> candidates(List<Layer> layers) {
+  /** The primary keys of the rows that may have the values. */
+  List<Object[]> candidates(Run run) {
     List<Object[]> keys = new ArrayList<>();
-    KeyRange all = KeyRange.all(projection.order());
-    for (Layer layer : layers) {
-      LayerReader.requireKey(layer, projection.schema());
-      switch (layer) {
-        case MemoryLayer memory ->
-            memory
-                .tree()
-                .collectByHash(
-                    columnIds,
-                    rows -> shortHashes(memory.decode(rows, projection)),
-                    Long.hashCode(hash(values.toArray())),
-                    keys);
-        case Run run -> {
-          Supplier<@Nullable Segment> files = store.dataFiles(run.root(), all, pruner);
-          for (Segment file = files.get(); file != null; file = files.get()) {
-            probe(store.open(file), keys);
-          }
-        }
-      }
+    Supplier<@Nullable Segment> files =
+        store.dataFiles(run.root(), KeyRange.all(projection.order()), pruner);
+    for (Segment file = files.get(); file != null; file = files.get()) {
+      probe(store.open(file), keys);
     }
     return keys;
-  }
-
-  private int[] shortHashes(Chunk chunk) {
-    Batch rows = projection.output(chunk);
-    return IntStream.range(0, rows.size())
-        .map(row -> Long.hashCode(hash(Batches.row(rows, row))))
-        .toArray();
   }
 
   private void probe(DataFile file, List<Object[]> keys) {

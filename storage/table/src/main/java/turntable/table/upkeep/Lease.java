@@ -21,7 +21,8 @@ import turntable.table.layer.Run;
  * files are not needed and then lists the leases. So one of them sees the other.
  */
 public record Lease(List<Run> runs, List<FileName> files) {
-  private static final Envelope<Lease> STORED = new Envelope<>(Lease.class, "lease");
+  private static final Envelope<Lease> STORED =
+      new Envelope<>(Lease.class, "lease", Envelope.WITH_INDEXES);
   private static final String PREFIX = "leases/";
   private static final int NAMES_PER_LISTING = 1_000;
 

@@ -42,7 +42,7 @@ public final class Reachable {
   public Set<FileName> files(FileStore store) {
     Set<FileName> files = new HashSet<>();
     histories.forEach(each -> files.add(each.file()));
-    runs.forEach(run -> store.walk(run.root(), segment -> files.add(segment.file())));
+    runs.forEach(run -> store.walk(run, segment -> files.add(segment.file())));
     return files;
   }
 

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.blob.BlobStore;
 import turntable.catalog.api.Catalog;
@@ -27,6 +28,7 @@ import turntable.table.format.History;
 import turntable.table.format.KeyOrder;
 import turntable.table.format.Schema;
 import turntable.table.format.Segment;
+import turntable.table.index.IndexCheck;
 import turntable.table.layer.Chunk;
 import turntable.table.layer.Run;
 import turntable.table.read.PageReader;
@@ -110,7 +112,23 @@ public final class TableCheck {
       }
       for (Run run : reachable.runs()) {
         // A run from before the primary key changed can be fetched, but not put in order.
-        check(run.root(), run.keyIds().equals(schema.layout().keyIds()) ? schema : null);
+        Schema known = run.keyIds().equals(schema.layout().keyIds()) ? schema : null;
+        check(run.root(), known);
+        run.indexes().forEach(index -> check(run, index, known));
+      }
+    }
+
+    private void check(Run run, Run.Index index, @Nullable Schema schema) {
+      Segment root = index.root();
+      if (root == null || !seen.contains(root.file())) {
+        attempt(
+            "the index in " + (root == null ? run.root() : root).file(),
+            () -> {
+              Stream.ofNullable(root)
+                  .forEach(top -> store.walk(top, segment -> seen.add(segment.file())));
+              String problem = new IndexCheck(store, run).problem(index, schema);
+              expect(problem == null, String.valueOf(problem));
+            });
       }
     }
 

@@ -123,7 +123,14 @@ public record Upkeep(TableHistory history, FileStore store) {
     if (inputs.isEmpty()) {
       return false;
     }
-    List<Run> merged = merger(start).merge(inputs, inputs.size() == large.size());
+    return replace(start, inputs, merger(start).merge(inputs, inputs.size() == large.size()));
+  }
+
+  /**
+   * Puts runs that were made from {@code start} in the place of its inputs, if those still stand.
+   */
+  boolean replace(TableLog start, List<Run> inputs, List<Run> merged) {
+    long tableId = start.head().id();
     for (int attempt = 0; attempt < MAX_SWAP_ATTEMPTS; attempt++) {
       TableLog log = history.log(tableId, Long.MAX_VALUE, start.position());
       Checkpoint current = Checkpoint.of(log);
@@ -149,11 +156,11 @@ public record Upkeep(TableHistory history, FileStore store) {
   }
 
   private RunMerger merger(TableLog log) {
-    return new RunMerger(
-        store,
-        log.head().id(),
-        log.position(),
-        new Schema(StoredObject.tableDefinition(log.definition())));
+    return new RunMerger(store, log.head().id(), log.position(), schemaOf(log));
+  }
+
+  static Schema schemaOf(TableLog log) {
+    return new Schema(StoredObject.tableDefinition(log.definition()));
   }
 
   private boolean swap(TableLog expected, Checkpoint checkpoint, long oldestFilePosition) {

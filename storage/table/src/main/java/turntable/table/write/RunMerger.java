@@ -8,6 +8,7 @@ import turntable.sql.memory.MemoryAccount;
 import turntable.table.cache.FileStore;
 import turntable.table.format.Schema;
 import turntable.table.format.Segment;
+import turntable.table.index.IndexBuilder;
 import turntable.table.layer.Cursor;
 import turntable.table.layer.Layer;
 import turntable.table.layer.MemoryLayer;
@@ -85,7 +86,9 @@ public record RunMerger(FileStore store, long tableId, long position, Schema sch
     }
     rewrite.accept(rest);
     Run merged = writer.finish();
-    return merged == null ? List.of() : List.of(merged);
+    return merged == null
+        ? List.of()
+        : List.of(new IndexBuilder(store, tableId, position, schema).complete(merged, layers));
   }
 
   /** The files, in key order, among whose keys no other layer has one. */

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.vector.Batches;
 import turntable.net.Transport;
@@ -15,7 +14,6 @@ import turntable.sql.type.Types;
 import turntable.table.cache.FileStore;
 import turntable.table.format.Bounds;
 import turntable.table.format.FileName;
-import turntable.table.format.Manifest;
 import turntable.table.format.ParquetWriter;
 import turntable.table.format.Schema;
 import turntable.table.format.Segment;
@@ -107,23 +105,15 @@ public final class RunWriter {
   /** Returns once every file is durable; null if there were no rows. */
   public @Nullable Run finish() {
     startFile(Runnable::run);
-    List<Segment> level = files.stream().map(Transport::await).toList();
-    while (level.size() > 1) {
-      level =
-          level.stream()
-              .gather(Gatherers.windowFixed(Manifest.MAX_ENTRIES))
-              .map(this::writeManifest)
-              .toList();
-    }
-    return level.isEmpty()
+    Segment root =
+        new Manifests(store, tableId, position, this::bounds)
+            .over(files.stream().map(Transport::await).toList());
+    return root == null
         ? null
-        : new Run(projection.schema().layout().keyIds(), level.getFirst().withoutBounds());
+        : new Run(projection.schema().layout().keyIds(), root.withoutBounds());
   }
 
-  private Segment writeManifest(List<Segment> entries) {
-    FileName name = store.newName(tableId, position, FileName.Kind.MANIFEST);
-    byte[] contents = Manifest.STORED.wrap(new Manifest(entries));
-    store.put(name, contents);
+  private byte[] bounds(List<Segment> entries) {
     ByteBuf bounds = Unpooled.buffer();
     for (Schema.Field field : projection.columns()) {
       Bounds union = union(entries, field);
@@ -131,17 +121,7 @@ public final class RunWriter {
         union.write(field.id(), bounds);
       }
     }
-    return new Segment(
-        name,
-        contents.length,
-        entries.getFirst().height() + 1,
-        0,
-        0,
-        entries.stream().mapToLong(Segment::rows).sum(),
-        entries.stream().mapToLong(Segment::deletes).sum(),
-        entries.getFirst().firstKey(),
-        entries.getLast().lastKey(),
-        ByteBufUtil.getBytes(bounds));
+    return ByteBufUtil.getBytes(bounds);
   }
 
   private static @Nullable Bounds union(List<Segment> entries, Schema.Field field) {

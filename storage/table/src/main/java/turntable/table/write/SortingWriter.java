@@ -29,6 +29,7 @@ import turntable.table.StoredTables;
 import turntable.table.cache.FileStore;
 import turntable.table.format.KeyOrder;
 import turntable.table.format.Schema;
+import turntable.table.index.IndexBuilder;
 import turntable.table.layer.Chunk;
 import turntable.table.layer.ChunkBuilder;
 import turntable.table.layer.Cursor;
@@ -213,7 +214,10 @@ public final class SortingWriter implements ChangeWriter {
     while (finished.size() > 1) {
       mergeOldestRuns();
     }
-    Run whole = finished.remove();
+    lots.close();
+    Run whole =
+        new IndexBuilder(store, tableId, position, projection.schema())
+            .complete(finished.remove(), List.of());
     return new Change.Files(Run.STORED.wrap(whole), position, whole.rows());
   }
 

@@ -1,0 +1,18 @@
+package turntable.kernel.scan;
+
+import org.jspecify.annotations.Nullable;
+import turntable.kernel.Restriction;
+import turntable.kernel.runtime.Run;
+import turntable.sql.SqlException;
+
+/** A bound on a field that the scan need not read, such as one that an index computes. */
+public record FieldBound(Field field, Bound bound) {
+  public @Nullable Restriction resolve(Run run) {
+    try {
+      return bound.resolve(run, field);
+    } catch (SqlException _) {
+      // The filter raises the same error if a row reaches this value, and none may.
+      return null;
+    }
+  }
+}

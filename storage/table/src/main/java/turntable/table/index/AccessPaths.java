@@ -1,0 +1,157 @@
+package turntable.table.index;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+import turntable.kernel.Restriction;
+import turntable.sql.schema.Definition;
+import turntable.table.cache.FileStore;
+import turntable.table.format.Schema;
+import turntable.table.layer.Layer;
+import turntable.table.read.ScanSize;
+
+/**
+ * Chooses between a scan and the indexes, for one read of some layers. It does so as the read runs,
+ * from counts of entries, because one plan serves all values and all tables of the same columns.
+ */
+public final class AccessPaths {
+  /** Fetching a row by its key costs about as much as scanning this many. */
+  public static final int FETCH_COST = 16;
+
+  /** An index with no more entries than this is taken without asking what a scan would cost. */
+  private static final int FEW = 64;
+
+  /** The keys are held in memory, at about a hundred bytes each. */
+  static final int MAX_KEYS = 100_000;
+
+  /** The entries of more ranges than this are counted in a sample of them. */
+  private static final int COUNTED_RANGES = 32;
+
+  /** The primary keys among which an index has found all the wanted rows. */
+  public record Found(TableIndex index, List<Object[]> keys) {}
+
+  /** The cheapest way, as a number of rows fetched by key. A scan has no path. */
+  record Choice(@Nullable IndexPath path, long cost) {}
+
+  private final FileStore store;
+  private final Schema schema;
+  private final List<Layer> layers;
+  private final List<Restriction> restrictions;
+  private final List<IndexPath> paths = new ArrayList<>();
+
+  public AccessPaths(
+      FileStore store, Schema schema, List<Layer> layers, List<Restriction> restrictions) {
+    this.store = store;
+    this.schema = schema;
+    this.layers = layers;
+    this.restrictions = restrictions;
+    for (TableIndex index : schema.indexes().all()) {
+      IndexPath path =
+          TableIndexes.isBuilt(index, layers) ? IndexPath.of(index, restrictions) : null;
+      if (path != null) {
+        paths.add(path);
+      }
+    }
+    paths.sort(Comparator.comparingInt(path -> -path.promise()));
+  }
+
+  /** The most promising first. */
+  List<IndexPath> all() {
+    return paths;
+  }
+
+  /** Null if a scan is cheaper. */
+  public @Nullable Found find() {
+    if (paths.isEmpty() || paths.getFirst().fields().isEmpty()) {
+      return null;
+    }
+    Found few = paths.getFirst().ranges().size() <= FEW ? collect(paths.getFirst(), FEW) : null;
+    IndexPath cheapest = few != null ? null : choose().path();
+    return cheapest == null ? few : collect(cheapest, MAX_KEYS);
+  }
+
+  Choice choose() {
+    Choice best = new Choice(null, Long.MAX_VALUE / FETCH_COST);
+    for (IndexPath path : paths) {
+      long count = path.fields().isEmpty() || best.cost <= FEW ? Long.MAX_VALUE : count(path);
+      if (count < best.cost && count < MAX_KEYS) {
+        best = new Choice(path, count);
+      }
+    }
+    long scan =
+        new ScanSize(store, schema, restrictions)
+                .upTo(layers, Math.min(best.cost, MAX_KEYS * 10L) * FETCH_COST)
+            / FETCH_COST;
+    return best.cost <= Math.max(scan, FEW) ? best : new Choice(null, scan);
+  }
+
+  private long count(IndexPath path) {
+    List<EntryRange> ranges = path.ranges();
+    int counted = Math.min(ranges.size(), COUNTED_RANGES);
+    long entries = 0;
+    for (Entries layer : entriesOf(path.index())) {
+      for (int i = 0; i < counted; i++) {
+        entries += layer.count(ranges.get((int) ((long) i * ranges.size() / counted)));
+      }
+    }
+    // Seeking a range costs something even if it is empty.
+    return counted == 0 ? 0 : Math.max(entries * ranges.size() / counted, ranges.size());
+  }
+
+  List<Entries> entriesOf(TableIndex index) {
+    List<Entries> entries = new ArrayList<>(layers.size());
+    for (Layer layer : layers) {
+      entries.add(requireNonNull(Entries.of(layer, index, schema, store)));
+    }
+    return entries;
+  }
+
+  /** Null if there are more entries than {@code most}. */
+  private @Nullable Found collect(IndexPath path, int most) {
+    List<Entries> all = entriesOf(path.index());
+    if (store.isSlow() && all.size() > 1 && !path.ranges().isEmpty()) {
+      all.stream()
+          .gather(
+              Gatherers.mapConcurrent(
+                  all.size(), layer -> layer.read(path.ranges().getFirst(), false).next() != null))
+          .forEach(_ -> {});
+    }
+    List<Object[]> keys = new ArrayList<>();
+    for (Entries layer : all) {
+      for (EntryRange range : path.ranges()) {
+        EntryCursor cursor = layer.read(range, false);
+        for (byte[] entry = cursor.next(); entry != null; entry = cursor.next()) {
+          if (keys.size() == most) {
+            return null;
+          }
+          keys.add(EntryBytes.primaryKey(entry, schema.order().width()));
+        }
+      }
+    }
+    return new Found(path.index(), keys);
+  }
+
+  /** The primary keys of a layer's rows that may have these values; null if it lacks the index. */
+  public static @Nullable List<Object[]> byUniqueKey(
+      FileStore store, Schema schema, Layer layer, Definition.Key constraint, List<Object> values) {
+    TableIndex index = schema.indexes().of(constraint);
+    Entries entries = Entries.of(layer, index, schema, store);
+    if (entries == null) {
+      return null;
+    }
+    EntryBytes key = new EntryBytes();
+    for (int i = 0; i < values.size(); i++) {
+      index.parts().get(i).write(values.get(i), key);
+    }
+    List<Object[]> keys = new ArrayList<>(1);
+    EntryCursor cursor = entries.read(EntryRange.startingWith(key.copy(), true), false);
+    for (byte[] entry = cursor.next(); entry != null; entry = cursor.next()) {
+      keys.add(EntryBytes.primaryKey(entry, schema.order().width()));
+    }
+    return keys;
+  }
+}

@@ -1,0 +1,118 @@
+package turntable.table.index;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import turntable.net.EagerThreads;
+import turntable.table.cache.FileStore;
+import turntable.table.format.Schema;
+import turntable.table.layer.Layer;
+import turntable.table.layer.Run;
+
+/** Gives runs the indexes that a definition asks for. New files are named by {@code position}. */
+public record IndexBuilder(FileStore store, long tableId, long position, Schema schema) {
+  /** A smaller run is indexed on the caller's thread, in some tens of milliseconds. */
+  private static final int MIN_THREADED_ROWS = 50_000;
+
+  private static final int INDEXES_AT_ONCE = 4;
+
+  /**
+   * The steps that {@link #complete} will report: two for each row in each index that it builds.
+   */
+  public long steps(Run run) {
+    return 2 * run.rows() * schema.indexes().lackingIn(run).size();
+  }
+
+  /** For a run that has just been written, from {@code inputs} if it is a merge. */
+  public Run complete(Run run, List<? extends Layer> inputs) {
+    return complete(run, inputs, _ -> {});
+  }
+
+  /** The run with just the definition's indexes. {@code progress} may throw to end the work. */
+  public Run complete(Run run, List<? extends Layer> inputs, LongConsumer progress) {
+    if (schema.indexes().fit(run)) {
+      return run;
+    }
+    List<Run.Index> indexes = new ArrayList<>(run.indexes());
+    indexes.removeIf(stored -> !schema.indexes().has(stored.fingerprint()));
+    Queue<RuntimeException> failures = new ConcurrentLinkedQueue<>();
+    LongConsumer steps =
+        count -> {
+          if (!failures.isEmpty() || Thread.currentThread().isInterrupted()) {
+            throw new CancellationException("the index is no longer being built");
+          }
+          progress.accept(count);
+          EagerThreads.giveWay();
+        };
+    List<TableIndex> lacking = schema.indexes().lackingIn(run);
+    if (run.rows() < MIN_THREADED_ROWS) {
+      lacking.forEach(index -> indexes.add(build(index, run, inputs, steps)));
+    } else {
+      Queue<Run.Index> built = new ConcurrentLinkedQueue<>();
+      try (ExecutorService threads = threads()) {
+        lacking.forEach(index ->
+            threads.execute(() -> {
+              try {
+                built.add(build(index, run, inputs, steps));
+              } catch (RuntimeException e) {
+                failures.add(e);
+              }
+            }));
+      }
+      if (built.size() < lacking.size()) {
+        throw failures.isEmpty()
+            ? new CancellationException("the index was not built")
+            : failures.remove();
+      }
+      indexes.addAll(built);
+    }
+    return new Run(run.keyIds(), run.root(), List.copyOf(indexes));
+  }
+
+  @SuppressWarnings("ThreadPriorityCheck") // Only the latency of short statements depends on it.
+  private static ExecutorService threads() {
+    return Executors.newFixedThreadPool(
+        INDEXES_AT_ONCE,
+        Thread.ofPlatform().daemon().priority(Thread.MIN_PRIORITY).name("index-", 0).factory());
+  }
+
+  private Run.Index build(
+      TableIndex index, Run run, List<? extends Layer> inputs, LongConsumer steps) {
+    try (EntrySorter sorter =
+        new EntrySorter(
+            store, () -> new IndexWriter(store, tableId, position, index.unique()), steps)) {
+      List<Run.Index> parts = partsOf(index, run, inputs);
+      if (parts != null) {
+        parts.forEach(part -> Stream.ofNullable(part.root()).forEach(sorter::add));
+      } else {
+        index.entries(run, schema, store, false, (_, entry, _) -> sorter.add(entry), steps);
+      }
+      return new Run.Index(index.fingerprint(), sorter.finish());
+    }
+  }
+
+  /** If a merge lost no row, its inputs' entries are just its own, and need no sorting. */
+  private static @Nullable List<Run.Index> partsOf(
+      TableIndex index, Run merged, List<? extends Layer> inputs) {
+    List<Run.Index> parts = new ArrayList<>();
+    for (Layer input : inputs) {
+      if (input instanceof Run run
+          && run.index(index.fingerprint()) instanceof Run.Index part
+          && part.root() != null) {
+        parts.add(part);
+      }
+    }
+    return parts.size() > 1
+            && parts.size() == inputs.size()
+            && inputs.stream().mapToLong(Layer::rows).sum() == merged.rows()
+        ? parts
+        : null;
+  }
+}

@@ -1,0 +1,212 @@
+package turntable.table.index;
+
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import turntable.kernel.MemorySource;
+import turntable.kernel.Resources;
+import turntable.kernel.eval.Compiler;
+import turntable.kernel.eval.Evaluator;
+import turntable.kernel.eval.Scope;
+import turntable.kernel.runtime.Rows;
+import turntable.kernel.runtime.Run;
+import turntable.kernel.vector.Batch;
+import turntable.kernel.vector.Vector;
+import turntable.kernel.vector.Vectors;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.plan.Column;
+import turntable.sql.plan.Expr;
+import turntable.sql.plan.Exprs;
+import turntable.sql.schema.Definition;
+import turntable.sql.type.Environment;
+import turntable.sql.type.SqlType;
+import turntable.table.cache.FileStore;
+import turntable.table.format.Schema;
+import turntable.table.layer.Layer;
+import turntable.table.read.KeyRange;
+import turntable.table.read.LayerReader;
+import turntable.table.read.Projection;
+
+/** One index of a definition: it makes the entries of rows. Any thread may use it. */
+public final class TableIndex {
+  /** Takes an entry, which is valid only during the call. It is exact if no value was cut. */
+  interface Sink {
+    void accept(int row, EntryBytes entry, boolean exact);
+  }
+
+  private static final Resources RESOURCES = Resources.serial();
+
+  private final Definition.Index declared;
+  private final long fingerprint;
+  private final boolean unique;
+  private final List<KeyPart> parts;
+  private final int conditionField;
+  private final int keyWidth;
+  private final int[] fieldsRead;
+  private final List<Evaluator> values;
+  private final @Nullable Evaluator condition;
+  private final int slots;
+  private final boolean computes;
+
+  /** Columns in expressions have their fields as ids. Without a condition, its field is -1. */
+  TableIndex(
+      Definition.Index declared,
+      long fingerprint,
+      boolean unique,
+      List<KeyPart> parts,
+      List<Expr> values,
+      @Nullable Expr condition,
+      int conditionField,
+      List<Column> primaryKey) {
+    this.declared = declared;
+    this.fingerprint = fingerprint;
+    this.unique = unique;
+    this.parts = parts;
+    this.conditionField = conditionField;
+    keyWidth = primaryKey.size();
+    Set<Column> read = new LinkedHashSet<>(primaryKey);
+    Stream.concat(values.stream(), Stream.ofNullable(condition))
+        .forEach(value -> read.addAll(Exprs.freeColumns(value)));
+    fieldsRead = read.stream().mapToInt(Column::id).toArray();
+    Scope scope = new Scope();
+    Compiler compiler =
+        new Compiler(
+            List.copyOf(read),
+            scope,
+            (_, _) -> {
+              throw SqlException.unsupported("a subquery in an index");
+            });
+    this.values = compiler.compile(values);
+    this.condition = condition == null ? null : compiler.compile(condition);
+    slots = scope.slots();
+    computes = condition != null || !values.stream().allMatch(Expr.Reference.class::isInstance);
+  }
+
+  public Definition.Index declared() {
+    return declared;
+  }
+
+  long fingerprint() {
+    return fingerprint;
+  }
+
+  boolean unique() {
+    return unique;
+  }
+
+  List<KeyPart> parts() {
+    return parts;
+  }
+
+  /** The computed field that is true of its rows, or -1 if it holds all. */
+  int conditionField() {
+    return conditionField;
+  }
+
+  /** The primary key's fields, and then the others that entries are made from. */
+  int[] fieldsRead() {
+    return fieldsRead;
+  }
+
+  /** Whether two entries have the same values in the key's first parts. */
+  boolean agreeOn(int count, byte[] left, byte[] right) {
+    int end = 0;
+    for (int i = 0; i < count; i++) {
+      end = parts.get(i).skip(left, end);
+    }
+    return Arrays.equals(left, 0, end, right, 0, Math.min(end, right.length));
+  }
+
+  /**
+   * Makes the entries of a run, and tells of the rows done. Unless {@code keep}, its pages stay out
+   * of the cache.
+   */
+  void entries(
+      Layer run, Schema schema, FileStore store, boolean keep, Sink sink, LongConsumer done) {
+    Projection projection = new Projection(schema, fieldsRead);
+    new LayerReader(store, projection, keep)
+        .merge(List.of(run), KeyRange.all(schema.order()))
+        .withoutDeletes()
+        .forEach(chunk -> {
+          entries(projection.output(chunk), sink);
+          done.accept(chunk.size());
+        });
+  }
+
+  /** Makes the entries of live rows, whose columns are {@link #fieldsRead}. */
+  void entries(Batch rows, Sink sink) {
+    Vector[] keys = new Vector[parts.size()];
+    BitSet excluded = new BitSet(0);
+    try (Run run =
+        new Run(
+            new Run.Inputs(
+                _ -> new MemorySource(List.of()), List.of(), Immutable.ENVIRONMENT, RESOURCES),
+            slots)) {
+      compute(Rows.of(rows), run, keys, excluded);
+    }
+    EntryBytes entry = new EntryBytes();
+    for (int row = excluded.nextClearBit(0), kept = 0;
+        row < rows.size();
+        row = excluded.nextClearBit(row + 1), kept++) {
+      entry.cutTo(0);
+      boolean exact = true;
+      for (int i = 0; i < keys.length; i++) {
+        exact &= parts.get(i).write(keys[i], kept, entry);
+      }
+      entry.addPrimaryKey(rows, keyWidth, row);
+      sink.accept(row, entry, exact);
+    }
+  }
+
+  /** Fills in the keys of the rows that meet the condition, and notes the other rows. */
+  private void compute(Rows rows, Run run, Vector[] keys, BitSet excluded) {
+    Rows kept = rows;
+    if (condition != null) {
+      Vector meets = evaluate(condition, SqlType.BOOL, rows, run);
+      IntStream.range(0, rows.size())
+          .forEach(row -> excluded.set(row, !Boolean.TRUE.equals(meets.get(row))));
+      int[] picks = IntStream.range(0, rows.size()).filter(row -> !excluded.get(row)).toArray();
+      kept = rows.keep(picks, picks.length);
+    }
+    for (int i = 0; kept.size() > 0 && i < keys.length; i++) {
+      keys[i] = evaluate(values.get(i), parts.get(i).type(), kept, run);
+    }
+  }
+
+  /**
+   * A row on which an expression fails gets NULL. Writes refuse such rows, but a run may hold some
+   * from before the index was made.
+   */
+  private Vector evaluate(Evaluator value, SqlType type, Rows rows, Run run) {
+    try {
+      return value.evaluate(rows, run);
+    } catch (SqlException e) {
+      if (!computes
+          || e.state() == SqlState.SERIALIZATION_FAILURE
+          || (e.state() == SqlState.OUT_OF_MEMORY && rows.size() == 1)) {
+        throw e;
+      }
+      return rows.size() == 1
+          ? Vectors.constant(type, null, 1)
+          : Vectors.concat(
+              IntStream.range(0, rows.size())
+                  .mapToObj(row -> evaluate(value, type, rows.slice(row, 1), run))
+                  .toList());
+    }
+  }
+
+  /** An immutable function reads none of this. */
+  private record Immutable(ZoneId timeZone, long transactionTime, long statementTime)
+      implements Environment {
+    static final Environment ENVIRONMENT = new Immutable(ZoneOffset.UTC, 0, 0);
+  }
+}

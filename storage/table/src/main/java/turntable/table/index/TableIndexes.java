@@ -1,0 +1,241 @@
+package turntable.table.index;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import turntable.kernel.IndexOffer;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.bind.RowExpression;
+import turntable.sql.plan.Column;
+import turntable.sql.plan.Expr;
+import turntable.sql.plan.Exprs;
+import turntable.sql.schema.Definition;
+import turntable.table.format.Schema;
+import turntable.table.format.Values;
+import turntable.table.layer.Layer;
+import turntable.table.layer.Run;
+
+/** The indexes of a definition: one for each unique key, and then the declared ones. */
+public final class TableIndexes {
+  private static final Logger LOG = LoggerFactory.getLogger(TableIndexes.class);
+
+  private final List<TableIndex> all = new ArrayList<>();
+  private final Map<List<Integer>, TableIndex> byUniqueKey = new HashMap<>();
+  private final List<Expr> computed = new ArrayList<>();
+  private final List<Schema.Field> fields;
+  private final IndexOffer offer;
+
+  /** {@code fields} are the columns, the row id and the stamp. */
+  public TableIndexes(Definition.Table table, List<Schema.Field> fields, int[] keyFields) {
+    this.fields = fields;
+    List<Column> primaryKey = Arrays.stream(keyFields).mapToObj(this::column).toList();
+    for (Definition.Key key : table.uniqueKeys()) {
+      byUniqueKey.put(key.columnIds(), add(Definition.Index.of(key), true, table, primaryKey));
+    }
+    for (Definition.Index index : table.indexes()) {
+      try {
+        add(index, false, table, primaryKey);
+      } catch (SqlException e) {
+        // A statement that changes a column does so in several steps, between which this may be so.
+        LOG.debug("An index does not fit its table, and is left out: {}", e.getMessage());
+      }
+    }
+    offer = offerOf(all);
+  }
+
+  private Column column(int field) {
+    return new Column(field, "", fields.get(field).type());
+  }
+
+  private TableIndex add(
+      Definition.Index declared, boolean unique, Definition.Table table, List<Column> primaryKey) {
+    StringBuilder meaning = new StringBuilder(describe(primaryKey));
+    List<KeyPart> parts = new ArrayList<>();
+    List<Expr> values = new ArrayList<>();
+    for (Definition.IndexPart part : declared.parts()) {
+      String text = part.expression();
+      Expr value =
+          text != null
+              ? RowExpression.overPlaces(text, false, table)
+              : new Expr.Reference(column(placeOf(part.columnId())));
+      int field = value instanceof Expr.Reference(var column) ? column.id() : fieldOf(value);
+      boolean neverNull = field < table.columns().size() && table.columns().get(field).notNull();
+      parts.add(
+          new KeyPart(
+              field,
+              neverNull ? -1 : fieldOf(new Expr.IsNull(value)),
+              value.type(),
+              part.descending(),
+              part.nullsFirst()));
+      values.add(value);
+      meaning
+          .append(part.descending() ? "D" : "A")
+          .append(part.nullsFirst() ? "F" : "L")
+          .append(describe(text, value));
+    }
+    String where = declared.where();
+    Expr condition = where == null ? null : RowExpression.overPlaces(where, true, table);
+    long fingerprint =
+        digest(condition == null ? meaning.toString() : meaning + "W" + describe(where, condition));
+    for (TableIndex known : all) {
+      if (known.fingerprint() == fingerprint) {
+        return known;
+      }
+    }
+    all.add(
+        new TableIndex(
+            declared,
+            fingerprint,
+            unique,
+            parts,
+            values,
+            condition,
+            condition == null ? -1 : fieldOf(condition),
+            primaryKey));
+    return all.getLast();
+  }
+
+  private int placeOf(int columnId) {
+    return IntStream.range(0, fields.size())
+        .filter(field -> fields.get(field).id() == columnId)
+        .findFirst()
+        .orElseThrow(() ->
+            new SqlException(SqlState.UNDEFINED_COLUMN, "column " + columnId + " does not exist"));
+  }
+
+  private int fieldOf(Expr value) {
+    if (!computed.contains(value)) {
+      computed.add(value);
+    }
+    return fields.size() + computed.indexOf(value);
+  }
+
+  /** Names can be swapped, so an expression's text goes with the ids of its columns. */
+  private String describe(@Nullable String text, Expr value) {
+    return (text == null ? "" : text.length() + ":" + text) + describe(Exprs.freeColumns(value));
+  }
+
+  private String describe(Collection<Column> columns) {
+    StringJoiner all = new StringJoiner(",", "(", ")");
+    for (Column column : columns) {
+      // A column that was added and rolled back may return with its id and another default.
+      Schema.Field field = fields.get(column.id());
+      String missing =
+          HexFormat.of().formatHex(Values.toBytes(new Object[] {field.missingValue()}));
+      all.add(
+          field.id()
+              + " "
+              + field.type().kind().name()
+              + " "
+              + field.type().typmod()
+              + " "
+              + field.type().array()
+              + " "
+              + missing);
+    }
+    return all.toString();
+  }
+
+  private static long digest(String text) {
+    try {
+      return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(text.getBytes(UTF_8)))
+          .getLong();
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has SHA-256", e);
+    }
+  }
+
+  private IndexOffer offerOf(List<TableIndex> usable) {
+    if (usable.isEmpty()) {
+      return IndexOffer.NONE;
+    }
+    List<IndexOffer.Index> offered =
+        usable.stream()
+            .map(index ->
+                new IndexOffer.Index(
+                    index.parts().stream().map(KeyPart::field).toList(),
+                    index.unique(),
+                    index.conditionField() >= 0))
+            .toList();
+    // The numbers of the computed fields follow from all the indexes, and from the columns' places.
+    String numbering =
+        all.stream()
+                .map(index ->
+                    index.fingerprint() + " " + index.conditionField() + " " + index.parts())
+                .toList()
+            + " "
+            + fields.stream().map(Schema.Field::id).toList();
+    return new IndexOffer(
+        offered, List.copyOf(computed), fields.size(), digest(numbering + offered));
+  }
+
+  public boolean isEmpty() {
+    return all.isEmpty();
+  }
+
+  List<TableIndex> all() {
+    return all;
+  }
+
+  boolean has(long fingerprint) {
+    return all.stream().anyMatch(index -> index.fingerprint() == fingerprint);
+  }
+
+  TableIndex of(Definition.Key uniqueKey) {
+    return requireNonNull(byUniqueKey.get(uniqueKey.columnIds()));
+  }
+
+  /** Those that a run should store, and does not. */
+  List<TableIndex> lackingIn(Run run) {
+    return all.stream().filter(index -> !isBuilt(index, List.of(run))).toList();
+  }
+
+  /** Whether a run stores the indexes that it should, and no others. */
+  public boolean fit(Run run) {
+    return areBuilt(List.of(run))
+        && run.indexes().stream().allMatch(stored -> has(stored.fingerprint()));
+  }
+
+  public boolean areBuilt(List<? extends Layer> layers) {
+    for (TableIndex index : all) {
+      if (!isBuilt(index, layers)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  static boolean isBuilt(TableIndex index, List<? extends Layer> layers) {
+    for (Layer layer : layers) {
+      if (layer instanceof Run run
+          && run.needsStoredIndexes()
+          && run.index(index.fingerprint()) == null) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Those that can be used on these layers. */
+  public IndexOffer offer(List<Layer> layers) {
+    return areBuilt(layers)
+        ? offer
+        : offerOf(all.stream().filter(index -> isBuilt(index, layers)).toList());
+  }
+}

@@ -1,0 +1,86 @@
+package turntable.table.read;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Gatherers;
+import turntable.kernel.vector.BatchStream;
+import turntable.table.cache.DataFile;
+import turntable.table.cache.FileStore;
+import turntable.table.format.KeyOrder;
+import turntable.table.format.Segment;
+import turntable.table.layer.Contents;
+import turntable.table.layer.Layer;
+import turntable.table.layer.Run;
+
+/** Reads the live rows that have some primary keys, in the order of the keys. */
+public record KeyFetcher(FileStore store, Base base, Contents staged) {
+  private static final int PAGES_AT_ONCE = 16;
+
+  /** More rows than this mostly share their pages with others, and are read as they come. */
+  private static final int MAX_PREFETCHED_KEYS = 512;
+
+  private static final int KEYS_PER_STREAM = 2048;
+
+  private record Page(DataFile file, int number) {}
+
+  /** It sorts the list, in which a key may come twice. */
+  public List<BatchStream> fetch(List<Object[]> keys, Projection projection, int maxStreams) {
+    KeyOrder order = projection.order();
+    keys.sort(order::compare);
+    List<KeyRange> points = new ArrayList<>(keys.size());
+    for (Object[] key : keys) {
+      if (points.isEmpty() || order.compare(points.getLast().low(), key) != 0) {
+        points.add(new KeyRange(order, key, true, key, true));
+      }
+    }
+    if (points.size() > 1 && points.size() <= MAX_PREFETCHED_KEYS && store.isMissing()) {
+      base.read(contents -> prefetch(staged.over(contents), points, projection));
+    }
+    LayerReader reader = new LayerReader(store, projection, true);
+    int share = Math.max(KEYS_PER_STREAM, Math.ceilDiv(points.size(), maxStreams));
+    List<BatchStream> streams = new ArrayList<>(1);
+    for (int start = 0; start < points.size(); start += share) {
+      KeyRanges part =
+          requireNonNull(
+              KeyRanges.of(points.subList(start, Math.min(points.size(), start + share))));
+      streams.add(new SnapshotScan(base, staged, reader, part, Pruner.none(projection.schema())));
+    }
+    return streams.isEmpty() ? List.of(() -> null) : streams;
+  }
+
+  /** Scattered rows lie in different pages, which a scan would ask for one after another. */
+  private long prefetch(List<Layer> layers, List<KeyRange> points, Projection projection) {
+    Set<Page> cold = new LinkedHashSet<>();
+    for (Layer layer : layers) {
+      if (LayerReader.requireKey(layer, projection.schema()) instanceof Run run) {
+        for (KeyRange point : points) {
+          Segment segment =
+              store.dataFiles(run.root(), point, Pruner.none(projection.schema())).get();
+          DataFile file = segment == null ? null : store.open(segment);
+          Page page =
+              file == null ? null : new Page(file, file.pageOf(point.low(), projection.order()));
+          if (page != null
+              && page.file.page(page.number).glance() == null
+              && page.file.contents() == null) {
+            cold.add(page);
+          }
+        }
+      }
+    }
+    return cold.size() < 2
+        ? 0
+        : cold.stream()
+            .gather(
+                Gatherers.mapConcurrent(
+                    PAGES_AT_ONCE,
+                    page ->
+                        new PageReader(page.file, projection, true)
+                            .preload(page.number, page.number + 1)))
+            .mapToLong(bytes -> bytes)
+            .sum();
+  }
+}
