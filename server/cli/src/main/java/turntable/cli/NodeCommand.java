@@ -7,6 +7,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 import turntable.cli.cluster.ClusterDirectory;
+import turntable.cli.cluster.HeapGrowth;
 import turntable.cli.cluster.LocalCluster;
 import turntable.cli.cluster.Node;
 import turntable.cli.cluster.NodeLauncher;
@@ -57,6 +58,7 @@ final class NodeCommand {
     try (NodeLock lock = new NodeLock(directory, directory.description().node(name));
         Node node = new Node(directory, name, transport -> transport)) {
       AtExit.run(node::close);
+      HeapGrowth.start();
       node.start();
       lock.markReady();
       LoggerFactory.getLogger(NodeCommand.class).info("{} is up", name);

@@ -307,7 +307,7 @@ public final class Bench {
                   sample.dueMicros(),
                   sample.waitMicros(),
                   sample.lateMicros(),
-                  sample.kind(),
+                  sample.table() == sample.otherTable() ? sample.kind() : "TRANSFER",
                   sample.table(),
                   nearFlip.test(sample)));
         }

@@ -11,19 +11,6 @@ import turntable.net.Cores;
 
 /** The command line of a node's process. */
 public final class NodeLauncher {
-  /**
-   * With a large young generation, pauses are rare enough to stay under a hundredth of the time.
-   */
-  private static final int MAX_YOUNG_MB = 1_024;
-
-  /**
-   * Where many nodes share a core, their optimising compilers and concurrent collectors would take
-   * all of it.
-   */
-  private static final List<String> FRUGAL =
-      List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:ReservedCodeCacheSize=128m");
-
-  private static final int CROWDED_NODES_PER_CORE = 3;
   private static final long THREADS_PER_CORE = 3;
 
   /** The roles that a short statement passes through. */
@@ -69,31 +56,17 @@ public final class NodeLauncher {
 
   private NodeLauncher() {}
 
-  private static List<String> jvmOptions(NodeDescription node, int nodesHere, boolean crowded) {
+  private static List<String> jvmOptions(NodeDescription node, int nodesHere, Collector collector) {
     return Stream.of(
             List.of(
                 "-Xmx" + node.memoryMb() + "m",
                 "-D" + Cores.NODES_HERE + "=" + nodesHere,
                 "-Dturntable.polling=" + ON_THE_PATH.contains(node.memberRole())),
-            node.engine() != null ? List.of("-XX:+UseG1GC") : crowded ? FRUGAL : rarePauses(node),
+            node.engine() != null ? List.of("-XX:+UseG1GC") : collector.options(node.memoryMb()),
             JVM_OPTIONS,
             node.engine() == null ? List.<String>of() : INSTALLED_ENGINE)
         .flatMap(List::stream)
         .toList();
-  }
-
-  /**
-   * In a virtual machine huge pages save about a quarter of the time, and ZGC cannot have them by
-   * default.
-   */
-  private static List<String> rarePauses(NodeDescription node) {
-    return List.of(
-        "-XX:+UseG1GC",
-        "-XX:+UseTransparentHugePages",
-        "-Xmn" + Math.min(MAX_YOUNG_MB, node.memoryMb() / 4) + "m",
-        "-XX:MaxGCPauseMillis=20",
-        // What outlives two collections is in a cache.
-        "-XX:MaxTenuringThreshold=1");
   }
 
   public static List<String> command(
@@ -102,14 +75,16 @@ public final class NodeLauncher {
         new ArrayList<>(
             List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
     int cores = Runtime.getRuntime().availableProcessors();
-    command.addAll(jvmOptions(node, nodesHere, nodesHere >= CROWDED_NODES_PER_CORE * cores));
+    List<String> given =
+        new Scanner(System.getenv().getOrDefault("TURNTABLE_JAVA_OPTIONS", "")).tokens().toList();
+    command.addAll(
+        jvmOptions(node, nodesHere, Collector.choose(node.memoryMb(), nodesHere, cores, given)));
     // With a thread for every core, idle ones wake each other, and one node's collector stops its
     // neighbours.
     int threads = Math.clamp(THREADS_PER_CORE * cores / nodesHere, Math.min(2, cores), cores);
     command.add("-Djdk.virtualThreadScheduler.parallelism=" + threads);
     command.add("-XX:ParallelGCThreads=" + threads);
-    command.addAll(
-        new Scanner(System.getenv().getOrDefault("TURNTABLE_JAVA_OPTIONS", "")).tokens().toList());
+    command.addAll(given);
     command.addAll(
         List.of(
             "-cp",

@@ -1,0 +1,73 @@
+package turntable.cli.cluster;
+
+import java.util.List;
+
+/** The garbage collector of a node, and the JVM options that set it up. */
+enum Collector {
+  /** Its pauses are well under a millisecond, but it needs a spare core and room to work in. */
+  CONCURRENT,
+
+  /** It pauses for 10 to 40 ms, and does the least work in all. */
+  RARE_PAUSES,
+
+  /**
+   * Where many nodes share a core, their optimising compilers and concurrent collectors would take
+   * all of it.
+   */
+  FRUGAL,
+
+  /** Whoever starts the node has named one. */
+  GIVEN;
+
+  private static final int CROWDED_NODES_PER_CORE = 3;
+  private static final int CORES_FOR_CONCURRENT = 2;
+
+  /** References are twice as wide there, which a node at its least heap has no room for. */
+  private static final int LEAST_CONCURRENT_MB = 1_400;
+
+  private static final int MOST_TOUCHED_MB = 4_096;
+
+  /** With a large young generation, pauses stay under a hundredth of the time. */
+  private static final int MOST_YOUNG_MB = 1_024;
+
+  static Collector choose(int heapMb, int nodesHere, int cores, List<String> givenOptions) {
+    if (givenOptions.contains("-XX:+UseG1GC")) {
+      return RARE_PAUSES;
+    }
+    if (givenOptions.stream().anyMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
+      return GIVEN;
+    }
+    if (nodesHere >= CROWDED_NODES_PER_CORE * cores) {
+      return FRUGAL;
+    }
+    return cores >= CORES_FOR_CONCURRENT * nodesHere && heapMb >= LEAST_CONCURRENT_MB
+        ? CONCURRENT
+        : RARE_PAUSES;
+  }
+
+  List<String> options(int heapMb) {
+    return switch (this) {
+      case CONCURRENT -> {
+        // The first touch of a page would hold up a statement. HeapGrowth raises the soft limit.
+        String touched = Math.min(MOST_TOUCHED_MB, heapMb / 3) + "m";
+        yield List.of(
+            "-XX:+UseZGC",
+            "-Xms" + touched,
+            "-XX:SoftMaxHeapSize=" + touched,
+            "-XX:+AlwaysPreTouch");
+      }
+      case RARE_PAUSES ->
+          List.of(
+              "-XX:+UseG1GC",
+              // In a virtual machine they save about a quarter of the time.
+              "-XX:+UseTransparentHugePages",
+              "-Xmn" + Math.min(MOST_YOUNG_MB, heapMb / 4) + "m",
+              "-XX:MaxGCPauseMillis=20",
+              // What outlives two collections is in a cache.
+              "-XX:MaxTenuringThreshold=1");
+      case FRUGAL ->
+          List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:ReservedCodeCacheSize=128m");
+      case GIVEN -> List.of();
+    };
+  }
+}
