@@ -44,7 +44,10 @@ final class Migrator {
   private static final TablePattern ALL = new TablePattern("*");
 
   /** In a large move under traffic, so that harm shows before most tables have gone. */
-  private static final Duration BETWEEN_WAVES = Duration.ofSeconds(1);
+  private static final Duration BETWEEN_FIRST_WAVES = Duration.ofSeconds(1);
+
+  /** Proxies report their traffic this often. */
+  private static final Duration BETWEEN_WAVES = Duration.ofMillis(250);
 
   private final Catalog catalog;
   private final EntryCache entries;
@@ -94,14 +97,14 @@ final class Migrator {
     List<Long> elsewhere = chosen.stream().filter(table -> owners.get(table) != to).toList();
     Survey survey = to == Engine.B ? surveyor.apply(Set.copyOf(elsewhere)) : Survey.EMPTY;
     Set<Long> held = survey.held();
-    Map<Long, Long> warmedAt = new ConcurrentHashMap<>();
-    long rehearsed =
-        to == Engine.B
-            ? stage.rehearse(
-                elsewhere,
-                catalog.fleet().withRole(Member.Role.ENGINE_B).size(),
-                tables -> warm(tables, warmedAt))
-            : 0;
+    List<List<Long>> waves =
+        Waves.plan(
+            elsewhere.stream().filter(table -> !held.contains(table)).toList(),
+            survey.usedTogether());
+    int nodes = catalog.fleet().withRole(Member.Role.ENGINE_B).size();
+    Preloading preloading =
+        new Preloading(entries, warmer, waves.stream().flatMap(List::stream).toList(), nodes);
+    long rehearsed = to == Engine.B ? stage.rehearse(elsewhere.size(), nodes, preloading) : 0;
     String evidence =
         to == Engine.B
             ? survey.shapes()
@@ -112,15 +115,13 @@ final class Migrator {
                 + " tables held back"
             : "engine A runs every statement";
     EngineTraffic before = traffic.recent().a();
-    long moved = (long) chosen.size() - elsewhere.size();
-    for (List<Long> wave :
-        Waves.plan(
-            elsewhere.stream().filter(table -> !held.contains(table)).toList(),
-            survey.usedTogether())) {
+    long movedBefore = (long) chosen.size() - elsewhere.size();
+    long moved = movedBefore;
+    for (List<Long> wave : waves) {
       // A way back is wanted in a hurry, and engine A has the tables cached or loads them as they
       // are used.
       if (to == Engine.B) {
-        warm(wave, warmedAt);
+        preloading.load(wave);
       }
       if (haltedForHarm(migration, before, startedAt)
           || !flip(migration, wave, moved, chosen.size(), evidence)) {
@@ -128,7 +129,7 @@ final class Migrator {
       }
       moved += wave.size();
       if (rehearsed > 0) {
-        LockSupport.parkNanos(BETWEEN_WAVES.toNanos());
+        preloading.loadAheadFor(moved - movedBefore < Waves.LARGEST * 2 ? BETWEEN_FIRST_WAVES : BETWEEN_WAVES);
       }
     }
     if (!haltedForHarm(migration, before, startedAt)) {
@@ -141,22 +142,6 @@ final class Migrator {
                   .at(total, chosen.size(), System.currentTimeMillis())
                   .in(State.DONE, System.currentTimeMillis(), note));
     }
-  }
-
-  /**
-   * Loading a table costs a request to the catalog, so one that is still at the version last loaded
-   * is left out.
-   */
-  private void warm(List<Long> tables, Map<Long, Long> warmedAt) {
-    List<Relation> changed = new ArrayList<>();
-    Map<Long, TableHead> heads = entries.heads(tables);
-    for (long table : tables) {
-      TableHead head = heads.get(table);
-      if (head != null && !Objects.equals(warmedAt.put(table, head.version()), head.version())) {
-        entries.table(table).ifPresent(changed::add);
-      }
-    }
-    warmer.warm(changed, Engine.B, entries.refresh());
   }
 
   private Stream<Wave> wavesOf(long migration) {

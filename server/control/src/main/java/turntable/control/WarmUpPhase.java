@@ -3,16 +3,13 @@ package turntable.control;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.Consumer;
 import turntable.controlapi.ControlProtocol;
 import turntable.net.Deadline;
 
 /**
- * Has the proxies rehearse on an idle engine B before tables move to it. A way back to A is wanted
- * in a hurry, and has none.
+ * Has the proxies rehearse on an idle engine B before tables move to it, and while the first do. A
+ * way back to A is wanted in a hurry, and has none.
  */
 final class WarmUpPhase {
   /** About what the compiler needs before it optimises a statement's path. */
@@ -21,8 +18,11 @@ final class WarmUpPhase {
   /** The more nodes share the statements, the longer each takes to see enough of them. */
   private static final Duration TIME_PER_NODE = Duration.ofMillis(500);
 
-  private static final Duration LEAST_MAX_TIME = Duration.ofSeconds(30);
-  private static final Duration MAX_TIME = Duration.ofSeconds(60);
+  private static final Duration LEAST_LEAD = Duration.ofSeconds(15);
+  private static final Duration MOST_LEAD = Duration.ofSeconds(60);
+
+  /** The first waves give B too few statements of its own. */
+  private static final Duration INTO_THE_WAVES = Duration.ofSeconds(10);
 
   /** Traffic that is this light warms nothing, and an engine with more is warm already. */
   private static final long FEW_STATEMENTS = 100L * ControlProtocol.TRAFFIC_WINDOW_SECONDS;
@@ -30,12 +30,12 @@ final class WarmUpPhase {
   /** A small move is over before a rehearsal would be. */
   private static final int FEW_TABLES = 1_000;
 
-  private static final int TABLES_PER_NODE_AT_ONCE = 100;
-  private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final Duration STEP = Duration.ofMillis(250);
 
   private final TrafficWindow traffic;
   private final AtomicLong rehearsed = new AtomicLong();
-  private volatile boolean rehearsing;
+  private volatile long enough;
+  private volatile Deadline end = Deadline.after(Duration.ZERO);
 
   WarmUpPhase(TrafficWindow traffic) {
     this.traffic = traffic;
@@ -43,41 +43,27 @@ final class WarmUpPhase {
 
   /** Takes a proxy's count, and tells it whether to rehearse. */
   boolean report(long statements) {
-    rehearsed.addAndGet(statements);
-    return rehearsing;
+    return rehearsed.addAndGet(statements) < enough && !end.passed();
   }
 
-  /**
-   * Has B load the tables meanwhile, since its pauses hurt no one yet. Returns how many statements
-   * were tried.
-   */
-  long rehearse(List<Long> tables, int nodes, Consumer<List<Long>> load) {
+  /** Returns once the first wave may go, with how many statements were tried by then. */
+  long rehearse(int tables, int nodes, Preloading preloading) {
     ControlProtocol.Traffic now = traffic.recent();
-
-    if (tables.size() < FEW_TABLES
+    if (tables < FEW_TABLES
         || now.a().statements() < FEW_STATEMENTS
         || now.b().statements() >= FEW_STATEMENTS) {
       return 0;
     }
+    Duration lead =
+        Collections.min(
+            List.of(
+                MOST_LEAD,
+                Collections.max(List.of(LEAST_LEAD, TIME_PER_NODE.multipliedBy(nodes)))));
     rehearsed.set(0);
-    rehearsing = true;
-    Deadline loaded = Deadline.after(MAX_TIME);
-    Duration allowed = Collections.max(List.of(LEAST_MAX_TIME, TIME_PER_NODE.multipliedBy(nodes)));
-    Deadline end = Deadline.after(allowed).atMost(MAX_TIME);
-    try {
-      int step = TABLES_PER_NODE_AT_ONCE * nodes;
-      for (int from = 0; from < tables.size() && !loaded.passed(); from += step) {
-        long began = System.nanoTime();
-        load.accept(tables.subList(from, Math.min(tables.size(), from + step)));
-        // At full speed the loading slows the clients' statements, which share the catalog and the
-        // blob nodes.
-        LockSupport.parkNanos(System.nanoTime() - began);
-      }
-      while (rehearsed.get() < ENOUGH_STATEMENTS_PER_NODE * nodes && !end.passed()) {
-        LockSupport.parkNanos(POLL_NANOS);
-      }
-    } finally {
-      rehearsing = false;
+    enough = ENOUGH_STATEMENTS_PER_NODE * nodes;
+    end = Deadline.after(lead.plus(INTO_THE_WAVES));
+    for (Deadline first = Deadline.after(lead); rehearsed.get() < enough && !first.passed(); ) {
+      preloading.loadAheadFor(STEP);
     }
     return rehearsed.get();
   }

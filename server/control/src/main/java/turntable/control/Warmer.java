@@ -22,7 +22,9 @@ import turntable.sql.schema.Relation;
  */
 final class Warmer {
   private static final int TABLES_PER_REQUEST = 25;
-  private static final Duration MAX_WAIT = Duration.ofSeconds(2);
+
+  /** Enough for large tables, since giving up leaves the rest of a node's share cold. */
+  private static final Duration MAX_WAIT = Duration.ofSeconds(8);
 
   private final Transport transport;
   private final Catalog catalog;
