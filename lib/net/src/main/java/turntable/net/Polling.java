@@ -33,6 +33,7 @@ public final class Polling {
     creditNanos = Math.min(creditNanos + EARNED_NANOS, 2 * THRESHOLD_NANOS);
   }
 
+  @SuppressWarnings("ThreadPriorityCheck")
   public boolean isWorthIt() {
     if (!ALLOWED) {
       return false;
@@ -48,6 +49,10 @@ public final class Polling {
       processorsToSpare =
           ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getCpuLoad()
               < MAX_MACHINE_LOAD;
+    }
+    if (processorsToSpare) {
+      // The kernel often queues a thread that this one woke on this very processor.
+      Thread.yield();
     }
     return processorsToSpare;
   }

@@ -7,11 +7,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -23,7 +20,6 @@ import turntable.catalog.api.Engine;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.Member;
-import turntable.catalog.api.TableHead;
 import turntable.controlapi.ControlProtocol;
 import turntable.controlapi.DriftReport;
 import turntable.controlapi.EngineTraffic;
@@ -32,7 +28,6 @@ import turntable.controlapi.Migration.State;
 import turntable.controlapi.RecordWriter;
 import turntable.controlapi.TablePattern;
 import turntable.controlapi.Wave;
-import turntable.sql.schema.Relation;
 
 /**
  * Runs the newest migration. What is left to move is always worked out from the catalog's routes,
@@ -129,7 +124,8 @@ final class Migrator {
       }
       moved += wave.size();
       if (rehearsed > 0) {
-        preloading.loadAheadFor(moved - movedBefore < Waves.LARGEST * 2 ? BETWEEN_FIRST_WAVES : BETWEEN_WAVES);
+        preloading.loadAheadFor(
+            moved - movedBefore < Waves.LARGEST * 2 ? BETWEEN_FIRST_WAVES : BETWEEN_WAVES);
       }
     }
     if (!haltedForHarm(migration, before, startedAt)) {
