@@ -1,5 +1,6 @@
 package turntable.system.transactions;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -157,5 +158,33 @@ class LargeWritesTest extends TwoClients {
     }
     assertThat(sample.join()).isEqualTo("10000 rows");
     assertThat(one.must("SELECT sum(picked), sum(v) FROM t")).isEqualTo("10000|" + others);
+  }
+
+  /** The upsert waits at its first row, so the rival's commit comes after its snapshot. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "y | INSERT INTO t VALUES (2, 'x', 0) | 70000 rows",
+        "x | UPDATE t SET u = 'z' WHERE id = 3; INSERT INTO t VALUES (-1, 'x', 0) | error 23505"
+      })
+  void aHugeUpsertFindsUniqueValuesWhereTheyAreNow(String third, String rival, String answer) {
+    other.must(
+        "CREATE TABLE t (id int PRIMARY KEY, u text UNIQUE, v int)",
+        "INSERT INTO t VALUES (1, 'first', 0), (3, '%s', 0)"
+            .formatted(third),
+        "BEGIN",
+        "UPDATE t SET v = 1 WHERE id = 1");
+    CompletableFuture<String> upsert =
+        one.start(
+            "INSERT INTO t SELECT g, CASE g WHEN 70000 THEN 'x' ELSE 'u' || g END, 0 FROM generate_series(1, 70000) g ON CONFLICT (id) DO UPDATE SET u = excluded.u");
+    String waits = "SELECT count(*) FROM turntable.lock_waits WHERE table_schema = current_schema";
+    while (!upsert.isDone() && other.must(waits).equals("0")) {
+      Thread.onSpinWait();
+    }
+    other.must(rival, "COMMIT");
+    assertThat(upsert.join()).isEqualTo(answer);
+    assertThat(one.must("SELECT count(*) FROM t WHERE u || '' = 'x'")).isEqualTo("1");
   }
 }

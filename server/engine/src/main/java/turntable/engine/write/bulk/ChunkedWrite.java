@@ -50,6 +50,7 @@ public final class ChunkedWrite {
   /** A version at which all that it has written was locked. */
   private Version base;
 
+  private @Nullable StagedRegion written;
   private boolean sawNewer;
   private boolean beyondRows;
   private Snapshot table;
@@ -83,7 +84,7 @@ public final class ChunkedWrite {
   private void applyWaiting() {
     WorkMemory.expect(waitingBytes + (long) RowMemory.ROW_OVERHEAD_BYTES * waiting.size());
     WriteRun chunk = run.against(table);
-    LockedRows rows = new LockedRows(chunk, locking);
+    LockedRows rows = new LockedRows(chunk, locking, this::ownViewAt);
     List<Proposal> proposals =
         run.toProposals(waiting).stream().filter(this::isFirstForItsRow).toList();
     waiting.clear();
@@ -115,6 +116,17 @@ public final class ChunkedWrite {
             ? run.changes().merge(changes, run.position())
             : fold(changes, rows, effect, locking);
     table = run.view().own().with(change);
+  }
+
+  /**
+   * Earlier chunks changed the newest rows, which may have had other keys at the read point. So only
+   * a version at which they were locked tells which keys they took and freed.
+   */
+  private @Nullable Snapshot ownViewAt(RowKey key) {
+    if (LockedRows.ownViewAt(key, run.view()) != null) {
+      return table;
+    }
+    return written != null && written.covers(key) ? written.after() : null;
   }
 
   /** A changed row makes a MERGE run again as a whole, which only a lock on the table can end. */
@@ -153,6 +165,7 @@ public final class ChunkedWrite {
             key -> Fold.restamped(rows.peek(key), stamp));
     memory.require(Math.max(0, fold.listed().size() - listed.size()), 0);
     listed = fold.listed();
+    written = fold.region();
     held.trade(held.step(), fold.region(), listed, null, run.job());
     return fold.change();
   }

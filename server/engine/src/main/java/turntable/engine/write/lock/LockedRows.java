@@ -1,5 +1,7 @@
 package turntable.engine.write.lock;
 
+import turntable.engine.run.Execution;
+import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -71,11 +73,22 @@ public final class LockedRows {
   private final @Nullable Locking locking;
   private final Head.@Nullable Sight sight;
   private final Map<RowKey, Slot> slots = new LinkedHashMap<>();
+  private final Function<RowKey, @Nullable Snapshot> ownView;
   private boolean lookedUnlocked;
   private long busyThrough;
 
   /** Without {@code locking}, the transaction has the table to itself. */
   public LockedRows(WriteRun run, @Nullable Locking locking) {
+    this(run, locking, key -> ownViewAt(key, run.view()));
+  }
+
+  /**
+   * @param ownView gives a view that is right at a key which the transaction has written, and null
+   *     for any other key
+   */
+  public LockedRows(
+      WriteRun run, @Nullable Locking locking, Function<RowKey, @Nullable Snapshot> ownView) {
+    this.ownView = ownView;
     this.run = run;
     this.layout = run.layout();
     this.locking = locking;
@@ -118,10 +131,11 @@ public final class LockedRows {
   }
 
   private Slot look(RowKey key, LockMode held) {
-    if (sight == null || isOwn(key)) {
-      return new Slot(key.findIn(run.view().own()), false, held);
+    Snapshot own = sight == null ? run.view().own() : ownView.apply(key);
+    if (own != null) {
+      return new Slot(key.findIn(own), false, held);
     }
-    Row found = sight.find(key);
+    Row found = sight().find(key);
     return new Slot(found, key.primary() || found == null, held);
   }
 
@@ -159,7 +173,7 @@ public final class LockedRows {
       run.changes().visitBetween(busyThrough, version, row -> busy.add(layout.primaryKey(row)));
       busyThrough = Math.max(busyThrough, version.number());
     }
-    busy.removeIf(key -> !key.primary() || slots.containsKey(key) || isOwn(key));
+    busy.removeIf(key -> !key.primary() || slots.containsKey(key) || ownView.apply(key) != null);
     return busy;
   }
 
@@ -168,8 +182,9 @@ public final class LockedRows {
     return busyThrough > run.view().committed().version();
   }
 
-  private boolean isOwn(RowKey key) {
-    return run.view().staged() && key.differs(run.view().own(), run.view().committed());
+  /** The transaction's view, if its earlier statements have written the key. */
+  public static @Nullable Snapshot ownViewAt(RowKey key, Execution.View view) {
+    return view.staged() && key.differs(view.own(), view.committed()) ? view.own() : null;
   }
 
   /** Whether the table has changes that the read point lacks. */

@@ -35,6 +35,11 @@ public final class StagedRegion implements Locks.Region {
     this.after = before.with(change);
   }
 
+  /** The table at the base, with the change on top. */
+  public Snapshot after() {
+    return after;
+  }
+
   @Override
   public boolean covers(RowKey key) {
     return key.differs(before, after);
