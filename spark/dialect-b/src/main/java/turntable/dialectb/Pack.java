@@ -1,5 +1,6 @@
 package turntable.dialectb;
 
+import java.util.function.ToLongFunction;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -76,7 +77,9 @@ final class Pack {
                   arguments.get(1).expr(),
                   arguments.get(2).expr()));
       case "pg_limit", "pg_offset" ->
-          count(name, arguments, name.equals("pg_limit") ? RowCount.LIMIT : RowCount.OFFSET);
+          count(name, arguments, Simple.INT, RowCount.ofFunction(name)::toInt);
+      case "pg_long_limit", "pg_long_offset" ->
+          count(name, arguments, Simple.BIGINT, RowCount.ofFunction(name)::toLong);
       default -> throw Coercions.unknownFunction(name, arguments);
     };
   }
@@ -118,14 +121,14 @@ final class Pack {
         : Calls.strict("pg_as", List.of(value.expr()), carrier, Intrinsic.IDENTITY, a -> a[0]);
   }
 
-  private static Typed count(String name, List<Typed> arguments, RowCount count) {
+  private static Typed count(String name, List<Typed> arguments, Simple type, ToLongFunction<@Nullable Object> count) {
     return Calls.of(
         name,
         Typed.exprs(arguments),
-        Simple.INT,
+        type,
         false,
         Intrinsic.NONE,
-        (values, _) -> (long) count.toInt(values[0]));
+        (values, _) -> count.applyAsLong(values[0]));
   }
 
   /** An ordered call has the directions as its second argument, and the sort keys last. */

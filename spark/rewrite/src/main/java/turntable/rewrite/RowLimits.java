@@ -31,13 +31,18 @@ record RowLimits(PlanPrinter plans) {
         || !limit.ties().isEmpty()
         || !Stream.of(limit.count(), limit.offset())
             .filter(Objects::nonNull)
-            .allMatch(ExprPrinter::isFoldable)) {
+            .allMatch(RowLimits::suitsClause)) {
       return numberedLimit(limit);
     }
     Select select = plans.select(limit.input()).limitable();
     return select.limit(
         clause(" LIMIT ", "pg_limit", limit.count())
             + clause(" OFFSET ", "pg_offset", limit.offset()));
+  }
+
+  private static boolean suitsClause(Expr count) {
+    return ExprPrinter.isFoldable(count)
+        && !(count instanceof Expr.Constant(Long rows, _) && rows > RowCount.MAX);
   }
 
   private String clause(String keyword, String function, @Nullable Expr count) {
@@ -74,18 +79,18 @@ record RowLimits(PlanPrinter plans) {
     }
     Select numbered = select.compute(columns, "").nest();
     Sql number = requireNonNull(numbered.columns().get(NUMBER));
-    String offset = limit.offset() == null ? "0" : count("pg_offset", limit.offset());
+    String offset = limit.offset() == null ? "0" : count("pg_long_offset", limit.offset());
     numbered.where(Sql.condition(number.text() + " > " + offset), false);
     if (limit.count() != null) {
-      String count = count("pg_limit", limit.count());
+      String count = count("pg_long_limit", limit.count());
       numbered.where(
           Sql.condition(
               count
                   + " > 0 AND "
                   + numbered.columns().getOrDefault(RANK, number).text()
+                  + (limit.offset() == null ? "" : " - " + offset)
                   + " <= "
-                  + count
-                  + (limit.offset() == null ? "" : " + " + offset)),
+                  + count),
           false);
     }
     return numbered.orderBy(List.of(new Select.Key(number, ""))).keep(limit.output());

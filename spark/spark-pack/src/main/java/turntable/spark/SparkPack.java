@@ -63,6 +63,8 @@ public final class SparkPack {
           Map.entry("pg_all", 1),
           Map.entry("pg_limit", 0),
           Map.entry("pg_offset", 0),
+          Map.entry("pg_long_limit", 0),
+          Map.entry("pg_long_offset", 0),
           Map.entry("pg_rows", 1),
           Map.entry("pg_numbered_rows", 1),
           Map.entry("pg_agg", 1),
@@ -141,8 +143,12 @@ public final class SparkPack {
                         Expr.Comparison.valueOf(first), all, values.getFirst(), values.getLast()));
       }
       case "pg_limit", "pg_offset" -> {
-        RowCount count = name.equals("pg_limit") ? RowCount.LIMIT : RowCount.OFFSET;
+        RowCount count = RowCount.ofFunction(name);
         yield scalar(DataTypes.IntegerType, () -> values -> count.toInt(values.getFirst().value()));
+      }
+      case "pg_long_limit", "pg_long_offset" -> {
+        RowCount count = RowCount.ofFunction(name);
+        yield scalar(DataTypes.LongType, () -> values -> count.toLong(values.getFirst().value()));
       }
       case "pg_rows", "pg_numbered_rows" -> {
         boolean numbered = name.equals("pg_numbered_rows");

@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 
-/** What {@code pg_limit} and {@code pg_offset} make of a bigint count. */
+/** What {@code pg_limit}, {@code pg_offset} and their long forms make of a bigint count. */
 public enum RowCount {
   LIMIT(SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE),
   OFFSET(SqlState.INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE);
@@ -18,11 +18,25 @@ public enum RowCount {
     this.ifNegative = ifNegative;
   }
 
-  public int toInt(@Nullable Object count) {
-    long rows = count instanceof Long given ? given : this == LIMIT ? MAX : 0;
+  public static RowCount ofFunction(String name) {
+    return name.endsWith("limit") ? LIMIT : OFFSET;
+  }
+
+  public long toLong(@Nullable Object count) {
+    long rows = count instanceof Long given ? given : this == LIMIT ? Long.MAX_VALUE : 0;
     if (rows < 0) {
       throw new SqlException(ifNegative, this + " must not be negative");
     }
-    return (int) Math.min(rows, MAX);
+    return rows;
+  }
+
+  /** A count that Spark's own clause cannot hold makes the statement a blocker. */
+  public int toInt(@Nullable Object count) {
+    long rows = toLong(count);
+    if (rows > MAX) {
+      throw new SqlException(
+          SqlState.BEYOND_ENGINE, "Spark has no " + this + " of more than " + MAX + " rows");
+    }
+    return (int) rows;
   }
 }
