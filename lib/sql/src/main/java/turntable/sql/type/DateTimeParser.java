@@ -68,10 +68,20 @@ final class DateTimeParser {
   }
 
   private void read(Token token) {
+    boolean zoneName =
+        kind != TypeKind.TIME
+            && token.shape() == DateTimeTokens.Shape.JOINED
+            && !Texts.isDigit(token.text().charAt(0));
     require(
-        !previousWord.equals("t")
-            || (token.shape() != DateTimeTokens.Shape.WORD
-                && token.shape() != DateTimeTokens.Shape.SIGNED));
+        switch (previousWord) {
+          case "t" ->
+              !zoneName
+                  && token.shape() != DateTimeTokens.Shape.WORD
+                  && token.shape() != DateTimeTokens.Shape.SIGNED;
+          case "j", "julian" ->
+              !zoneName && (kind == TypeKind.TIME || token.shape() != DateTimeTokens.Shape.CLOCK);
+          default -> true;
+        });
     switch (token.shape()) {
       case CLOCK -> clock(token.text());
       case SIGNED -> offset(token.text());

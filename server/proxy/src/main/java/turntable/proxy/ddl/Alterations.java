@@ -65,6 +65,9 @@ final class Alterations {
             .toList();
     Set<String> converted =
         retypes.isEmpty() ? Set.of() : new Columns(editor, before).readByUsing(retypes);
+    if (!retypes.isEmpty()) {
+      new Columns(editor, before).retypeSequences(retypes);
+    }
     Map<Pass, List<Alteration>> passes = new EnumMap<>(Pass.class);
     for (Alteration alteration : alter.alterations()) {
       passes

@@ -194,6 +194,17 @@ final class Columns {
     return names;
   }
 
+  /** An identity column must get a type that suits it, even if its statement also drops it. */
+  void retypeSequences(List<SetType> changes) {
+    for (SetType set : changes) {
+      table().table().columns().stream()
+          .filter(column -> column.name().equals(set.column()) && column.isIdentity())
+          .forEach(column ->
+              new StoredSequences(editor)
+                  .retype(StoredSequences.of(table(), column, editor).getFirst(), set.type()));
+    }
+  }
+
   /** Rewrites the table once, so that every USING expression reads the old row. */
   void setTypes(List<SetType> changes) {
     TableDraft draft = TableDraft.of(editor, table());
@@ -243,17 +254,13 @@ final class Columns {
     SqlType type =
         TableDraft.storable(
             column.name(), Binder.resolveType(set.type(), editor.workspace().names()));
-    if (column.isIdentity()) {
-      new StoredSequences(editor)
-          .retype(StoredSequences.of(table(), column, editor).getFirst(), set.type());
-
-    } else if (column.generated()) {
+    if (column.generated()) {
       if (set.using() != null) {
         throw new SqlException(
             SqlState.INVALID_COLUMN_DEFINITION,
             "cannot specify USING when altering type of generated column");
       }
-    } else if (column.defaultExpression() != null) {
+    } else if (column.defaultExpression() != null && !column.isIdentity()) {
       String written = column.defaultExpression();
       String kept =
           type.kind() == column.type().kind() ? written : Defaults.typed(written, column.type());
