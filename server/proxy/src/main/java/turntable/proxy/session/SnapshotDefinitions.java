@@ -38,12 +38,20 @@ record SnapshotDefinitions(long position, Entries entries) {
       }
       Item then = plan.scope().find(entries, lookup.schema(), lookup.name());
       Item now = plan.scope().find(committed, lookup.schema(), lookup.name());
+      if (then == null && now != null && isNew(now)) {
+        continue;
+      }
       if (((then != null || now != null) && !same(then, now, plan))
           || (found != null && !same(entries.byId(found.id()), committed.byId(found.id()), plan))) {
         return false;
       }
     }
     return true;
+  }
+
+  /** Whether it was made after the snapshot, and so has no rows there. */
+  private boolean isNew(Item item) {
+    return entries.definitionsAt() <= position && entries.byId(item.id()) == null;
   }
 
   private boolean same(@Nullable Item then, @Nullable Item now, CachedPlan plan) {

@@ -114,4 +114,21 @@ class SnapshotsTest extends TwoClients {
     other.must("CREATE VIEW v AS TABLE t");
     assertThat(one.run("COMMIT")).isEqualTo(REFUSED);
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b"})
+  void aTableMadeSinceIsEmpty(String engine) {
+    other.must(
+        "CREATE TABLE u AS SELECT id, amount FROM t",
+        "ALTER TABLE u ADD PRIMARY KEY (id), ALTER amount TYPE bigint",
+        "ALTER TABLE u SET ENGINE " + engine,
+        "CREATE VIEW v AS SELECT id FROM t UNION ALL SELECT id FROM u");
+    assertThat(one.run("SELECT count(*) FROM v")).isEqualTo("2");
+    assertThat(one.run("DELETE FROM u")).isEqualTo("0 rows");
+    assertThat(one.must("INSERT INTO u VALUES (3, 0)", "TABLE u")).isEqualTo("3|0");
+    one.must("SAVEPOINT s");
+    assertThat(one.run("INSERT INTO u VALUES (1, 0)")).isEqualTo("error 23505");
+    one.must("ROLLBACK TO s");
+    assertThat(one.must("COMMIT", "SELECT sum(id) FROM u")).isEqualTo("6");
+  }
 }
