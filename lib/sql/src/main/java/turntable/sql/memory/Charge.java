@@ -83,15 +83,17 @@ public final class Charge implements AutoCloseable {
     }
   }
 
-  void addTurn(long bytes, boolean halted, Patience patience) {
+  boolean tryTurn(long bytes) {
+    return !account.hasWaiters() && take(bytes, account.turnLimit());
+  }
+
+  void awaitTurn(long bytes, boolean halted, Patience patience) {
     long limit = account.turnLimit();
-    if (account.hasWaiters() || !take(bytes, limit)) {
-      settle(
-          bytes,
-          halted
-              ? account.awaitHalted(bytes, limit, patience)
-              : account.awaitFirst(bytes, limit, patience));
-    }
+    settle(
+        bytes,
+        halted
+            ? account.awaitHalted(bytes, limit, patience)
+            : account.awaitFirst(bytes, limit, patience));
   }
 
   void addTurnFirst(long bytes, Patience patience) {

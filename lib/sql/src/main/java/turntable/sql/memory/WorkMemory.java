@@ -1,5 +1,7 @@
 package turntable.sql.memory;
 
+import java.util.function.Consumer;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -36,6 +38,7 @@ public final class WorkMemory {
   private final MemoryAccount account;
   private final Charge charge;
   private final Runnable checkCancelled;
+  private final Allowance allowance;
   private final boolean confined;
 
   // Guarded by this.
@@ -73,12 +76,25 @@ public final class WorkMemory {
     }
   }
 
-  /** {@code checkCancelled} is called during a wait, and throws to end it. */
-  public WorkMemory(MemoryAccount account, Runnable checkCancelled) {
-    this(account, checkCancelled, false);
+  /** The time that a statement has for all its waits. */
+  public interface Allowance {
+    /** Runs a wait that must end by the deadline that it is given, and counts its time. */
+    void spend(Consumer<Deadline> wait);
   }
 
-  private WorkMemory(MemoryAccount account, Runnable checkCancelled, boolean confined) {
+  /** For work that no client waits for. */
+  public WorkMemory(MemoryAccount account, Runnable checkCancelled) {
+    this(account, checkCancelled, wait -> wait.accept(Deadline.after(TimeLimits.MEMORY)));
+  }
+
+  /** {@code checkCancelled} is called during a wait, and throws to end it. */
+  public WorkMemory(MemoryAccount account, Runnable checkCancelled, Allowance allowance) {
+    this(account, checkCancelled, allowance, false);
+  }
+
+  private WorkMemory(
+      MemoryAccount account, Runnable checkCancelled, Allowance allowance, boolean confined) {
+    this.allowance = allowance;
     this.confined = confined;
     this.account = account;
     this.charge = account.open(PURPOSE);
@@ -87,7 +103,7 @@ public final class WorkMemory {
 
   /** For a check that should be tiny. It never waits for other work, and fails past this much. */
   public static WorkMemory confinedTo(long bytes) {
-    return new WorkMemory(new MemoryAccount(bytes), () -> {}, true);
+    return new WorkMemory(new MemoryAccount(bytes), () -> {}, wait -> wait.accept(Deadline.after(Duration.ZERO)), true);
   }
 
   /** The memory of the statement that this thread works for. */
@@ -247,7 +263,7 @@ public final class WorkMemory {
     long missing = missingFor(more);
     if (missing > 0 && !charge.tryAdd(missing)) {
       rest();
-      charge.addMore(missingFor(more), patience());
+      await(patience -> charge.addMore(missingFor(more), patience));
     }
   }
 
@@ -273,10 +289,16 @@ public final class WorkMemory {
 
   private void takeTurn(boolean halted) {
     if (!hadTurn) {
-      switch (standing) {
-        case NEW -> charge.addTurn(turnBytes(), halted, patience());
-        case UNDER_WAY -> charge.addTurnFirst(turnBytes(), patience());
-        case COMMITTED -> charge.overdraw(turnBytes());
+      if (standing == Standing.COMMITTED) {
+        charge.overdraw(turnBytes());
+      } else if (!charge.tryTurn(turnBytes())) {
+        await(patience -> {
+          if (standing == Standing.NEW) {
+            charge.awaitTurn(turnBytes(), halted, patience);
+          } else {
+            charge.addTurnFirst(turnBytes(), patience);
+          }
+        });
       }
       hadTurn = true;
       resting = false;
@@ -294,7 +316,8 @@ public final class WorkMemory {
     return Math.min(TURN_BYTES, account.capacity() / 16);
   }
 
-  private Patience patience() {
-    return new Patience(Deadline.after(TimeLimits.MEMORY), checkCancelled);
+  private void await(Consumer<Patience> wait) {
+    allowance.spend(
+        deadline -> wait.accept(new Patience(deadline.atMost(TimeLimits.MEMORY), checkCancelled)));
   }
 }

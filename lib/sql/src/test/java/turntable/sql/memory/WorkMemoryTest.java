@@ -1,5 +1,8 @@
 package turntable.sql.memory;
 
+import turntable.net.Deadline;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -31,6 +34,22 @@ class WorkMemoryTest {
     assertThatThrownBy(() -> impatient().hold(MB)).hasMessage("it waited");
     assertThat(account.used()).isEqualTo(100 * MB);
     assertThat(account.hasWaiters()).isFalse();
+  }
+
+  @Test
+  void eachWaitEndsWithItsStatementsAllowance() {
+    account.open("other work").add(100 * MB);
+    AtomicInteger waits = new AtomicInteger();
+    WorkMemory memory =
+        new WorkMemory(
+            account,
+            () -> assertThat(waits.incrementAndGet()).isOne(),
+            wait -> wait.accept(Deadline.after(Duration.ZERO)));
+    assertThatThrownBy(() -> memory.hold(MB)).hasMessageContaining("other work holds");
+    waits.set(0);
+    memory.setStanding(WorkMemory.Standing.UNDER_WAY);
+    assertThatThrownBy(() -> memory.hold(50 * MB)).hasMessageContaining("other work holds");
+    assertThat(waits).hasValue(1);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package turntable.engine.run;
 
+import turntable.net.Deadline;
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -48,7 +50,7 @@ public final class Job {
   private final long patienceNanos;
   private final Queueing queueing = new Queueing();
   private final AtomicReference<@Nullable DataRows> rest = new AtomicReference<>();
-  private final WorkMemory memory = new WorkMemory(MemoryAccount.ofHeap(), this::throwIfCancelled);
+  private final WorkMemory memory = new WorkMemory(MemoryAccount.ofHeap(), this::throwIfCancelled, this::awaitMemory);
   private final boolean reads;
   private final boolean early;
   private final AtomicLong worked = new AtomicLong();
@@ -195,6 +197,20 @@ public final class Job {
     return queueing;
   }
 
+  /** An early read would only be thrown away after its wait, and then have to wait again. */
+  private void awaitMemory(Consumer<Deadline> wait) {
+    if (early) {
+      throw AgainException.overtaken();
+    }
+    queueing.begin();
+    try {
+      wait.accept(new Deadline(System.nanoTime() + patienceNanos()));
+    } finally {
+      sliceStart = System.nanoTime();
+      queueing.end();
+    }
+  }
+
   /** How much longer it may stand in queues that are moving. */
   public long patienceNanos() {
     return patienceNanos - queueing.countedNanos();
@@ -213,6 +229,7 @@ public final class Job {
     Thread running = thread;
     long quiet = System.nanoTime() - sliceStart;
     return idle
+            || queueing.isWaiting()
             || quiet < STALL_NANOS
             || running == null
             || running.getState() == Thread.State.RUNNABLE

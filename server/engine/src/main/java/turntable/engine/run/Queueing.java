@@ -4,24 +4,28 @@ import java.time.Duration;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Reply;
 
-/** One request's time in queues for locks. Safe for several threads. */
+/** One request's time in queues for locks and memory. Safe for several threads. */
 public final class Queueing {
   /** The proxy need not hear of less. */
   private static final long WORTH_TELLING_NANOS = Duration.ofMillis(50).toNanos();
 
-  private boolean waiting;
+  /** A helper thread may wait for memory while the request's own waits for a lock. */
+  private int waiters;
+
   private long since;
   private long endedNanos;
   private long excusedNanos;
 
   public synchronized void begin() {
-    waiting = true;
-    since = System.nanoTime();
+    if (waiters++ == 0) {
+      since = System.nanoTime();
+    }
   }
 
   public synchronized void end() {
-    endedNanos = totalNanos();
-    waiting = false;
+    if (--waiters == 0) {
+      endedNanos += System.nanoTime() - since;
+    }
   }
 
   /** For time behind a client that keeps its lock. */
@@ -30,11 +34,11 @@ public final class Queueing {
   }
 
   synchronized boolean isWaiting() {
-    return waiting;
+    return waiters > 0;
   }
 
   private long totalNanos() {
-    return endedNanos + (waiting ? System.nanoTime() - since : 0);
+    return endedNanos + (waiters > 0 ? System.nanoTime() - since : 0);
   }
 
   synchronized long countedNanos() {

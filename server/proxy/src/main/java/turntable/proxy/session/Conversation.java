@@ -1,5 +1,6 @@
 package turntable.proxy.session;
 
+import java.util.function.Consumer;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
@@ -39,7 +40,7 @@ final class Conversation {
     this.session = session;
     this.connection = session.connection();
     this.statements = new Statements(session);
-    this.memory = new WorkMemory(session.services().memory(), session::checkCancelled);
+    this.memory = new WorkMemory(session.services().memory(), session::checkCancelled, Conversation::awaitMemory);
     this.extended = new ExtendedQuery(session, statements);
   }
 
@@ -116,6 +117,12 @@ final class Conversation {
     session.stopRunning();
     if (!admitted || cancellation.cancelled()) {
       session.turnAway(cancellation);
+    }
+  }
+
+  private static void awaitMemory(Consumer<Deadline> wait) {
+    try (RetryBudget step = RetryBudget.resume()) {
+      wait.accept(step.deadline());
     }
   }
 

@@ -46,6 +46,7 @@ class SoakTest {
   private static final Duration BACK_OFF = Duration.ofMillis(100);
 
   private final Map<Kind, Map<String, Long>> outcomes = new ConcurrentSkipListMap<>();
+  private final Map<String, Long> refusals = new ConcurrentSkipListMap<>();
   private final Queue<String> faults = new ConcurrentLinkedQueue<>();
   private final Queue<Long> readMillis = new ConcurrentLinkedQueue<>();
   private final Queue<Long> writeMillis = new ConcurrentLinkedQueue<>();
@@ -73,6 +74,7 @@ class SoakTest {
         }
       }
       outcomes.forEach((kind, counts) -> System.out.println(kind + " " + counts));
+      refusals.forEach((reason, count) -> System.out.println(count + " x " + reason));
       long readP99 = report("reads", readMillis);
       long writeP99 = report("writes", writeMillis);
       assertThat(
@@ -134,6 +136,10 @@ class SoakTest {
       return "ok";
     } catch (SQLException e) {
       String state = String.valueOf(e.getSQLState());
+      if (state.equals(REFUSED)) {
+        refusals.merge(
+            e.getMessage().lines().findFirst().orElse("").replaceAll("[0-9]+", "N"), 1L, Long::sum);
+      }
       if (!state.equals(REFUSED) && !NEVER_FITS.contains(state)) {
         faults.add(kind + " got " + state + ": " + e.getMessage());
       }
