@@ -1,10 +1,10 @@
 package turntable.dialectb;
 
-import java.util.function.ToLongFunction;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -121,7 +121,8 @@ final class Pack {
         : Calls.strict("pg_as", List.of(value.expr()), carrier, Intrinsic.IDENTITY, a -> a[0]);
   }
 
-  private static Typed count(String name, List<Typed> arguments, Simple type, ToLongFunction<@Nullable Object> count) {
+  private static Typed count(
+      String name, List<Typed> arguments, Simple type, ToLongFunction<@Nullable Object> count) {
     return Calls.of(
         name,
         Typed.exprs(arguments),

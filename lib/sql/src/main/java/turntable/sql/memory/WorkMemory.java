@@ -1,9 +1,9 @@
 package turntable.sql.memory;
 
-import java.util.function.Consumer;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.net.Deadline;
@@ -103,7 +103,11 @@ public final class WorkMemory {
 
   /** For a check that should be tiny. It never waits for other work, and fails past this much. */
   public static WorkMemory confinedTo(long bytes) {
-    return new WorkMemory(new MemoryAccount(bytes), () -> {}, wait -> wait.accept(Deadline.after(Duration.ZERO)), true);
+    return new WorkMemory(
+        new MemoryAccount(bytes),
+        () -> {},
+        wait -> wait.accept(Deadline.after(Duration.ZERO)),
+        true);
   }
 
   /** The memory of the statement that this thread works for. */

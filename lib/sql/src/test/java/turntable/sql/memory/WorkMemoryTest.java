@@ -1,12 +1,12 @@
 package turntable.sql.memory;
 
-import turntable.net.Deadline;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import turntable.net.Deadline;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.type.Json;

@@ -1,7 +1,5 @@
 package turntable.engine.run;
 
-import turntable.net.Deadline;
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -10,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.CommitId;
 import turntable.engineapi.EngineProtocol;
@@ -17,6 +16,7 @@ import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.Terms;
 import turntable.net.Address;
+import turntable.net.Deadline;
 import turntable.net.EagerThreads;
 import turntable.net.TimeLimits;
 import turntable.sql.SqlException;
@@ -50,7 +50,8 @@ public final class Job {
   private final long patienceNanos;
   private final Queueing queueing = new Queueing();
   private final AtomicReference<@Nullable DataRows> rest = new AtomicReference<>();
-  private final WorkMemory memory = new WorkMemory(MemoryAccount.ofHeap(), this::throwIfCancelled, this::awaitMemory);
+  private final WorkMemory memory =
+      new WorkMemory(MemoryAccount.ofHeap(), this::throwIfCancelled, this::awaitMemory);
   private final boolean reads;
   private final boolean early;
   private final AtomicLong worked = new AtomicLong();

@@ -205,7 +205,13 @@ final class Reading {
     Request.Read read =
         new Request.Read(scope.call(statement, shipment, invocation, node, resend), purpose);
     Request request =
-        new Request(links.newId(), owner, links.self(), read, invocation.cancellation().terms(), RetryBudget.current().remaining().remainingNanos());
+        new Request(
+            links.newId(),
+            owner,
+            links.self(),
+            read,
+            invocation.cancellation().terms(),
+            RetryBudget.current().remaining().remainingNanos());
     return Exchange.start(links, node, request);
   }
 

@@ -1,8 +1,8 @@
 package turntable.proxy.session;
 
-import java.util.function.Consumer;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.net.Deadline;
@@ -40,7 +40,9 @@ final class Conversation {
     this.session = session;
     this.connection = session.connection();
     this.statements = new Statements(session);
-    this.memory = new WorkMemory(session.services().memory(), session::checkCancelled, Conversation::awaitMemory);
+    this.memory =
+        new WorkMemory(
+            session.services().memory(), session::checkCancelled, Conversation::awaitMemory);
     this.extended = new ExtendedQuery(session, statements);
   }
 

@@ -48,6 +48,7 @@ final class Sessions {
             .config(bounds())
             .withExtensions(hooks -> {
               hooks.injectColumnar(_ -> new Interruptible.Hook());
+              hooks.injectResolutionRule(_ -> new DropNullLimits());
               hooks.injectPreCBORule(_ -> new InferHarmlessFilters());
               return BoxedUnit.UNIT;
             })

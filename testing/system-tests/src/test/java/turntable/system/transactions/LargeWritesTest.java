@@ -1,12 +1,12 @@
 package turntable.system.transactions;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writes too large for the ways that short ones take. */
@@ -172,8 +172,7 @@ class LargeWritesTest extends TwoClients {
   void aHugeUpsertFindsUniqueValuesWhereTheyAreNow(String third, String rival, String answer) {
     other.must(
         "CREATE TABLE t (id int PRIMARY KEY, u text UNIQUE, v int)",
-        "INSERT INTO t VALUES (1, 'first', 0), (3, '%s', 0)"
-            .formatted(third),
+        "INSERT INTO t VALUES (1, 'first', 0), (3, '%s', 0)".formatted(third),
         "BEGIN",
         "UPDATE t SET v = 1 WHERE id = 1");
     CompletableFuture<String> upsert =

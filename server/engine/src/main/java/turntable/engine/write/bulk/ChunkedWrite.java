@@ -119,8 +119,8 @@ public final class ChunkedWrite {
   }
 
   /**
-   * Earlier chunks changed the newest rows, which may have had other keys at the read point. So only
-   * a version at which they were locked tells which keys they took and freed.
+   * Earlier chunks changed the newest rows, which may have had other keys at the read point. So
+   * only a version at which they were locked tells which keys they took and freed.
    */
   private @Nullable Snapshot ownViewAt(RowKey key) {
     if (LockedRows.ownViewAt(key, run.view()) != null) {

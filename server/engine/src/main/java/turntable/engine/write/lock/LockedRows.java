@@ -1,7 +1,5 @@
 package turntable.engine.write.lock;
 
-import turntable.engine.run.Execution;
-import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -13,8 +11,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.run.AgainException;
+import turntable.engine.run.Execution;
 import turntable.engine.write.Constraints;
 import turntable.engine.write.Layout;
 import turntable.engine.write.TableWriter;
