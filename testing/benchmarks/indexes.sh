@@ -1,0 +1,103 @@
+#!/usr/bin/env bash
+# Usage: indexes.sh STEP...
+#   load      makes a table of $ROWS payments (5,000,000) with three indexes, and keeps it for `reads`
+#   reads     one client's mean wait by an index and by the primary key, on each engine, over 20,000 scattered rows
+#   inserts   single-row inserts into a million rows, without and with three indexes, one of them unique
+#   bulk      COPY of $BULK_ROWS rows (2,000,000), without and with them, here and in PostgreSQL
+# STEP_SECONDS is the length of each run, which follows a warm-up. See also common.sh.
+set -euo pipefail
+# shellcheck source=testing/benchmarks/common.sh
+. "$(dirname "$0")/common.sh"
+[ $# -gt 0 ] || usage
+# shellcheck source=testing/benchmarks/servers.sh
+. "$benchmarks/servers.sh"
+rows=${ROWS:-5000000} seconds=${STEP_SECONDS:-2}
+
+# create TABLE [indexed]
+create() {
+  sql -c "DROP TABLE IF EXISTS $1" -c "CREATE TABLE $1 (id bigint PRIMARY KEY, customer bigint NOT NULL, idem text NOT NULL,
+    status text NOT NULL, amount numeric(12, 2), at timestamptz NOT NULL)"
+  [ $# = 1 ] || sql -c "CREATE UNIQUE INDEX ON $1 (idem)" -c "CREATE INDEX ON $1 (customer, at)" -c "CREATE INDEX ON $1 (at)"
+}
+
+payments() {
+  echo "SELECT i, abs(hashint8(i)::bigint) % ($1 / 10), md5(i::text), 'paid', i % 9973, to_timestamp(1735689600 + i * 5)
+    FROM generate_series(1::bigint, $1) i"
+}
+
+# run CLIENTS SECONDS STATEMENT: prints the statements a second.
+run() {
+  printf '%s\n' "\\set i random(1, 20000) * $((rows / 20001))" '\set c :i / 10' '\set t 1735689600 + :i * 5' \
+    '\set new random(100000000, 9000000000000000000)' "$3" >"$WORK/script.sql"
+  pgbench -n -M prepared -c "$1" -j $(($1 < 8 ? $1 : 8)) -T "$2" --random-seed=rand -f "$WORK/script.sql" |
+    sed -n 's/^tps = \([0-9]*\).*/\1/p'
+}
+
+# compare NAME BY_KEY BY_INDEX
+compare() {
+  run 16 $((2 * seconds)) "$2 \\; $3" >/dev/null
+  awk -v name="$1" -v key="$(run 1 "$seconds" "$2")" -v index_="$(run 1 "$seconds" "$3")" \
+    'BEGIN { printf "%s: key %.3f ms, index %.3f ms, %.2fx\n", name, 1000 / key, 1000 / index_, key / index_ }'
+}
+
+# timed COMMAND...: prints its seconds.
+timed() {
+  local from=$EPOCHREALTIME
+  "$@"
+  awk -v from="$from" -v until="$EPOCHREALTIME" 'BEGIN { printf "%.2f", until - from }'
+}
+
+load() {
+  create payments indexed
+  echo "load of $rows rows: $(timed sql -c "INSERT INTO payments $(payments "$rows")") s"
+}
+
+reads() {
+  local engine all='SELECT * FROM payments WHERE'
+  for engine in a b; do
+    sql -c "ALTER TABLE payments SET ENGINE $engine"
+    compare "$engine look-up" "$all id = :i" "$all idem = md5(:i::text)"
+    compare "$engine next 50" "$all id >= :i ORDER BY id LIMIT 50" "$all at >= to_timestamp(:t) ORDER BY at LIMIT 50"
+    compare "$engine customer's 10" "$all id >= :i ORDER BY id LIMIT 10" "$all customer = :c ORDER BY at DESC LIMIT 10"
+    compare "$engine update" 'UPDATE payments SET amount = amount + 1 WHERE id = :i' \
+      'UPDATE payments SET amount = amount + 1 WHERE idem = md5(:i::text)'
+  done
+}
+
+inserts() {
+  local table clients values="VALUES (:new, :c, md5(:new::text), 'paid', 1, now())"
+  create plain
+  create indexed indexed
+  for table in plain indexed; do
+    sql -c "INSERT INTO $table $(payments 1000000)"
+    run 64 $((2 * seconds)) "INSERT INTO $table $values" >/dev/null
+  done
+  for clients in 1 64; do
+    awk -v clients=$clients -v plain="$(run $clients $((2 * seconds)) "INSERT INTO plain $values")" \
+      -v indexed="$(run $clients $((2 * seconds)) "INSERT INTO indexed $values")" \
+      'BEGIN { printf "inserts by %d: %d/s, indexed %d/s, %.2fx\n", clients, plain, indexed, plain / indexed }'
+  done
+}
+
+bulk() {
+  local server
+  sql -c "\\copy ($(payments "${BULK_ROWS:-2000000}" | tr -d '\n')) TO '$WORK/payments.txt'"
+  for server in postgres turntable; do
+    use $server
+    create plain
+    create indexed indexed
+    # The first load warms the server.
+    head -n 200000 "$WORK/payments.txt" | sql -c 'COPY indexed FROM STDIN' -c 'TRUNCATE indexed'
+    awk -v server=$server -v plain="$(timed sql -c "\\copy plain FROM '$WORK/payments.txt'")" \
+      -v indexed="$(timed sql -c "\\copy indexed FROM '$WORK/payments.txt'")" \
+      'BEGIN { printf "bulk on %s: %.2f s, indexed %.2f s, %.2fx\n", server, plain, indexed, indexed / plain }'
+  done
+}
+
+use turntable
+for step; do
+  case $step in
+    load | reads | inserts | bulk) $step ;;
+    *) usage ;;
+  esac
+done
