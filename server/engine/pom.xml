@@ -22,6 +22,11 @@
     </dependency>
     <dependency>
       <groupId>turntable</groupId>
+      <artifactId>rewrite</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>turntable</groupId>
       <artifactId>table</artifactId>
       <version>${project.version}</version>
     </dependency>

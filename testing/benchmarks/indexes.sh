@@ -29,13 +29,13 @@ payments() {
 run() {
   printf '%s\n' "\\set i random(1, 20000) * $((rows / 20001))" '\set c :i / 10' '\set t 1735689600 + :i * 5' \
     '\set new random(100000000, 9000000000000000000)' "$3" >"$WORK/script.sql"
-  pgbench -n -M prepared -c "$1" -j $(($1 < 8 ? $1 : 8)) -T "$2" --random-seed=rand -f "$WORK/script.sql" |
+  pgbench -n -M prepared -c "$1" -j $(($1 < 8 ? $1 : 8)) -T "$2" --random-seed=$RANDOM -f "$WORK/script.sql" 2>"$WORK/pgbench.log" |
     sed -n 's/^tps = \([0-9]*\).*/\1/p'
 }
 
 # compare NAME BY_KEY BY_INDEX
 compare() {
-  run 16 $((2 * seconds)) "$2 \\; $3" >/dev/null
+  run 16 $((2 * seconds)) "$2;"$'\n'"$3" >/dev/null
   awk -v name="$1" -v key="$(run 1 "$seconds" "$2")" -v index_="$(run 1 "$seconds" "$3")" \
     'BEGIN { printf "%s: key %.3f ms, index %.3f ms, %.2fx\n", name, 1000 / key, 1000 / index_, key / index_ }'
 }

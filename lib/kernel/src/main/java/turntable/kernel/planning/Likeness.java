@@ -1,11 +1,13 @@
 package turntable.kernel.planning;
 
+import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import turntable.kernel.eval.Compiler;
 import turntable.kernel.eval.Evaluator;
 import turntable.kernel.runtime.Run;
@@ -118,7 +120,33 @@ final class Likeness implements Predicate<Run> {
     return asked.name().equals(declared.name())
         && asked.parameters().equals(declared.parameters())
         && asked.result().equals(declared.result())
-        && asked.body().getClass() == declared.body().getClass();
+        && sameBody(asked.body(), declared.body());
+  }
+
+  /**
+   * A body is made anew for each call that it serves, and may keep part of its meaning in what it
+   * captures.
+   */
+  private static boolean sameBody(@Nullable Object left, @Nullable Object right) {
+    if (Objects.deepEquals(left, right)) {
+      return true;
+    }
+    if (left == null
+        || right == null
+        || left.getClass() != right.getClass()
+        || !(left.getClass().isSynthetic() || left instanceof Record)) {
+      return false;
+    }
+    try {
+      for (Field captured : left.getClass().getDeclaredFields()) {
+        if (!captured.trySetAccessible() || !sameBody(captured.get(left), captured.get(right))) {
+          return false;
+        }
+      }
+      return true;
+    } catch (IllegalAccessException e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   private static boolean alike(SqlType left, SqlType right) {

@@ -84,6 +84,15 @@ record ScanTerms(BitSet own) {
         List<Bound> branches = bounds(or.terms(), column, compiler);
         yield branches.size() == or.terms().size() ? Bound.anyOf(branches) : null;
       }
+      // Rows are compared in this form, as when a client pages by (time, id).
+      case Expr.Case choice -> {
+        List<Expr> ways = new ArrayList<>(List.of(choice.otherwise()));
+        choice
+            .branches()
+            .forEach(
+                branch -> ways.add(new Expr.And(List.of(branch.condition(), branch.result()))));
+        yield bound(new Expr.Or(ways), column, compiler);
+      }
       case Expr.Call call when isLike(call, column) ->
           Bound.like(compiler.compile(call.arguments().get(1)), call.function().name().equals("~"));
       case Expr.Compare _ when isBound(term, column) -> {

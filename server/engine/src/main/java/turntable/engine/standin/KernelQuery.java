@@ -3,6 +3,7 @@ package turntable.engine.standin;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.engine.run.Compiled;
 import turntable.engine.run.PlannedQuery;
 import turntable.kernel.DataSource;
+import turntable.kernel.IndexOffer;
 import turntable.kernel.Planner;
 import turntable.kernel.PreparedQuery;
 import turntable.kernel.Resources;
@@ -29,16 +31,23 @@ import turntable.sql.type.SqlType;
 final class KernelQuery implements PlannedQuery {
   private static final int MAX_PLANS = 64;
 
+  /** Puts the expressions of a table's indexes as the engine's own queries do. */
+  interface Spelling {
+    IndexOffer of(Source table, IndexOffer offer);
+  }
+
   private final Plan plan;
   private final List<Source> sources;
   private final Resources resources;
+  private final Spelling spelling;
   private final List<SqlType> types;
   private final int[] scannedSlots;
   private final boolean joins;
   private final Map<Long, PreparedQuery> bySizes = new ConcurrentHashMap<>(2);
 
-  private KernelQuery(Plan plan, List<Source> sources, Resources resources) {
+  private KernelQuery(Plan plan, List<Source> sources, Resources resources, Spelling spelling) {
     this.plan = plan;
+    this.spelling = spelling;
     this.sources = sources;
     this.resources = resources;
     this.types = Plans.types(plan.output());
@@ -53,8 +62,10 @@ final class KernelQuery implements PlannedQuery {
             .toArray();
   }
 
-  static Compiled compile(Program<Plan> program, List<Source> sources, Resources resources) {
-    return new Compiled(program.map(query -> new KernelQuery(query, sources, resources)), sources);
+  static Compiled compile(
+      Program<Plan> program, List<Source> sources, Resources resources, Spelling spelling) {
+    return new Compiled(
+        program.map(query -> new KernelQuery(query, sources, resources, spelling)), sources);
   }
 
   @Override
@@ -83,6 +94,7 @@ final class KernelQuery implements PlannedQuery {
     }
     PreparedQuery prepared = bySizes.get(sizes);
     if (prepared == null) {
+      Map<Integer, IndexOffer> offers = new HashMap<>();
       prepared =
           Planner.prepare(
               plan,
@@ -91,7 +103,9 @@ final class KernelQuery implements PlannedQuery {
                   Arrays.stream(scannedSlots).anyMatch(scanned -> scanned == slot)
                       ? data.apply(slot).estimatedRows()
                       : 1,
-              slot -> data.apply(slot).indexes(),
+              slot ->
+                  offers.computeIfAbsent(
+                      slot, _ -> spelling.of(sources.get(slot), data.apply(slot).indexes())),
               resources);
       if (bySizes.size() >= MAX_PLANS) {
         bySizes.clear();

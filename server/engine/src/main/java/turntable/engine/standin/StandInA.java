@@ -31,7 +31,7 @@ public record StandInA(Resources resources) implements QueryEngine {
     if (!PlanHash.of(bound).equals(hash)) {
       throw new IllegalStateException("the statement means something else here than at the proxy");
     }
-    return KernelQuery.compile(bound.program(), bound.sources(), resources);
+    return KernelQuery.compile(bound.program(), bound.sources(), resources, (_, offer) -> offer);
   }
 
   @Override

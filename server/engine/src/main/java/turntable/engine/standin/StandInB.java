@@ -29,7 +29,9 @@ public record StandInB(Resources resources) implements QueryEngine {
       throw new IllegalStateException("engine B was sent another dialect");
     }
     try {
-      Compiled compiled = KernelQuery.compile(DialectB.compile(spark), spark.sources(), resources);
+      Compiled compiled =
+          KernelQuery.compile(
+              DialectB.compile(spark), spark.sources(), resources, IndexSpelling::inB);
       return new Compiled(compiled.program().map(WithinStack::new), compiled.sources());
     } catch (StackOverflowError _) {
       throw tooDeep();

@@ -113,10 +113,14 @@ record IndexPath(TableIndex index, List<EntryRange> ranges, int fixed, BitSet fi
     return key;
   }
 
-  /** How likely it is to hold few entries. */
+  /**
+   * How likely it is to hold few entries. A fixed part or a condition counts twice, and a range
+   * once.
+   */
   int promise() {
     return (index.unique() && fixed == index.parts().size() ? 1000 : 0)
         + fixed
-        + fields.cardinality();
+        + fields.cardinality()
+        + (index.conditionField() >= 0 ? 1 : 0);
   }
 }

@@ -120,7 +120,7 @@ record Statements(Random random) {
             ORDERED.stream()
                 .filter(name -> !List.of("amount", "rate", "span").contains(name))
                 .toList());
-    return switch (random.nextInt(11)) {
+    return switch (random.nextInt(12)) {
       case 0, 1 -> "SELECT * FROM @ WHERE " + where + " ORDER BY id";
       case 2 -> "SELECT count(*), sum(id) FROM @ WHERE " + term() + " AND " + term();
       case 3, 4 -> "SELECT * FROM @ WHERE " + loose + " ORDER BY " + order() + ", id" + limit;
@@ -142,6 +142,13 @@ record Statements(Random random) {
           "SELECT a.id, b.code FROM @ a JOIN @ b ON b.id = a.customer WHERE b.id % 3 <> 0 ORDER BY a.at"
               + direction()
               + ", a.id"
+              + limit;
+      case 10 ->
+          "SELECT id FROM @ WHERE (at, id) < ("
+              + value("at")
+              + ", "
+              + number()
+              + ") ORDER BY at DESC, id DESC"
               + limit;
       default -> "SELECT id FROM @ WHERE " + where + " ORDER BY id FOR UPDATE";
     };
@@ -168,7 +175,13 @@ record Statements(Random random) {
   private String narrow() {
     String column =
         any(NAMES.stream().filter(name -> !List.of("status", "settled").contains(name)).toList());
-    return switch (random.nextInt(14)) {
+    return switch (random.nextInt(16)) {
+      case 10, 11 -> {
+        String text = any(List.of(value(column) + "::text", "'t5 '", "'zz'"));
+        yield column
+            + "::text "
+            + (random.nextBoolean() ? "= " + text : "BETWEEN " + text + " AND " + text + " || '1'");
+      }
       case 0 -> "code = 'Code" + number() + "'";
       case 1 -> "lower(code) IN ('code" + number() + "', 'code" + number() + "')";
       case 2 ->
