@@ -31,23 +31,13 @@ public final class EventLoops {
   private static SelectStrategy pollOrSleep() {
     Polling polling = new Polling();
     return (pollNow, hasTasks) -> {
-      int ready =
-          hasTasks || polling.isWorthIt() || replyIsNear() ? pollNow.get() : SelectStrategy.SELECT;
+      int ready = hasTasks || polling.isWorthIt() ? pollNow.get() : SelectStrategy.SELECT;
       // A sleep ends with an event too.
       if (ready != 0) {
         polling.noteEvent();
       }
       return ready;
     };
-  }
-
-  private static final long REPLY_SPIN_NANOS = 1_000L * Integer.getInteger("turntable.spin", 0);
-
-  private static boolean replyIsNear() {
-    Loop loop = Loop.ofThisThread();
-    return loop != null
-        && loop.unanswered > 0
-        && System.nanoTime() - loop.lastCall < REPLY_SPIN_NANOS;
   }
 
   public static Class<? extends ServerSocketChannel> serverChannel() {

@@ -41,8 +41,6 @@ public final class Loop implements Executor {
   private final Queue<Turn> turns = new ArrayDeque<>();
   private final List<Runnable> dueAtTick = new ArrayList<>();
   private boolean turnsPosted;
-  int unanswered;
-  long lastCall;
 
   Loop(EventLoop events) {
     this.events = events;

@@ -73,8 +73,6 @@ final class Peer {
     if (proven && channel != null && channel.isWritable()) {
       if (call.number() != 0) {
         unanswered.put(call.number(), call);
-        loop.unanswered++;
-        loop.lastCall = System.nanoTime();
       }
       var _ = channel.write(call.frame(), channel.voidPromise());
     } else if (proven || unsent.size() >= MAX_UNSENT) {
@@ -144,7 +142,7 @@ final class Peer {
       refuse(unsent.remove(), trouble);
     }
     unanswered.values().forEach(call -> fail(call, Reason.DISCONNECTED, trouble));
-    loop.unanswered -= unanswered.size();
+
     unanswered.clear();
   }
 
@@ -170,7 +168,6 @@ final class Peer {
         .removeIf(call -> {
           boolean late = call.deadline().nanoTime() - now <= 0;
           if (late) {
-            loop.unanswered--;
             fail(call, Reason.TIMED_OUT, "no reply in time");
           }
           return late;
@@ -194,7 +191,7 @@ final class Peer {
     protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
       Call<?> call = unanswered.remove(frame.readLong());
       if (call != null) {
-        loop.unanswered--;
+
         complete(call, frame.readInt(), frame);
       }
     }

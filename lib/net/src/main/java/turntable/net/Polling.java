@@ -6,7 +6,8 @@ import java.lang.management.ManagementFactory;
 /**
  * Tells one thread whether to look for its next event or to sleep. Waking an idle processor takes
  * longer than most requests do, so it looks while events come often and the machine has processors
- * to spare. The system property {@code turntable.polling} allows it.
+ * to spare. That costs several times the work itself, so it is off unless the system property
+ * {@code turntable.polling} is true.
  */
 public final class Polling {
   private static final boolean ALLOWED =

@@ -174,6 +174,10 @@ public final class CatalogClient extends CommandCatalog implements AutoCloseable
 
   @Override
   public void join(Member self, LongSupplier oldestOpenPosition) {
+    // Each session waits for an outcome before it sends more.
+    if (self.role() == Member.Role.PROXY) {
+      link.letCommandsOvertake();
+    }
     heartbeats.join(self, oldestOpenPosition);
   }
 

@@ -4,23 +4,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Scanner;
-import java.util.Set;
 import java.util.stream.Stream;
-import turntable.catalog.api.Member;
 import turntable.net.Cores;
 
 /** The command line of a node's process. */
 public final class NodeLauncher {
   private static final long THREADS_PER_CORE = 3;
-
-  /** The roles that a short statement passes through. */
-  private static final Set<Member.Role> ON_THE_PATH =
-      Set.of(
-          Member.Role.PROXY,
-          Member.Role.ENGINE_A,
-          Member.Role.ENGINE_B,
-          Member.Role.CATALOG,
-          Member.Role.RELAY);
 
   private static final List<String> JVM_OPTIONS =
       List.of(
@@ -58,10 +47,7 @@ public final class NodeLauncher {
 
   private static List<String> jvmOptions(NodeDescription node, int nodesHere, Collector collector) {
     return Stream.of(
-            List.of(
-                "-Xmx" + node.memoryMb() + "m",
-                "-D" + Cores.NODES_HERE + "=" + nodesHere,
-                "-Dturntable.polling=" + ON_THE_PATH.contains(node.memberRole())),
+            List.of("-Xmx" + node.memoryMb() + "m", "-D" + Cores.NODES_HERE + "=" + nodesHere),
             node.engine() != null ? List.of("-XX:+UseG1GC") : collector.options(node.memoryMb()),
             JVM_OPTIONS,
             node.engine() == null ? List.<String>of() : INSTALLED_ENGINE)

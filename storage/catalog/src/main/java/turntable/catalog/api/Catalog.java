@@ -32,8 +32,8 @@ public interface Catalog {
       long tableId, long afterVersion, long minPosition, Deadline deadline);
 
   /**
-   * Commits from one thread reach the log in order. Never fails: past the deadline the outcome is
-   * Unknown.
+   * Except on a proxy, commits from one thread reach the log in order. Never fails: past the
+   * deadline the outcome is Unknown.
    */
   CompletableFuture<Outcome> commit(Commit commit, List<LockTrace> locks, Deadline deadline);
 

@@ -78,6 +78,7 @@ public final class LeaderLink {
   private volatile long slotNanos;
   private volatile boolean closed;
   private volatile boolean logsWays;
+  private volatile boolean commandsInOrder = true;
 
   /** {@code relays} are in order of preference. With none, requests go to the leader itself. */
   public LeaderLink(
@@ -95,6 +96,11 @@ public final class LeaderLink {
   /** For a node. A command's output has no place for this. */
   void logWays() {
     logsWays = true;
+  }
+
+  /** For a node that never sends a command which depends on another that is still under way. */
+  public void letCommandsOvertake() {
+    commandsInOrder = false;
   }
 
   View view() {
@@ -167,7 +173,7 @@ public final class LeaderLink {
     CompletableFuture<Reply> call =
         transport.call(
             relay == null ? seen.leader() : relay,
-            Protocol.methodFor(request, relay != null),
+            Protocol.methodFor(request, relay != null, commandsInOrder),
             request,
             atMost(deadline, MAX_ATTEMPT_WAIT));
     Attempt attempt = new Attempt(scheduler.after(SLOW));

@@ -27,18 +27,25 @@ public final class ReadPoints {
 
   private static final Executor AT_ONCE = Runnable::run;
 
+  private record Lane(Batcher<long[], ReadPoint> batcher, Rounds rounds) {}
+
   private final LeaderLink link;
-  private final Rounds rounds;
+  private final Rounds ofAllTables;
 
   /** Each loop has rounds of its own, so that a statement stays on one thread. */
-  private final Map<Executor, Batcher<long[], ReadPoint>> batchers = new ConcurrentHashMap<>();
+  private final Map<Executor, Lane> lanes = new ConcurrentHashMap<>();
 
   public ReadPoints(LeaderLink link) {
     this.link = link;
-    rounds = new Rounds(link);
+    ofAllTables = new Rounds(link);
   }
 
-  private Batcher<long[], ReadPoint> newBatcher() {
+  private Lane newLane() {
+    Rounds rounds = new Rounds(link);
+    return new Lane(newBatcher(rounds), rounds);
+  }
+
+  private Batcher<long[], ReadPoint> newBatcher(Rounds rounds) {
     return new Batcher<>(
         link,
         MAX_IN_FLIGHT,
@@ -47,7 +54,8 @@ public final class ReadPoints {
           public CompletableFuture<Reply> send(List<long[]> batch) {
             LongArrayList ids = new LongArrayList();
             batch.forEach(each -> ids.addElements(ids.size(), each));
-            return confirm(new Request.Heads(ids.toLongArray()), link.scheduler().after(MAX_WAIT));
+            return confirm(
+                rounds, new Request.Heads(ids.toLongArray()), link.scheduler().after(MAX_WAIT));
           }
 
           @Override
@@ -66,21 +74,24 @@ public final class ReadPoints {
     // Paced rounds are shared by all loops.
     Loop loop = link.slotNanos() == 0 ? Loop.current() : null;
     Executor sender = loop == null ? AT_ONCE : loop;
-    return batchers.computeIfAbsent(sender, _ -> newBatcher()).add(tableIds, deadline, sender);
+    return lanes.computeIfAbsent(sender, _ -> newLane()).batcher().add(tableIds, deadline, sender);
   }
 
   public CompletableFuture<ReadPoint> ofAll(Deadline deadline) {
-    return link.retry(() -> confirm(new Request.AllHeads(), deadline), deadline)
+    return link.retry(() -> confirm(ofAllTables, new Request.AllHeads(), deadline), deadline)
         .thenApply(reply -> ((Reply.Confirmable) reply).point());
   }
 
   /** For each tick. The leader may answer while the witnesses do not, which the link cannot see. */
   public void expire() {
-    batchers.values().forEach(Batcher::expire);
-    rounds.tick();
+    for (Lane lane : lanes.values()) {
+      lane.batcher().expire();
+      lane.rounds().tick();
+    }
+    ofAllTables.tick();
   }
 
-  private CompletableFuture<Reply> confirm(Request request, Deadline deadline) {
+  private CompletableFuture<Reply> confirm(Rounds rounds, Request request, Deadline deadline) {
     LeaderLink.View view = link.view();
     CompletableFuture<Reply> heads = link.attempt(view, request, deadline);
     // A relay confirms it, in a round that begins after this request arrives.

@@ -16,10 +16,10 @@ import turntable.net.Deadline;
 import turntable.net.Method;
 
 /**
- * Has other members witness that the leader's term is the newest. In a large cluster, while rounds
- * follow each other closely, each asks only as many as make a majority. A witness that pauses then
- * costs little: the next round asks another, whose answer also serves every round that began before
- * it was asked. Its lock guards every field, and no future completes under it.
+ * Has other members witness that the leader's term is the newest. While rounds follow each other
+ * closely, each asks only as many as make a majority. A witness that pauses then costs little: the
+ * next round asks another, whose answer also serves every round that began before it was asked. Its
+ * lock guards every field, and no future completes under it.
  */
 final class Rounds {
   private static final Duration MAX_TERM_WAIT = Duration.ofMillis(500);
@@ -31,6 +31,8 @@ final class Rounds {
 
   /** After a longer gap the next round may be far off too, so all members are asked. */
   private static final long CLOSE_NANOS = 2_000_000;
+
+  private static final long CLOSE_UNPACED_NANOS = 400_000;
 
   /** How often rounds that no other has followed are looked after. */
   private static final Duration SWEEP = Duration.ofMillis(5);
@@ -98,7 +100,9 @@ final class Rounds {
       long now = link.scheduler().nanoTime();
       long slot = link.slotNanos();
       count =
-          slot > 0 && now - lastBegan < CLOSE_NANOS + slot ? round.missing() : round.unasked.size();
+          now - lastBegan < (slot > 0 ? CLOSE_NANOS + slot : CLOSE_UNPACED_NANOS)
+              ? round.missing()
+              : round.unasked.size();
       lastBegan = now;
       if (count < round.unasked.size() && !sweeping) {
         sweeping = true;

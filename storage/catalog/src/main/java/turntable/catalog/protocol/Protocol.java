@@ -34,9 +34,14 @@ public final class Protocol {
 
   private Protocol() {}
 
-  /** What statements wait for stays on their loop, but commands must all keep one order. */
-  public static Method<Request, Reply> methodFor(Request request, boolean relayed) {
-    if (request instanceof Request.Heads || request instanceof Request.ReadLog) {
+  /**
+   * What statements wait for stays on their loop, unless it is commands that must keep an order.
+   */
+  public static Method<Request, Reply> methodFor(
+      Request request, boolean relayed, boolean commandsInOrder) {
+    if (request instanceof Request.Heads
+        || request instanceof Request.ReadLog
+        || (request instanceof Request.Submit && !commandsInOrder)) {
       return relayed ? RELAY_PER_LOOP : ASK_PER_LOOP;
     }
     return relayed ? RELAY : ASK;
