@@ -2,11 +2,9 @@ package turntable.cli;
 
 import java.io.IOException;
 import java.sql.Connection;
-import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.HashSet;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -17,10 +15,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import turntable.catalog.api.Engine;
+import turntable.cli.migrate.DryRun;
 import turntable.client.Endpoint;
 import turntable.client.Move;
 import turntable.client.Progress;
-import turntable.controlapi.TablePattern;
 
 @Command(
     name = "migrate",
@@ -53,11 +51,17 @@ final class MigrateCommand implements Callable<Integer> {
 
   @Option(
       names = "--dry-run",
-      description = "Only report which tables are ready, and what blocks the rest.")
+      description =
+          "Only report which tables are ready, and what blocks the rest. Fails if any is held back.")
   private boolean dryRun;
+
+  @Mixin private DryRun evidence = new DryRun();
 
   @Override
   public Integer call() throws IOException, SQLException {
+    if (evidence.hasLogs() && !dryRun) {
+      throw new IllegalArgumentException("a log goes with --dry-run");
+    }
     if (action.to == null && (dryRun || !pattern.equals("*"))) {
       throw new IllegalArgumentException("--tables and --dry-run go with --to");
     }
@@ -79,8 +83,8 @@ final class MigrateCommand implements Callable<Integer> {
       if (action.to != null) {
         String engine = action.to.name().toLowerCase(Locale.ROOT);
         return dryRun
-            ? report(connection, engine)
-            : finish(Move.run(connection, engine, pattern, show));
+            ? (evidence.report(connection, action.to, pattern) ? 0 : 1)
+            : finish(connection, Move.run(connection, engine, pattern, show));
       }
       if (action.pause || action.resume || action.undo) {
         Endpoint.executeRetrying(
@@ -89,17 +93,23 @@ final class MigrateCommand implements Callable<Integer> {
                 + (action.pause ? "pause" : action.resume ? "resume" : "undo")
                 + "_migration()");
       }
-      int status = finish(Move.follow(connection, show));
+      int status = finish(connection, Move.follow(connection, show));
       return action.pause ? 0 : status;
     }
   }
 
-  private static int finish(Move.Status status) {
+  private static int finish(Connection connection, Move.Status status) throws SQLException {
+    long flipped =
+        count(
+            connection,
+            "SELECT count(DISTINCT (table_schema, table_name)) FROM turntable.moves WHERE migration = "
+                + status.id());
     System.out.printf(
         Locale.ROOT,
-        "Migration %d is %s: %,d of %,d tables moved. %s%n",
+        "Migration %d is %s: it moved %,d, and %,d of its %,d tables are in place. %s%n",
         status.id(),
         status.state(),
+        flipped,
         status.moved(),
         status.total(),
         status.note());
@@ -109,62 +119,11 @@ final class MigrateCommand implements Callable<Integer> {
     return status.state().equals("done") && status.moved() == status.total() ? 0 : 1;
   }
 
-  private int report(Connection connection, String engine) throws SQLException {
-    TablePattern wanted = new TablePattern(pattern);
-    Set<String> toMove = new HashSet<>();
-    int there = 0;
+  private static long count(Connection connection, String query) throws SQLException {
     try (Statement statement = connection.createStatement();
-        ResultSet routes =
-            statement.executeQuery(
-                "SELECT table_schema, table_name, engine FROM turntable.routes")) {
-      while (routes.next()) {
-        if (!wanted.matches(routes.getString(1), routes.getString(2))) {
-          continue;
-        }
-        if (routes.getString(3).equals(engine)) {
-          there++;
-        } else {
-          toMove.add(routes.getString(1) + "." + routes.getString(2));
-        }
-      }
+        ResultSet row = statement.executeQuery(query)) {
+      row.next();
+      return row.getLong(1);
     }
-    if (toMove.isEmpty() && there == 0 && !pattern.equals("*")) {
-      throw new IllegalArgumentException("no table matches \"" + pattern + "\"");
-    }
-    Set<String> held = engine.equals("b") ? printBlockers(connection) : new HashSet<>();
-    held.retainAll(toMove);
-    System.out.printf(
-        Locale.ROOT,
-        "Tables ready to move to %s: %,d. Held back: %,d. There already: %,d. Nothing was moved.%n",
-        engine,
-        toMove.size() - held.size(),
-        held.size(),
-        there);
-    return 0;
-  }
-
-  /** Returns the tables that a write holds on engine A. */
-  private Set<String> printBlockers(Connection connection) throws SQLException {
-    Set<String> held = new HashSet<>();
-    try (PreparedStatement call = connection.prepareStatement("CALL turntable.readiness(?)")) {
-      call.setString(1, pattern);
-      try (ResultSet blockers = call.executeQuery()) {
-        while (blockers.next()) {
-          String table =
-              blockers.getString("table_schema") + "." + blockers.getString("table_name");
-          boolean holds = blockers.getBoolean("holds_table");
-          if (holds) {
-            held.add(table);
-          }
-          System.out.printf(
-              "%s: %s, because %s%n    %s%n",
-              table,
-              holds ? "held back by this write" : "this read will stay on engine A",
-              blockers.getString("reason"),
-              blockers.getString("statement"));
-        }
-      }
-    }
-    return held;
   }
 }

@@ -1,6 +1,7 @@
 package turntable.controlapi;
 
 import java.util.List;
+import turntable.catalog.api.Engine;
 import turntable.net.Method;
 import turntable.net.Method.Nothing;
 
@@ -19,6 +20,16 @@ public final class ControlProtocol {
   public static final Method<Nothing, Traffic> TRAFFIC =
       Method.of("control.traffic", Nothing.class, Traffic.class);
 
+  public static final Method<Nothing, History> HISTORY =
+      Method.of("control.history", Nothing.class, History.class);
+
+  /** Stops a shape from counting as an obstacle until it runs again. False if it is unknown. */
+  public static final Method<Long, Boolean> DISMISS =
+      Method.of("control.dismiss", Long.class, Boolean.class);
+
+  public static final Method<Logged, Nothing> REMEMBER =
+      Method.of("control.remember", Logged.class, Nothing.class);
+
   /** Has a proxy check a shape on witness tables now. */
   public static final Method<KnownShape, KnownShape> CHECK =
       Method.of("proxy.checkShape", KnownShape.class, KnownShape.class);
@@ -30,9 +41,20 @@ public final class ControlProtocol {
       long builds,
       List<KnownShape> shapes,
       List<Use> uses,
+      List<Calls> calls,
       Traffic traffic,
       long rehearsed,
       long verdictsSeen) {}
+
+  /** Runs of a shape that has not passed its check. */
+  public record Calls(long shape, Caller caller, long count, long lastMillis) {
+    public Calls plus(Calls other) {
+      return new Calls(shape, caller, count + other.count, Math.max(lastMillis, other.lastMillis));
+    }
+  }
+
+  /** A statement from a query log. */
+  public record Logged(KnownShape shape, long[] tableIds, Calls calls) {}
 
   /** A shape was sent for these tables together. */
   public record Use(long shape, long[] tableIds) {}
@@ -55,14 +77,20 @@ public final class ControlProtocol {
     }
   }
 
-  /**
-   * For the tables that match a pattern: how many there are, and what keeps any of them on engine
-   * A.
-   */
-  public record Readiness(long tables, long onB, long shapes, List<Obstacle> obstacles) {}
+  /** What is known of the tables that match a pattern. {@code calls} are of the obstacles. */
+  public record Readiness(List<Evidence> tables, List<Obstacle> obstacles, List<Calls> calls) {}
+
+  /** The shapes that a table has been sent since {@code sinceMillis}, which is 0 if unknown. */
+  public record Evidence(long tableId, long seen, long passed, long sinceMillis) {}
 
   /** A shape that needs engine A. Only one that writes holds its table there. */
-  public record Obstacle(long tableId, String statement, boolean writes, String reason) {}
+  public record Obstacle(
+      long tableId, long shape, String statement, boolean writes, String reason) {}
+
+  /** The TRAFFIC of one moment, in brief. */
+  public record Reading(long atMillis, Engine engine, double perSecond, double p99Millis) {}
+
+  public record History(List<Reading> readings) {}
 
   private ControlProtocol() {}
 }

@@ -44,6 +44,19 @@ public final class RecordWriter {
             catalog.commit(new Commit(commitId(deadline), List.of(), List.of(changes)), deadline)));
   }
 
+  /** Call it before the flip, so that no table moves without a record. */
+  public void note(Engine to, long[] tableIds, String by, String reason, Deadline deadline) {
+    long id = newId();
+    EntryChange record =
+        Flip.TYPE.create(
+            String.valueOf(id), id, new Flip(to, System.currentTimeMillis(), tableIds, by, reason));
+    Commit commit = new Commit(commitId(deadline), List.of(), List.of(record));
+    if (!(Transport.await(catalog.commit(commit, deadline)) instanceof Outcome.Committed)) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE, "the flip could not be recorded in time");
+    }
+  }
+
   /** With {@code distrust}, work that the old engine has under way can never commit. */
   public boolean flip(long[] tableIds, Engine to, boolean distrust) {
     Deadline deadline = Deadline.after(MAX_WAIT);

@@ -2,7 +2,6 @@ package turntable.control;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import org.slf4j.Logger;
@@ -11,7 +10,6 @@ import turntable.blob.BlobException;
 import turntable.blob.BlobStore;
 import turntable.blob.ReplicatedStore;
 import turntable.catalog.api.Catalog;
-import turntable.catalog.api.Engine;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.IdSource;
 import turntable.catalog.api.Member;
@@ -21,6 +19,7 @@ import turntable.controlapi.Quarantine;
 import turntable.controlapi.RecordWriter;
 import turntable.controlapi.TablePattern;
 import turntable.net.Deadline;
+import turntable.net.Method;
 import turntable.net.RpcException;
 import turntable.net.Transport;
 import turntable.sql.SqlException;
@@ -33,6 +32,7 @@ public final class ControllerNode implements AutoCloseable {
   private final Catalog catalog;
   private final EntryCache entries;
   private final ShapeRegistry registry = new ShapeRegistry();
+  private final Usage usage = new Usage();
   private final ShapeArchive archive;
   private final StorageChores storage;
   private final List<Thread> chores = new ArrayList<>();
@@ -41,17 +41,23 @@ public final class ControllerNode implements AutoCloseable {
     this.transport = transport;
     this.catalog = catalog;
     entries = new EntryCache(catalog);
-    archive = new ShapeArchive(store, registry, entries::refresh);
+    archive = new ShapeArchive(store, registry, usage, entries::refresh);
     TrafficWindow traffic = new TrafficWindow();
     WarmUpPhase stage = new WarmUpPhase(traffic);
     transport.serveBlocking(
         ControlProtocol.OBSERVE,
         seen -> {
           traffic.add(seen.traffic());
+          usage.observe(seen.uses(), seen.calls());
           return registry.observe(seen, stage.report(seen.rehearsed()));
         });
     transport.serveBlocking(ControlProtocol.TRAFFIC, _ -> traffic.recent());
     transport.serveBlocking(ControlProtocol.READINESS, this::readiness);
+    transport.serveBlocking(ControlProtocol.REMEMBER, this::remember);
+    transport.serveBlocking(ControlProtocol.DISMISS, this::dismiss);
+    TrafficHistory history = new TrafficHistory();
+    transport.serveBlocking(ControlProtocol.HISTORY, _ -> history.all());
+    every(TrafficHistory.STEP, "traffic history", () -> history.add(traffic.recent()));
     catalog.join(self, () -> Long.MAX_VALUE);
     RecordWriter records = new RecordWriter(catalog, new IdSource(catalog));
     Migrator migrator =
@@ -120,6 +126,7 @@ public final class ControllerNode implements AutoCloseable {
     return Survey.take(
         tables,
         registry,
+        usage,
         Quarantine.TYPE.readAll(entries.records()).stream()
             .anyMatch(quarantine -> !quarantine.bans().isEmpty()),
         shape -> {
@@ -140,8 +147,33 @@ public final class ControllerNode implements AutoCloseable {
     entries.refresh();
     Set<Long> tables = Set.copyOf(entries.tables(new TablePattern(pattern)));
     Survey survey = survey(tables);
-    long onB = Collections.frequency(entries.owners(List.copyOf(tables)).values(), Engine.B);
-    return new Readiness(tables.size(), onB, survey.shapes(), survey.obstacles());
+    return new Readiness(
+        List.copyOf(survey.evidence().values()),
+        survey.obstacles(),
+        survey.obstacles().stream()
+            .map(ControlProtocol.Obstacle::shape)
+            .distinct()
+            .flatMap(shape -> usage.callsOf(shape).stream())
+            .toList());
+  }
+
+  private Method.Nothing remember(ControlProtocol.Logged logged) {
+    registry.put(logged.shape());
+    registry.addUse(logged.shape().key(), logged.tableIds());
+    usage.observe(
+        List.of(new ControlProtocol.Use(logged.shape().key(), logged.tableIds())),
+        List.of(logged.calls()));
+    return Method.NOTHING;
+  }
+
+  private boolean dismiss(long shape) {
+    archive.restore();
+    if (!registry.knows(shape)) {
+      return false;
+    }
+    usage.dismiss(shape);
+    archive.saveIfChanged();
+    return true;
   }
 
   /** The objects that the controller keeps in the blob store. */

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryChange;
 import turntable.controlapi.DriftReport;
+import turntable.controlapi.Flip;
 import turntable.controlapi.Migration;
 import turntable.controlapi.Quarantine;
 import turntable.controlapi.RecordType;
@@ -20,8 +21,14 @@ record Pruning(int migrations, long moves, int releasedReports) {
   /** The moves take 8 MB, and are 25 of a whole fleet of 40,000 tables. */
   static final Pruning DEFAULT = new Pruning(1_000, 1_000_000, 1_000);
 
+  private static final int MAX_FLIPS = 10_000;
+
   List<EntryChange> drops(List<Entry> records) {
-    return Stream.concat(oldMigrations(records), oldReports(records))
+    return Stream.of(
+            oldMigrations(records),
+            oldReports(records),
+            newestFirst(Flip.TYPE, records).stream().skip(MAX_FLIPS))
+        .flatMap(old -> old)
         .<EntryChange>map(entry -> new EntryChange.Drop(entry.id(), entry.definedAt()))
         .toList();
   }

@@ -21,17 +21,22 @@ import turntable.net.Codec;
  */
 final class ShapeArchive {
   private static final String PREFIX = "shapes/";
-  private static final byte FORMAT = 1;
+  private static final byte FORMAT = 2;
   private static final int LIST_LIMIT = 100;
-  private static final Codec<ShapeRegistry.Contents> CODEC = Codec.of(ShapeRegistry.Contents.class);
+  private static final Codec<Saved> CODEC = Codec.of(Saved.class);
+
+  /** Format 1 had the shapes alone. */
+  record Saved(ShapeRegistry.Contents shapes, Usage.Contents usage) {}
 
   private final BlobStore store;
   private final ShapeRegistry registry;
+  private final Usage usage;
   private final LongSupplier position;
   private boolean restored;
   private long savedChanges;
 
-  ShapeArchive(BlobStore store, ShapeRegistry registry, LongSupplier position) {
+  ShapeArchive(BlobStore store, ShapeRegistry registry, Usage usage, LongSupplier position) {
+    this.usage = usage;
     this.store = store;
     this.registry = registry;
     this.position = position;
@@ -48,11 +53,22 @@ final class ShapeArchive {
           store.get(name, 0, Integer.parseInt(name.substring(name.lastIndexOf('-') + 1)));
       try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(bytes))) {
         int format = in.read();
-        if (format != FORMAT) {
-          throw new IllegalStateException(
-              name + " has format " + format + ", but this release reads only format " + FORMAT);
+        switch (format) {
+          case 1 ->
+              registry.restore(Codec.of(ShapeRegistry.Contents.class).fromBytes(in.readAllBytes()));
+          case FORMAT -> {
+            Saved saved = CODEC.fromBytes(in.readAllBytes());
+            registry.restore(saved.shapes());
+            usage.restore(saved.usage());
+          }
+          default ->
+              throw new IllegalStateException(
+                  name
+                      + " has format "
+                      + format
+                      + ", but this release reads only up to format "
+                      + FORMAT);
         }
-        registry.restore(CODEC.fromBytes(in.readAllBytes()));
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
@@ -62,14 +78,16 @@ final class ShapeArchive {
 
   synchronized void saveIfChanged() {
     restore();
-    long changes = registry.changes();
+    long changes = registry.changes() + usage.changes();
     if (changes == savedChanges) {
       return;
     }
+    ShapeRegistry.Contents shapes = registry.contents();
+    usage.keepOnly(shapes);
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (OutputStream out = new GZIPOutputStream(bytes)) {
       out.write(FORMAT);
-      out.write(CODEC.toBytes(registry.contents()));
+      out.write(CODEC.toBytes(new Saved(shapes, usage.contents())));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -65,7 +65,7 @@ final class ShapeRegistry {
     changes++;
   }
 
-  private void addUse(long shape, long[] tableIds) {
+  synchronized void addUse(long shape, long[] tableIds) {
     if (shapes.containsKey(shape)
         && uses.computeIfAbsent(shape, _ -> new HashSet<>())
             .add(Arrays.stream(tableIds).boxed().toList())) {
@@ -103,6 +103,10 @@ final class ShapeRegistry {
     return shape.verdict() == Verdict.UNCHECKED
         ? shape.repeated()
         : shape.verdict() == Verdict.DRIFTED || shape.checkedUnder() != builds;
+  }
+
+  synchronized boolean knows(long shape) {
+    return shapes.containsKey(shape);
   }
 
   synchronized long changes() {

@@ -3,11 +3,14 @@ package turntable.control;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import turntable.controlapi.ControlProtocol.Evidence;
 import turntable.controlapi.ControlProtocol.Obstacle;
 import turntable.controlapi.KnownShape;
 import turntable.controlapi.KnownShape.Verdict;
@@ -16,21 +19,27 @@ import turntable.controlapi.KnownShape.Verdict;
  * What is known about some tables once each of their shapes has been checked: which need engine A,
  * and which go together.
  */
-record Survey(long shapes, List<Obstacle> obstacles, List<long[]> usedTogether) {
+record Survey(
+    long shapes,
+    List<Obstacle> obstacles,
+    List<long[]> usedTogether,
+    Map<Long, Evidence> evidence) {
   private static final int CHECKS_AT_ONCE = 4;
 
   /** Real Spark takes seconds over one shape, and longer on a busy machine. */
   static final Duration LONGEST_CHECK = Duration.ofMinutes(1);
 
-  static final Survey EMPTY = new Survey(0, List.of(), List.of());
+  static final Survey EMPTY = new Survey(0, List.of(), List.of(), Map.of());
 
   static Survey take(
       Set<Long> tables,
       ShapeRegistry registry,
+      Usage usage,
       boolean anyQuarantine,
       UnaryOperator<KnownShape> check) {
     List<ShapeRegistry.Known> known =
         registry.contents().shapes().stream()
+            .filter(each -> !usage.isDismissed(each.shape().key()))
             .filter(each ->
                 each.uses().stream().flatMapToLong(Arrays::stream).anyMatch(tables::contains))
             .toList();
@@ -51,19 +60,30 @@ record Survey(long shapes, List<Obstacle> obstacles, List<long[]> usedTogether) 
             .toList();
     List<Obstacle> obstacles = new ArrayList<>();
     List<long[]> together = new ArrayList<>();
+    Map<Long, Evidence> evidence = new HashMap<>();
     for (int i = 0; i < known.size(); i++) {
       KnownShape shape = checked.get(i);
       known.get(i).uses().stream().filter(use -> use.length > 1).forEach(together::add);
-      if (shape.verdict() == Verdict.BLOCKED || shape.verdict() == Verdict.DRIFTED) {
-        known.get(i).uses().stream()
-            .flatMapToLong(Arrays::stream)
-            .distinct()
-            .filter(tables::contains)
-            .forEach(table ->
-                obstacles.add(new Obstacle(table, shape.text(), shape.writes(), shape.reason())));
+      for (long table :
+          known.get(i).uses().stream()
+              .flatMapToLong(Arrays::stream)
+              .distinct()
+              .filter(tables::contains)
+              .toArray()) {
+        evidence.merge(
+            table,
+            new Evidence(
+                table, 1, shape.verdict() == Verdict.PASSED ? 1 : 0, usage.firstUseOf(table)),
+            (sum, one) ->
+                new Evidence(
+                    table, sum.seen() + 1, sum.passed() + one.passed(), sum.sinceMillis()));
+        if (shape.verdict() == Verdict.BLOCKED || shape.verdict() == Verdict.DRIFTED) {
+          obstacles.add(
+              new Obstacle(table, shape.key(), shape.text(), shape.writes(), shape.reason()));
+        }
       }
     }
-    return new Survey(known.size(), obstacles, together);
+    return new Survey(known.size(), obstacles, together, evidence);
   }
 
   /** The tables that a write would only move back. */

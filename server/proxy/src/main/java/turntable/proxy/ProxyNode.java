@@ -21,7 +21,9 @@ import turntable.net.Deadline;
 import turntable.net.Transport;
 import turntable.proxy.admin.ControlViews;
 import turntable.proxy.admin.DriftProcedures;
+import turntable.proxy.admin.EngineEvidence;
 import turntable.proxy.admin.MigrationProcedures;
+import turntable.proxy.admin.StatementCheck;
 import turntable.proxy.dispatch.Dispatcher;
 import turntable.proxy.dispatch.FleetDispatcher;
 import turntable.proxy.dispatch.Statement;
@@ -82,19 +84,24 @@ public final class ProxyNode implements AutoCloseable {
     RecordWriter records = new RecordWriter(catalog, ids);
     Quarantines quarantines = new Quarantines(mirror, records);
     MigrationProcedures migrations = new MigrationProcedures(transport, catalog, records);
-    ControlViews.addTo(system, migrations);
+    EngineEvidence evidence = new EngineEvidence(catalog, migrations);
+    ControlViews.addTo(system, migrations, evidence);
+    DriftGuard guard =
+        new DriftGuard(
+            transport,
+            catalog,
+            dispatcher,
+            quarantines,
+            records,
+            shape -> rebind(shape, mirror, system));
     services =
         new Services(
             settings,
             catalog,
             mirror,
             dispatcher,
-            new DriftGuard(
-                transport,
-                catalog,
-                dispatcher,
-                quarantines,
-                shape -> rebind(shape, mirror, system)),
+            guard,
+            records,
             new PlanCache(Runtime.getRuntime().maxMemory() / 3),
             new ResultCache(Runtime.getRuntime().maxMemory() / 16),
             system,
@@ -104,7 +111,12 @@ public final class ProxyNode implements AutoCloseable {
             new Sessions(transport, catalog, settings),
             new Tally(),
             Numbers.entryIds(catalog),
-            Stream.concat(migrations.all().stream(), DriftProcedures.all(quarantines).stream())
+            Stream.of(
+                    migrations.all(),
+                    evidence.procedures(),
+                    List.of(new StatementCheck(guard, migrations).procedure()),
+                    DriftProcedures.all(quarantines))
+                .flatMap(List::stream)
                 .collect(Collectors.toMap(Procedure::name, procedure -> procedure)),
             timer);
     catalog.join(settings.self(), dispatcher::oldestOpenPosition);

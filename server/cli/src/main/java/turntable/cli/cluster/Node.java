@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Deque;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.locks.LockSupport;
@@ -24,7 +23,6 @@ import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Member;
 import turntable.cli.monitor.Metrics;
 import turntable.cli.monitor.Monitor;
-import turntable.client.Endpoint;
 import turntable.control.ControllerNode;
 import turntable.control.console.Console;
 import turntable.engine.EngineNode;
@@ -183,17 +181,8 @@ public final class Node implements AutoCloseable {
                       directory.read(ClusterDirectory.SECRET).getBytes(UTF_8),
                       cluster.needsTls() ? directory.serverContext() : null)));
         }
-        List<String> proxies =
-            cluster.withRole(Member.Role.PROXY).stream()
-                .map(proxy -> proxy.address().host() + ":" + proxy.sqlPort())
-                .toList();
-        own(
-            new Console(
-                cluster.consolePort(),
-                (user, password) ->
-                    Endpoint.fromEnvironment(directory.environment(cluster, user, password))
-                        .at(proxies)
-                        .connect()));
+        ConsoleAccess access = new ConsoleAccess(directory, cluster, catalog);
+        own(new Console(cluster.consolePort(), access::connect, access::health));
       }
       case RELAY -> catalog.join(member, () -> Long.MAX_VALUE);
     }

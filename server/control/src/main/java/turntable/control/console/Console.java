@@ -3,7 +3,7 @@ package turntable.control.console;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import com.sun.net.httpserver.BasicAuthenticator;
+import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -12,100 +12,232 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.postgresql.util.PSQLException;
+import turntable.control.console.SignIns.SignIn;
 
-/**
- * Serves the pages. It listens on loopback only, because a browser sends the password with each
- * request.
- */
+/** Serves the pages. It listens on loopback only, because it has no TLS. */
 public final class Console implements AutoCloseable {
   private static final Pattern REPORT = Pattern.compile("/drift/([0-9]{1,18})");
-  private static final int THREADS = 4;
+  private static final Map<String, String> FILES =
+      Map.of("/console.css", "text/css", "/console.js", "text/javascript");
+  private static final int THREADS = 8;
 
-  /** Opens a connection to the endpoint as a user. */
+  /** Opens a connection to the endpoint as a user. It must not wait long for a silent proxy. */
   public interface Login {
     Connection connect(String user, String password) throws SQLException;
+  }
+
+  /** A page, or with the status 303 a way to the front page. A live one keeps itself fresh. */
+  private record Response(int status, Html content, boolean live) {
+    static final Response HOME = new Response(303, Html.NONE, false);
+
+    static Response problem(int status, String text) {
+      return new Response(
+          status, Html.section("problem", "That did not work", true, Html.alarm(text)), false);
+    }
   }
 
   private final HttpServer server;
   private final ExecutorService threads =
       Executors.newFixedThreadPool(
           THREADS, Thread.ofPlatform().daemon().name("console-", 1).factory());
-  private final Html frame;
+  private final SignIns signIns = new SignIns();
+  private final Login login;
+  private final Supplier<NodeHealth> health;
 
-  public Console(int port, Login login) throws IOException {
-    try (InputStream style = requireNonNull(Console.class.getResourceAsStream("console.css"))) {
-      frame =
-          Html.of(
-              "<!doctype html><html lang=\"en\"><meta charset=\"utf-8\"><meta name=\"viewport\" content=\"width=device-width\"><title>Turntable</title><style>%s</style><h1><a href=\"/\">Turntable</a></h1>",
-              new Html(new String(style.readAllBytes(), UTF_8)));
-    }
+  /** Browsers share cookies between ports, and one machine may have several clusters. */
+  private final String cookie;
+
+  public Console(int port, Login login, Supplier<NodeHealth> health) throws IOException {
+    this.login = login;
+    this.health = health;
+    cookie = "turntable-" + port;
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 0);
     server.createContext(
         "/",
         exchange -> {
           try (exchange) {
-            serve(exchange, login);
+            serve(exchange);
           }
         });
     server.setExecutor(threads);
     server.start();
   }
 
-  private void serve(HttpExchange exchange, Login login) throws IOException {
-    List<String> credentials = new ArrayList<>();
-    // The JDK reads the header and sets the challenge; the proxy is what checks the password.
-    new BasicAuthenticator("Turntable", UTF_8) {
-      @Override
-      public boolean checkCredentials(String user, String password) {
-        return !credentials.addAll(List.of(user, password));
+  private void serve(HttpExchange exchange) throws IOException {
+    String path = exchange.getRequestURI().getPath();
+    String type = FILES.get(path);
+    if (type != null) {
+      try (InputStream file =
+          requireNonNull(Console.class.getResourceAsStream(path.substring(1)))) {
+        send(exchange, 200, type, file.readAllBytes());
       }
-    }.authenticate(exchange);
-    if (credentials.isEmpty()) {
-      send(exchange, 401, Html.of("<p>Log in with your database user and password.</p>"));
       return;
     }
-    try (Connection connection = login.connect(credentials.get(0), credentials.get(1))) {
-      String path = exchange.getRequestURI().getPath();
-      Matcher report = REPORT.matcher(path);
-      Pages pages = new Pages(connection);
-      Optional<Html> page =
-          path.equals("/")
-              ? Optional.of(pages.overview())
-              : report.matches() ? pages.report(Long.parseLong(report.group(1))) : Optional.empty();
-      send(
-          exchange,
-          page.isPresent() ? 200 : 404,
-          page.orElse(Html.of("<p>There is no such page.</p>")));
+    Optional<SignIn> user = Optional.empty();
+    Response response;
+    try {
+      WebRequest request = WebRequest.read(exchange);
+      user = signIns.find(request.cookies().getOrDefault(cookie, ""));
+      response = respond(request, user, exchange.getResponseHeaders());
+    } catch (IllegalArgumentException _) {
+      response = Response.problem(400, "The request is too large, or wrongly encoded.");
+    }
+    if (response.status() == Response.HOME.status()) {
+      exchange.getResponseHeaders().set("Location", "/");
+    }
+    Html page =
+        Html.of(
+            "<!doctype html><html lang=\"en\"><meta charset=\"utf-8\"><meta name=\"viewport\" content=\"width=device-width\"><title>Turntable</title><link rel=\"stylesheet\" href=\"/console.css\">%s<header><h1><a href=\"/\">Turntable</a></h1>%s</header><p id=\"stale\" class=\"alarm\" role=\"alert\" hidden></p><main>%s</main></html>",
+            response.live() ? Html.of("<script src=\"/console.js\" defer></script>") : Html.NONE,
+            user.map(each ->
+                    Html.of(
+                        "<form method=\"post\" action=\"/sign-out\">%s%s <button>Sign out</button></form>",
+                        each.tokenField(), each.user()))
+                .orElse(Html.NONE),
+            response.content());
+    send(exchange, response.status(), "text/html", page.markup().getBytes(UTF_8));
+  }
+
+  private Response respond(WebRequest request, Optional<SignIn> user, Headers headers) {
+    if (request.post() && request.fromElsewhere()) {
+      return Response.problem(403, "The request came from another site.");
+    }
+    if (request.post() && request.path().equals("/sign-in")) {
+      return signIn(request.field("user"), request.field("password"), headers);
+    }
+    if (user.isEmpty()) {
+      return signInForm(401, Html.NONE);
+    }
+    if (request.post() && !user.get().hasToken(request.field("token"))) {
+      return Response.problem(403, "The form is not from this sign-in. Load the page again.");
+    }
+    if (request.post() && request.path().equals("/sign-out")) {
+      signIns.remove(user.get());
+      return Response.HOME;
+    }
+    return answer(request, user.get());
+  }
+
+  private Response signIn(String user, String password, Headers headers) {
+    try (Connection connection = login.connect(user, password)) {
+      if (!new Views(connection)
+          .rows("SHOW is_superuser")
+          .getFirst()
+          .get("is_superuser")
+          .equals("on")) {
+        return signInForm(
+            403,
+            Html.alarm("Only administrators may use the console, and " + user + " is not one."));
+      }
     } catch (SQLException e) {
-      String state = String.valueOf(e.getSQLState());
-      int status =
-          state.startsWith("28") || state.equals("08004") ? 401 : state.equals("42501") ? 403 : 503;
-      send(
-          exchange,
-          status,
-          Html.of(
-              "%s<p>%s</p>",
-              status == 503 ? Html.of("<meta http-equiv=\"refresh\" content=\"2\">") : Html.NONE,
-              String.valueOf(e.getMessage())));
+      return signInForm(isRefusedLogin(e) ? 401 : 503, Html.alarm(explain(e)));
+    }
+    headers.set(
+        "Set-Cookie",
+        cookie + "=" + signIns.add(user, password).id() + "; Path=/; HttpOnly; SameSite=Strict");
+    return Response.HOME;
+  }
+
+  private static Response signInForm(int status, Html problem) {
+    return new Response(
+        status,
+        Html.section(
+            "sign-in",
+            "Sign in with your database user",
+            true,
+            Html.of(
+                "%s<form method=\"post\" action=\"/sign-in\"><label>User <input name=\"user\" required autofocus></label><label>Password <input name=\"password\" type=\"password\" required></label><button>Sign in</button></form>",
+                problem)),
+        false);
+  }
+
+  private Response answer(WebRequest request, SignIn user) {
+    boolean front = !request.post() && request.path().equals("/");
+    NodeHealth nodes = health.get();
+    if (front && !nodes.catalogAnswers()) {
+      return frontPage(nodes, Html.NONE, Html.NONE);
+    }
+    try (Connection connection = login.connect(user.user(), user.password())) {
+      Views views = new Views(connection);
+      return front
+          ? frontPage(nodes, Html.NONE, new Overview(views, user).sections())
+          : otherPage(request, views).orElse(Response.problem(404, "There is no such page."));
+    } catch (SQLException e) {
+      if (isRefusedLogin(e)) {
+        signIns.remove(user);
+        return signInForm(401, Html.alarm(explain(e)));
+      }
+      return front
+          ? frontPage(nodes, Html.alarm(explain(e)), Html.NONE)
+          : Response.problem(
+              String.valueOf(e.getSQLState()).startsWith("08") ? 503 : 409, explain(e));
     }
   }
 
-  private void send(HttpExchange exchange, int status, Html content) throws IOException {
-    byte[] body = Html.of("%s<main>%s</main></html>", frame, content).markup().getBytes(UTF_8);
-    exchange.getResponseHeaders().set("Content-Type", "text/html; charset=utf-8");
-    exchange
-        .getResponseHeaders()
-        .set(
-            "Content-Security-Policy",
-            "default-src 'none'; style-src 'unsafe-inline'; frame-ancestors 'none'");
-    exchange.getResponseHeaders().set("Cache-Control", "no-store");
+  private static Response frontPage(NodeHealth nodes, Html trouble, Html sections) {
+    return new Response(
+        200,
+        Html.of(
+            "<div id=\"alarms\" class=\"wide\">%s%s</div>%s%s",
+            nodes.alarms(), trouble, sections, Html.section("nodes", "Nodes", true, nodes.table())),
+        true);
+  }
+
+  private static Optional<Response> otherPage(WebRequest request, Views views) throws SQLException {
+    if (request.post()) {
+      Optional<Action> action = Action.at(request.path());
+      if (action.isPresent()) {
+        action.get().run(views, request.fields());
+      }
+      return action.map(_ -> Response.HOME);
+    }
+    Matcher report = REPORT.matcher(request.path());
+    Optional<Html> page =
+        switch (request.path()) {
+          case "/tables" -> Optional.of(new TablePages(views).search(request.field("name")));
+          case "/table" ->
+              Optional.of(
+                  new TablePages(views).table(request.field("schema"), request.field("name")));
+          default ->
+              report.matches()
+                  ? new DriftPage(views).of(Long.parseLong(report.group(1)))
+                  : Optional.empty();
+        };
+    return page.map(content -> new Response(200, content, false));
+  }
+
+  private static boolean isRefusedLogin(SQLException e) {
+    return String.valueOf(e.getSQLState()).startsWith("28") || "08004".equals(e.getSQLState());
+  }
+
+  static String explain(SQLException e) {
+    if (isRefusedLogin(e)) {
+      return "The user or the password is wrong.";
+    }
+    if ("42501".equals(e.getSQLState())) {
+      return "Only administrators may use the console.";
+    }
+    return e instanceof PSQLException failure && failure.getServerErrorMessage() != null
+        ? failure.getServerErrorMessage().getMessage() + "."
+        : "No proxy answered in time. If an action was sent, look whether it took effect.";
+  }
+
+  private static void send(HttpExchange exchange, int status, String type, byte[] body)
+      throws IOException {
+    Headers headers = exchange.getResponseHeaders();
+    headers.set("Content-Type", type + "; charset=utf-8");
+    headers.set(
+        "Content-Security-Policy",
+        "default-src 'self'; form-action 'self'; base-uri 'none'; frame-ancestors 'none'");
+    headers.set("Cache-Control", "no-store");
     exchange.sendResponseHeaders(status, body.length);
     exchange.getResponseBody().write(body);
   }

@@ -20,6 +20,17 @@ record Html(String markup) {
                 .toArray()));
   }
 
+  static Html alarm(String text) {
+    return of("<p class=\"alarm\" role=\"alert\">%s</p>", text);
+  }
+
+  /** The page's script replaces each section, by its id, when it changes. */
+  static Html section(String id, String title, boolean wide, Html content) {
+    return of(
+        "<section id=\"%s\" class=\"%s\"><h2>%s</h2>%s</section>",
+        id, wide ? "wide" : "", title, content);
+  }
+
   static Html join(Stream<Html> parts) {
     return new Html(parts.map(Html::markup).collect(Collectors.joining()));
   }

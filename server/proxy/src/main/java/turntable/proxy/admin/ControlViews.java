@@ -14,6 +14,7 @@ import turntable.catalog.api.Engine;
 import turntable.controlapi.ControlProtocol;
 import turntable.controlapi.DriftReport;
 import turntable.controlapi.EngineTraffic;
+import turntable.controlapi.Flip;
 import turntable.controlapi.Migration;
 import turntable.controlapi.Quarantine;
 import turntable.controlapi.RecordType;
@@ -39,11 +40,12 @@ public final class ControlViews {
     this.views = views;
   }
 
-  public static void addTo(SystemViews views, MigrationProcedures migrations) {
+  public static void addTo(
+      SystemViews views, MigrationProcedures migrations, EngineEvidence evidence) {
     ControlViews control = new ControlViews(views);
     control.add(
         "migrations",
-        "id int8, engine text, tables text, undoes int8, requested_by text, started_at timestamptz, state text, moved int8, total int8, seconds_left float8, note text",
+        "id int8, engine text, tables text, undoes int8, requested_by text, started_at timestamptz, state text, moved int8, total int8, seconds_left float8, note text, updated_at timestamptz",
         entries ->
             all(Migration.TYPE, entries)
                 .map(migration ->
@@ -54,13 +56,14 @@ public final class ControlViews {
                         migration.undoes() == 0 ? null : migration.undoes(),
                         migration.requestedBy(),
                         migration.startedMillis() * 1_000,
-                        lowerCase(migration.state()),
+                        stateOf(migration, entries),
                         migration.moved(),
                         migration.total(),
                         migration.state() == Migration.State.RUNNING
                             ? migration.secondsLeft(all(Wave.TYPE, entries).toList())
                             : 0.0,
-                        migration.note())));
+                        migration.note(),
+                        migration.updatedMillis() * 1_000)));
     control.add(
         "moves",
         "migration int8, table_schema text, table_name text, engine text, moved_at timestamptz, moved_by text, evidence text",
@@ -68,7 +71,26 @@ public final class ControlViews {
     control.add(
         "blockers",
         "table_schema text, table_name text, holds_table bool, statement text, reason text",
-        entries -> migrations.blockers("*", entries).stream());
+        entries -> evidence.blockers("*", entries));
+    control.add(
+        "evidence",
+        "table_schema text, table_name text, engine text, verdict text, shapes_seen int8, shapes_passed int8, blockers int8, seen_since timestamptz",
+        evidence::byTable);
+    control.add(
+        "needs_engine_a",
+        "kind text, name text, reason text, shape int8, role text, application text, runs int8, last_seen timestamptz",
+        evidence::needsOfEngineA);
+    control.add(
+        "traffic_history",
+        "at timestamptz, engine text, per_second float8, p99_ms float8",
+        _ ->
+            migrations.askController(ControlProtocol.HISTORY, Method.NOTHING).readings().stream()
+                .map(reading ->
+                    row(
+                        reading.atMillis() * 1_000,
+                        lowerCase(reading.engine()),
+                        reading.perSecond(),
+                        reading.p99Millis())));
     control.add(
         "drift",
         "id int8, state text, found_by text, found_at timestamptz, tables text, writes bool, commit_shape int8, position int8, time_zone text, parameters text, rules text, "
@@ -109,23 +131,43 @@ public final class ControlViews {
         });
   }
 
+  /** Only the newest can be resumed. */
+  private static String stateOf(Migration migration, Entries entries) {
+    boolean replaced =
+        migration.state() == Migration.State.PAUSED
+            && entries.byName(Migration.TYPE.name(String.valueOf(migration.id() + 1))) != null;
+    return replaced ? "replaced" : lowerCase(migration.state());
+  }
+
   private static Stream<@Nullable Object[]> moves(Entries entries) {
     Map<Long, String> requesters =
         all(Migration.TYPE, entries)
             .collect(Collectors.toMap(Migration::id, Migration::requestedBy));
-    return all(Wave.TYPE, entries)
-        .sorted(Comparator.comparingLong(Wave::atMillis))
-        .flatMap(wave ->
-            tables(wave.tableIds(), entries)
+    record Move(@Nullable Long migration, Flip flip) {}
+    return Stream.concat(
+            all(Wave.TYPE, entries)
+                .map(wave ->
+                    new Move(
+                        wave.migration(),
+                        new Flip(
+                            wave.to(),
+                            wave.atMillis(),
+                            wave.tableIds(),
+                            requesters.getOrDefault(wave.migration(), Flip.AUTOMATIC),
+                            wave.evidence()))),
+            all(Flip.TYPE, entries).map(flip -> new Move(null, flip)))
+        .sorted(Comparator.comparingLong(move -> move.flip().atMillis()))
+        .flatMap(move ->
+            tables(move.flip().tableIds(), entries)
                 .map(table ->
                     row(
-                        wave.migration(),
+                        move.migration(),
                         entries.schemaName(table),
                         table.name(),
-                        lowerCase(wave.to()),
-                        wave.atMillis() * 1_000,
-                        requesters.get(wave.migration()),
-                        wave.evidence())));
+                        lowerCase(move.flip().to()),
+                        move.flip().atMillis() * 1_000,
+                        move.flip().by(),
+                        move.flip().reason())));
   }
 
   private static Stream<@Nullable Object[]> drift(Entries entries) {
@@ -166,11 +208,11 @@ public final class ControlViews {
     return type.readAll(MigrationProcedures.records(entries)).stream();
   }
 
-  private static @Nullable Object[] row(@Nullable Object... values) {
+  static @Nullable Object[] row(@Nullable Object... values) {
     return values;
   }
 
-  private static String lowerCase(Enum<?> value) {
+  static String lowerCase(Enum<?> value) {
     return value.name().toLowerCase(Locale.ROOT);
   }
 }

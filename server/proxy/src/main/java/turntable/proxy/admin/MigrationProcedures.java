@@ -1,7 +1,6 @@
 package turntable.proxy.admin;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -15,7 +14,6 @@ import turntable.catalog.api.Engine;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.Member;
-import turntable.controlapi.ControlProtocol;
 import turntable.controlapi.Migration;
 import turntable.controlapi.Migration.State;
 import turntable.controlapi.RecordWriter;
@@ -61,13 +59,7 @@ public final class MigrationProcedures {
             "resume_migration",
             List.of(),
             (_, session) -> change(session, Set.of(State.PAUSED, State.HALTED), State.RUNNING)),
-        action("undo_migration", List.of(), (_, session) -> undo(session)),
-        new Procedure(
-            "readiness",
-            List.of(SqlType.TEXT),
-            List.of("table_schema", "table_name", "holds_table", "statement", "reason"),
-            List.of(SqlType.TEXT, SqlType.TEXT, SqlType.BOOL, SqlType.TEXT, SqlType.TEXT),
-            (arguments, session) -> blockers(text(arguments, 0), session.entries())));
+        action("undo_migration", List.of(), (_, session) -> undo(session)));
   }
 
   static Procedure action(
@@ -117,7 +109,7 @@ public final class MigrationProcedures {
   }
 
   /** A mistyped pattern must not pass for a move, or a dry run, that went well. */
-  private static void requireMatch(String pattern, Entries entries) {
+  static void requireMatch(String pattern, Entries entries) {
     TablePattern wanted = new TablePattern(pattern);
     if (!pattern.equals("*")
         && entries
@@ -182,6 +174,16 @@ public final class MigrationProcedures {
 
   private void undo(SessionInfo session) {
     Migration last = Migration.TYPE.read(newest(session.entries()));
+    if (last.undoes() != 0) {
+      throw new SqlException(
+              SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+              "migration " + last.undoes() + " has been undone already, by migration " + last.id())
+          .with(
+              'H',
+              last.state() == State.DONE
+                  ? "Start a new migration to move the tables again."
+                  : "Resume that one to finish it.");
+    }
     if (last.state() == State.RUNNING) {
       change(session, Set.of(State.RUNNING), State.PAUSED);
     }
@@ -199,27 +201,6 @@ public final class MigrationProcedures {
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE, "another migration was started at the same time");
     }
-  }
-
-  /** Checks every known shape of the matching tables, and lists those that need engine A. */
-  public List<@Nullable Object[]> blockers(String pattern, Entries entries) {
-    requireMatch(pattern, entries);
-    List<@Nullable Object[]> rows = new ArrayList<>();
-    for (ControlProtocol.Obstacle obstacle :
-        askController(ControlProtocol.READINESS, pattern).obstacles()) {
-      Item table = entries.byId(obstacle.tableId());
-      if (table != null) {
-        rows.add(
-            new Object[] {
-              entries.schemaName(table),
-              table.name(),
-              obstacle.writes(),
-              obstacle.statement(),
-              obstacle.reason()
-            });
-      }
-    }
-    return rows;
   }
 
   <Q, R> R askController(Method<Q, R> method, Q request) {

@@ -52,6 +52,7 @@ final class ControllerLink {
             builds,
             untoldShapes.stream().map(watch -> watch.known).toList(),
             untoldUses,
+            shapes.takeCalls(),
             traffic,
             meter.takeRehearsals(),
             verdictsSeen);

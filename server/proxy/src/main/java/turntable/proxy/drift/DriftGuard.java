@@ -18,11 +18,14 @@ import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableHead;
+import turntable.controlapi.Caller;
 import turntable.controlapi.ControlProtocol;
 import turntable.controlapi.DriftReport;
+import turntable.controlapi.Flip;
 import turntable.controlapi.KnownShape;
 import turntable.controlapi.KnownShape.Verdict;
 import turntable.controlapi.Quarantine;
+import turntable.controlapi.RecordWriter;
 import turntable.engineapi.witness.Answer;
 import turntable.net.Deadline;
 import turntable.net.RpcException;
@@ -52,6 +55,7 @@ public final class DriftGuard implements AutoCloseable {
   private final Catalog catalog;
   private final Dispatcher dispatcher;
   private final Quarantines quarantines;
+  private final RecordWriter records;
   private final Shapes shapes = new Shapes();
   private final Meter meter = new Meter();
   private final WitnessCheck witnesses;
@@ -67,8 +71,10 @@ public final class DriftGuard implements AutoCloseable {
       Catalog catalog,
       Dispatcher dispatcher,
       Quarantines quarantines,
+      RecordWriter records,
       Function<KnownShape, Statement> rebind) {
     this.catalog = catalog;
+    this.records = records;
     this.dispatcher = dispatcher;
     this.quarantines = quarantines;
     Findings findings = new Findings(quarantines, shapes, catalog);
@@ -184,6 +190,9 @@ public final class DriftGuard implements AutoCloseable {
       return runner.run(statement, invocation, point);
     }
     Watch watch = shapes.seen(statement, invocation.parameters(), invocation.zone());
+    if (watch.known.verdict() != Verdict.PASSED) {
+      shapes.called(watch, new Caller("", ""));
+    }
     Passage passage = new Passage(watch, statement, invocation, committedSchema);
     Engine forced =
         mayReachB(statement, invocation, point) && !passage.admitsB(point)
@@ -293,6 +302,13 @@ public final class DriftGuard implements AutoCloseable {
         obstacle = obstacle(watch, check);
       }
       if (obstacle.isEmpty()) {
+        // Dispatch is about to move the table back, as it cannot rewrite the statement.
+        if (watch.known.verdict() == Verdict.BLOCKED
+            && committedSchema
+            && invocation.forced() == null
+            && runs(Engine.A)) {
+          noteMoveBack(statement, watch.known.reason());
+        }
         return true;
       }
       refusal =
@@ -312,10 +328,31 @@ public final class DriftGuard implements AutoCloseable {
       throw refusal;
     }
     if (target != null) {
+      noteMoveBack(statement, String.valueOf(refusal.getMessage()));
       dispatcher.flip(new long[] {target.id()}, Engine.A, false);
       throw new StalePlanException();
     }
     return false;
+  }
+
+  private void noteMoveBack(Statement statement, String reason) {
+    Relation target = statement.target();
+    if (target != null) {
+      try (RetryBudget budget = RetryBudget.resume()) {
+        records.note(
+            Engine.A,
+            new long[] {target.id()},
+            Flip.AUTOMATIC,
+            "a write needs engine A: " + reason,
+            budget.deadline());
+      }
+    }
+  }
+
+  /** Checks a statement that no client is running, as if one had. Nothing is read or written. */
+  public KnownShape checkUnsent(Statement statement, ZoneId zone) {
+    Watch watch = shapes.seen(statement, null, zone);
+    return check(watch.known.seenAgain(), _ -> statement);
   }
 
   /** A read that may run on A waits least. A session that forces B has asked for B's pace. */

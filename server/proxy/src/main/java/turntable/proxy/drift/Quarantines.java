@@ -10,6 +10,7 @@ import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.ReadPoint;
 import turntable.controlapi.DriftReport;
+import turntable.controlapi.Flip;
 import turntable.controlapi.Quarantine;
 import turntable.controlapi.RecordWriter;
 import turntable.metadata.Entries;
@@ -106,7 +107,14 @@ public final class Quarantines {
                     new Quarantine.Ban(report.id(), report.shape(), report.suspectRule())),
         DriftReport.TYPE.create(String.valueOf(report.id()), entryId, report));
     if (writtenOnB.length > 0) {
+      // The report is its record so far: nothing may come between a ban and this flip.
       writer.flip(writtenOnB, Engine.A, true);
+      writer.note(
+          Engine.A,
+          writtenOnB,
+          Flip.AUTOMATIC,
+          "drift report " + report.id(),
+          Deadline.after(MAX_WAIT));
     }
   }
 }

@@ -7,11 +7,14 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import turntable.controlapi.Caller;
 import turntable.controlapi.ControlProtocol;
 import turntable.controlapi.KnownShape;
 import turntable.kernel.vector.Vectors;
@@ -39,6 +42,10 @@ final class Shapes {
       Caffeine.newBuilder().maximumSize(MAX_NEWS).executor(Runnable::run).build();
   final BlockingQueue<Watch> changed = new LinkedBlockingQueue<>(MAX_NEWS);
   final BlockingQueue<ControlProtocol.Use> uses = new LinkedBlockingQueue<>(MAX_NEWS);
+
+  private record Call(long shape, Caller caller) {}
+
+  private final Map<Call, ControlProtocol.Calls> calls = new ConcurrentHashMap<>();
 
   /** Shapes to check ahead of need: those that came twice. */
   final BlockingQueue<Watch> unchecked = new LinkedBlockingQueue<>(MAX_SHAPES);
@@ -78,6 +85,19 @@ final class Shapes {
     statement.notes().put(zone, watch);
     uses.offer(new ControlProtocol.Use(key, statement.tableIds()));
     return watch;
+  }
+
+  void called(Watch watch, Caller caller) {
+    if (calls.size() < MAX_NEWS) {
+      calls.merge(
+          new Call(watch.key, caller),
+          new ControlProtocol.Calls(watch.key, caller, 1, System.currentTimeMillis()),
+          ControlProtocol.Calls::plus);
+    }
+  }
+
+  List<ControlProtocol.Calls> takeCalls() {
+    return calls.keySet().stream().map(calls::remove).filter(Objects::nonNull).toList();
   }
 
   /** Such values are not kept beyond their statement, where nothing would account for them. */

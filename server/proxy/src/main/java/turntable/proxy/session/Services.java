@@ -3,6 +3,7 @@ package turntable.proxy.session;
 import java.util.Map;
 import java.util.concurrent.ScheduledExecutorService;
 import turntable.catalog.api.Catalog;
+import turntable.controlapi.RecordWriter;
 import turntable.kernel.Resources;
 import turntable.metadata.Mirror;
 import turntable.metadata.Numbers;
@@ -22,6 +23,7 @@ public record Services(
     Mirror mirror,
     Dispatcher dispatcher,
     DriftGuard drift,
+    RecordWriter records,
     PlanCache plans,
     ResultCache results,
     SystemCatalog system,

@@ -179,6 +179,17 @@ final class SessionWorkspace implements Workspace {
   public void flip(Item table, Engine to, boolean force) {
     transaction.requireWritable("ALTER TABLE");
     Dispatcher dispatcher = session.services().dispatcher();
+    try (RetryBudget budget = RetryBudget.resume()) {
+      session
+          .services()
+          .records()
+          .note(
+              to,
+              new long[] {table.id()},
+              session.settings().values().sessionUser(),
+              force ? "SET ENGINE with FORCE" : "SET ENGINE",
+              budget.deadline());
+    }
     if (table.entry().definedAt() == 0) {
       transaction.atCommit().add(new TransactionState.Deferred(table.id(), to));
       return;

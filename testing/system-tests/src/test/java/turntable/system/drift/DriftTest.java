@@ -90,7 +90,7 @@ class DriftTest {
    * These were written without sight of the checks. A few hang on values that only real rows have.
    */
   @Test
-  void everyBlindFaultIsCaughtAndATenthOfAllAtMostIsLeftToSamples() throws SQLException {
+  void everyBlindFaultIsCaughtAndNineInTenBeforeAnyClientSeesThem() throws SQLException {
     List<Fault> faults = Fault.read("planted-blind.csv").toList();
     List<Fault> leftToSamples = new ArrayList<>();
     for (Fault fault : faults) {
@@ -108,7 +108,7 @@ class DriftTest {
       ENGINE_B.heal();
       sql.releaseDrift();
     }
-    assertThat(leftToSamples).hasSizeLessThanOrEqualTo((int) Fault.all().count() / 10);
+    assertThat(leftToSamples).hasSizeLessThanOrEqualTo(faults.size() / 10);
   }
 
   @Test

@@ -1,21 +1,18 @@
 package turntable.system.drift;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -31,6 +28,8 @@ import turntable.net.Deadline;
 import turntable.net.Method;
 import turntable.net.Transport;
 import turntable.system.EmbeddedCluster;
+import turntable.system.ProcessCluster;
+import turntable.system.Shell;
 
 /** Migrations driven from SQL, through a controller's death and through drift. */
 class MigrationTest {
@@ -146,14 +145,6 @@ class MigrationTest {
         .isEqualTo("a");
     assertThat(sql.run("SELECT big FROM payments WHERE id = 1")).isEqualTo("42");
     sql.await("SELECT table_name, holds_table FROM turntable.blockers", "payments|f", "SELECT 1");
-
-    String password = cluster.environment().get("PGPASSWORD");
-    assertThat(console("/", password).body())
-        .contains("halted", "of 300 on engine B", "&lt;b&gt;")
-        .doesNotContain("'<b>'");
-    assertThat(console("/drift/" + sql.run("SELECT id FROM turntable.drift"), password).body())
-        .contains("NULLS LAST", "Witness tables");
-    assertThat(console("/", "wrong").statusCode()).isEqualTo(401);
   }
 
   @Test
@@ -192,16 +183,83 @@ class MigrationTest {
   }
 
   @Test
-  void theConsoleSaysWhatNeedsEngineANow() throws Exception {
-    String password = cluster.environment().get("PGPASSWORD");
-    sql.run("ALTER SYSTEM SET turntable.default_engine = 'b'");
-    sql.run("CALL turntable.migrate('b', '*')");
+  void aSecondUndoIsRefusedAndEveryFlipIsRecorded() throws SQLException {
+    sql.run("CALL turntable.migrate('b', 'payments')");
     sql.await(STATE, "done", "SELECT 1");
-    assertThat(console("/", password).body()).contains("Nothing known needs engine A");
-    sql.run("ALTER TABLE payments SET ENGINE a");
-    assertThat(console("/", password).body())
-        .contains("Engine A is still needed")
-        .doesNotContain("Nothing known needs");
+    sql.run("CALL turntable.undo_migration()");
+    sql.await(STATE, "done", "SELECT 1");
+    assertThat(sql.answer("CALL turntable.undo_migration()")).isEqualTo("error 55000");
+    sql.run("ALTER TABLE payments SET ENGINE b");
+    engineB.plant("\\.qty \\*", ".qty +", false);
+    sql.run("UPDATE payments SET qty = qty * 1 WHERE id = 2");
+    assertThat(
+            sql.run(
+                    "SELECT migration, engine, moved_by, left(evidence, 10) FROM turntable.moves ORDER BY moved_at OFFSET 1")
+                .lines())
+        .hasSizeGreaterThanOrEqualTo(3)
+        .startsWith("2|a|admin|engine A r", "null|b|admin|SET ENGINE")
+        .last()
+        .asString()
+        .startsWith("null|a|turntable|");
+  }
+
+  @Test
+  void aLoggedJobHoldsItsTableBackUntilItIsDismissed(@TempDir Path files) throws Exception {
+    engineB.plant("\\.qty \\*", ".qty +", false);
+    Path jsonlog =
+        Files.writeString(
+            files.resolve("log.json"),
+            """
+            {"user":"clerk","application_name":"month-end","message":"statement: UPDATE payments SET qty = qty * 3 WHERE id = 2"}
+            {"user":"clerk","application_name":"month-end","message":"duration: 0.3 ms  statement: UPDATE payments SET qty = qty * 4 WHERE id = 7"}
+            {"message":"checkpoint starting: time"}
+            """);
+    Path csvlog =
+        Files.writeString(
+            files.resolve("log.csv"),
+            ",ann"
+                + ",".repeat(12)
+                + "\"execute S_1: SELECT *\nFROM \"\"other_1\"\" WHERE id = $1\""
+                + ",".repeat(9)
+                + "shop,client backend,,0\r\n");
+    Path statistics =
+        Files.writeString(
+            files.resolve("statements.csv"),
+            "calls,query\n9,SELECT count(*) FROM other_2\n1,BEGIN\n");
+    String before = sql.run("SELECT sum(version) FROM turntable.routes");
+
+    Shell.Result dryRun =
+        dryRun("--jsonlog=" + jsonlog, "--csvlog=" + csvlog, "--statements=" + statistics);
+    assertThat(dryRun.output())
+        .contains(
+            "1 drifted, 2 passed, 1 skipped",
+            "public.payments: held back by this write",
+            "public.other_1: ready; 1 of 1 statements passed, seen since",
+            "Held back: 1.");
+    assertThat(dryRun.status()).isOne();
+    assertThat(sql.run("SELECT sum(version) FROM turntable.routes")).isEqualTo(before);
+    assertThat(sql.run("SELECT verdict FROM turntable.evidence WHERE table_name = 'other_3'"))
+        .isEqualTo("unseen");
+    String needs = " FROM turntable.needs_engine_a WHERE kind = 'statement'";
+    assertThat(sql.run("SELECT role, application, runs" + needs)).isEqualTo("clerk|month-end|2");
+
+    sql.run("CALL turntable.dismiss(" + sql.run("SELECT shape" + needs) + ")");
+    cluster.stop("controller-1");
+    cluster.start("controller-1");
+    sql.await("SELECT count(*)" + needs, "0", "SELECT 1");
+    assertThat(dryRun().checked()).contains("Held back: 0.");
+    assertThat(dryRun("--csvlog=" + statistics).output()).contains("is not a csvlog");
+  }
+
+  private Shell.Result dryRun(String... logs) {
+    return Shell.run(
+        Map.of(),
+        ProcessCluster.command(
+            Stream.concat(
+                    Stream.of(
+                        "migrate", "--to=b", "--dry-run", "--dir=" + cluster.directory().root()),
+                    Stream.of(logs))
+                .toArray(String[]::new)));
   }
 
   @Test
@@ -230,19 +288,5 @@ class MigrationTest {
         .isEqualTo("payments");
     assertThat(sql.run("SELECT note FROM turntable.migrations"))
         .startsWith("When it ended, engine A was still needed");
-  }
-
-  private HttpResponse<String> console(String path, String password) throws Exception {
-    try (HttpClient browser = HttpClient.newHttpClient()) {
-      return browser.send(
-          HttpRequest.newBuilder(
-                  URI.create("http://127.0.0.1:" + cluster.description().consolePort() + path))
-              .header(
-                  "Authorization",
-                  "Basic "
-                      + Base64.getEncoder().encodeToString(("admin:" + password).getBytes(UTF_8)))
-              .build(),
-          HttpResponse.BodyHandlers.ofString());
-    }
   }
 }

@@ -1,0 +1,63 @@
+package turntable.cli.cluster;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import turntable.catalog.CatalogClient;
+import turntable.catalog.api.CatalogStatus;
+import turntable.catalog.api.Fleet;
+import turntable.catalog.api.Member;
+import turntable.client.Endpoint;
+import turntable.control.console.NodeHealth;
+import turntable.net.Deadline;
+import turntable.net.Transport;
+
+/** How the console reaches the proxies, and learns which nodes are up. */
+record ConsoleAccess(
+    ClusterDirectory directory, ClusterDescription cluster, CatalogClient catalog) {
+  private static final Duration STATUS_WAIT = Duration.ofSeconds(1);
+
+  /** A frozen proxy still accepts connections, so each step needs a limit. */
+  private static final Map<String, String> TIME_LIMITS =
+      Map.of("connectTimeout", "1", "sslResponseTimeout", "1000", "socketTimeout", "5");
+
+  Connection connect(String user, String password) throws SQLException {
+    Fleet fleet = catalog.fleet();
+    List<NodeDescription> all = cluster.withRole(Member.Role.PROXY);
+    List<NodeDescription> up =
+        all.stream().filter(proxy -> stateOf(proxy, fleet) == NodeHealth.State.UP).toList();
+    return Endpoint.fromEnvironment(directory.environment(cluster, user, password))
+        .at(
+            (up.isEmpty() ? all : up)
+                .stream().map(proxy -> proxy.address().host() + ":" + proxy.sqlPort()).toList())
+        .connect(TIME_LIMITS);
+  }
+
+  NodeHealth health() {
+    CatalogStatus status = Transport.await(catalog.status(Deadline.after(STATUS_WAIT)));
+    Fleet fleet = catalog.fleet();
+    return new NodeHealth(
+        cluster.nodes().stream()
+            .map(node ->
+                new NodeHealth.Node(
+                    node.name(),
+                    node.memberRole(),
+                    node.memberRole() != Member.Role.CATALOG
+                        ? stateOf(node, fleet)
+                        : status.with(CatalogStatus.Health.UP).contains(node.address())
+                            ? NodeHealth.State.UP
+                            : NodeHealth.State.DOWN))
+            .toList(),
+        status.leader() != null);
+  }
+
+  private static NodeHealth.State stateOf(NodeDescription node, Fleet fleet) {
+    return fleet.members().stream()
+        .filter(member -> member.name().equals(node.name()))
+        .findFirst()
+        .map(member -> fleet.limps(member) ? NodeHealth.State.LIMPING : NodeHealth.State.UP)
+        .orElse(NodeHealth.State.DOWN);
+  }
+}

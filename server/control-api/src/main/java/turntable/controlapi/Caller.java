@@ -1,0 +1,4 @@
+package turntable.controlapi;
+
+/** Who sent a statement. */
+public record Caller(String role, String application) {}

@@ -1,0 +1,69 @@
+package turntable.control.console;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+
+/** Each engine's p99 over the last minutes, with the times of migrations shaded. */
+record LatencyPlot(double from, double until, double highest) {
+  private static final int WIDTH = 1_000;
+  private static final int HEIGHT = 120;
+  private static final double LEAST_SECONDS = 60;
+
+  static Html of(Views views) throws SQLException {
+    List<Views.Row> readings =
+        views.rows(
+            "SELECT extract(epoch FROM at) AS at, engine, per_second, p99_ms FROM turntable.traffic_history ORDER BY 1");
+    double highest =
+        readings.stream().mapToDouble(reading -> reading.number("p99_ms")).max().orElse(0);
+    if (highest == 0) {
+      return Html.of("<p class=\"quiet\">There has been no traffic in the last ten minutes.</p>");
+    }
+    double until = readings.getLast().number("at");
+    LatencyPlot plot =
+        new LatencyPlot(
+            Math.min(readings.getFirst().number("at"), until - LEAST_SECONDS), until, highest);
+    List<Views.Row> moves =
+        views.rows(
+            "SELECT extract(epoch FROM started_at) AS since, extract(epoch FROM CASE state WHEN 'running' THEN now() ELSE updated_at END) AS until FROM turntable.migrations ORDER BY id DESC LIMIT 20");
+    return Html.of(
+        "<svg viewBox=\"0 0 %s %s\" role=\"img\" aria-label=\"p99 by engine\">%s%s</svg><p class=\"quiet\">The last %s s, from 0 to %s ms. <span class=\"a\">Engine A</span> and <span class=\"b\">engine B</span>; migrations are shaded.</p>",
+        WIDTH,
+        HEIGHT,
+        Html.join(moves.stream().filter(move -> move.number("until") > plot.from).map(plot::shade)),
+        Html.join(Stream.of("a", "b").map(engine -> plot.line(engine, readings))),
+        Math.round(until - plot.from),
+        String.format(Locale.ROOT, "%.1f", highest));
+  }
+
+  private long x(double at) {
+    return Math.round(Math.clamp((at - from) / (until - from), 0, 1) * WIDTH);
+  }
+
+  private Html shade(Views.Row move) {
+    long left = x(move.number("since"));
+    return Html.of(
+        "<rect x=\"%s\" width=\"%s\" height=\"%s\"/>",
+        left, Math.max(2, x(move.number("until")) - left), HEIGHT);
+  }
+
+  /** It breaks where the engine had no traffic. */
+  private Html line(String engine, List<Views.Row> readings) {
+    StringBuilder path = new StringBuilder();
+    boolean drawing = false;
+    for (Views.Row reading : readings) {
+      if (reading.get("engine").equals(engine)) {
+        boolean busy = reading.number("per_second") > 0;
+        if (busy) {
+          path.append(drawing ? 'L' : 'M')
+              .append(x(reading.number("at")))
+              .append(' ')
+              .append(Math.round(HEIGHT - 2 - (HEIGHT - 4) * reading.number("p99_ms") / highest));
+        }
+        drawing = busy;
+      }
+    }
+    return Html.of("<path class=\"%s\" d=\"%s\"/>", engine, path);
+  }
+}

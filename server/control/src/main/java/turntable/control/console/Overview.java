@@ -1,0 +1,131 @@
+package turntable.control.console;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The front page's sections that come from SQL. */
+record Overview(Views views, SignIns.SignIn user) {
+  private interface Content {
+    Html read() throws SQLException;
+  }
+
+  /** The one that asks most of other nodes comes last, so that a silent node costs only that. */
+  Html sections() {
+    return Html.join(
+        Stream.of(
+            section("tables", "Tables", true, this::progress),
+            section("plot", "p99 as the proxies see it", true, () -> LatencyPlot.of(views)),
+            section("migrations", "Migrations", true, this::migrations),
+            section("traffic", "Traffic, last 5 seconds", false, this::traffic),
+            section("drift", "Drift", false, this::drift),
+            section("needs", "Can engine A be turned off?", true, this::needs)));
+  }
+
+  private static Html section(String id, String title, boolean wide, Content content) {
+    try {
+      return Html.section(id, title, wide, content.read());
+    } catch (SQLException e) {
+      return Html.section(
+          id, title, wide, Html.alarm("This could not be read: " + Console.explain(e)));
+    }
+  }
+
+  private Html progress() throws SQLException {
+    List<Views.Row> schemas =
+        views.rows(
+            "SELECT coalesce(table_schema, 'All schemas') AS name, count(*) FILTER (WHERE engine = 'b') AS moved, count(*) AS total, count(*) OVER () - 1 AS schemas FROM turntable.routes GROUP BY ROLLUP (table_schema) ORDER BY 3 DESC, table_schema NULLS FIRST LIMIT 11");
+    return Html.of(
+        "%s%s%s",
+        Html.join(
+            schemas.stream()
+                .map(schema ->
+                    Html.of(
+                        "<div class=\"schema\"><span>%s</span><progress value=\"%s\" max=\"%s\"></progress><span>%s of %s on engine B</span></div>",
+                        schema.get("name"),
+                        schema.get("moved"),
+                        schema.get("total"),
+                        schema.get("moved"),
+                        schema.get("total")))),
+        schemas.getFirst().number("schemas") >= schemas.size()
+            ? Html.of(
+                "<p class=\"quiet\">The %s largest of %s schemas.</p>",
+                schemas.size() - 1, schemas.getFirst().get("schemas"))
+            : Html.NONE,
+        TablePages.searchForm(""));
+  }
+
+  private Html migrations() throws SQLException {
+    return Html.of(
+        "%s%s",
+        views.table(
+            "No migration has been started.",
+            this::buttons,
+            "SELECT id, "
+                + Views.time("started_at")
+                + " AS \"started, UTC\", requested_by AS \"by\", CASE WHEN undoes IS NULL THEN tables ELSE 'undo of ' || undoes END AS tables, upper(engine) AS \"to\", state, moved || ' of ' || total AS \"in place\", CASE WHEN seconds_left > 0 THEN ceil(seconds_left) || ' s left' ELSE note END AS note, id = max(id) OVER () AS _newest, undoes AS _undoes FROM turntable.migrations ORDER BY id DESC"),
+        Action.MIGRATE.form(
+            user,
+            Html.of(
+                "<label>Tables <input name=\"tables\" required placeholder=\"* or schema.name_*\"></label><label>to engine <select name=\"engine\"><option value=\"b\">B<option value=\"a\">A</select></label>")));
+  }
+
+  private Html buttons(Views.Row migration) {
+    if (!migration.get("_newest").equals("t")) {
+      return Html.NONE;
+    }
+    Stream<Action> next =
+        switch (migration.get("state")) {
+          case "running" -> Stream.of(Action.PAUSE);
+          case "paused", "halted" -> Stream.of(Action.RESUME);
+          default -> Stream.empty();
+        };
+    return Html.join(
+        Stream.concat(
+                next, migration.get("_undoes").isEmpty() ? Stream.of(Action.UNDO) : Stream.empty())
+            .map(action -> action.form(user, Html.NONE)));
+  }
+
+  private Html traffic() throws SQLException {
+    return views.table(
+        "",
+        "SELECT upper(engine) AS engine, round(per_second) AS \"statements/s\", round(p50_ms::numeric, 1) AS \"p50 ms\", round(p99_ms::numeric, 1) AS \"p99 ms\", faults FROM turntable.traffic ORDER BY 1");
+  }
+
+  private Html drift() throws SQLException {
+    Views.Row traffic =
+        views
+            .rows(
+                "SELECT samples, round(100 * sample_share::numeric, 1) AS percent FROM turntable.traffic")
+            .getFirst();
+    return Html.of(
+        "%s<p class=\"quiet\">Samples in the last 5 seconds: %s, for %s%% of the engines' time.</p>",
+        views.table(
+            "The engines have not disagreed.",
+            report -> Html.of("<a href=\"/drift/%s\">Report</a>", report.get("_id")),
+            "SELECT id AS _id, "
+                + Views.time("found_at")
+                + " AS \"found, UTC\", state, statement_a AS statement FROM turntable.drift ORDER BY found_at DESC"),
+        traffic.get("samples"),
+        traffic.get("percent"));
+  }
+
+  private Html needs() throws SQLException {
+    return views.table(
+        "Yes. No table, known statement or setting needs it.",
+        need ->
+            switch (need.get("needed by")) {
+              case "statement" ->
+                  Action.DISMISS.form(
+                      user,
+                      Html.of(
+                          "<input type=\"hidden\" name=\"shape\" value=\"%s\">",
+                          need.get("_shape")));
+              case "setting" -> Action.DEFAULT_TO_B.form(user, Html.NONE);
+              default -> Html.NONE;
+            },
+        "SELECT kind AS \"needed by\", name, reason, role, application, runs, "
+            + Views.time("last_seen")
+            + " AS \"last seen, UTC\", shape AS _shape FROM turntable.needs_engine_a ORDER BY kind, reason, name");
+  }
+}

@@ -1,0 +1,53 @@
+package turntable.control.console;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.security.MessageDigest;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.UUID;
+
+/**
+ * Who is signed in. The password stays in this process's memory, since every page logs in to a
+ * proxy again: a new password or a dropped role ends the sign-in at once.
+ */
+final class SignIns {
+  private static final int MAX_SIGN_INS = 1_000;
+  private static final Duration LIFETIME = Duration.ofHours(12);
+
+  /** {@code id} is the cookie. {@code token} is in each form, where no other site can read it. */
+  record SignIn(String id, String token, String user, String password) {
+    Html tokenField() {
+      return Html.of("<input type=\"hidden\" name=\"token\" value=\"%s\">", token);
+    }
+
+    boolean hasToken(String sent) {
+      return MessageDigest.isEqual(token.getBytes(UTF_8), sent.getBytes(UTF_8));
+    }
+
+    @Override
+    public String toString() {
+      return user;
+    }
+  }
+
+  private final Cache<String, SignIn> byId =
+      Caffeine.newBuilder().maximumSize(MAX_SIGN_INS).expireAfterWrite(LIFETIME).build();
+
+  SignIn add(String user, String password) {
+    SignIn signIn =
+        new SignIn(UUID.randomUUID().toString(), UUID.randomUUID().toString(), user, password);
+    byId.put(signIn.id(), signIn);
+    return signIn;
+  }
+
+  Optional<SignIn> find(String id) {
+    return Optional.ofNullable(byId.getIfPresent(id));
+  }
+
+  void remove(SignIn signIn) {
+    byId.invalidate(signIn.id());
+  }
+}

@@ -1,0 +1,187 @@
+package turntable.proxy.admin;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Catalog;
+import turntable.catalog.api.Engine;
+import turntable.catalog.api.TableHead;
+import turntable.controlapi.ControlProtocol;
+import turntable.controlapi.ControlProtocol.Calls;
+import turntable.controlapi.ControlProtocol.Evidence;
+import turntable.controlapi.ControlProtocol.Obstacle;
+import turntable.controlapi.ControlProtocol.Readiness;
+import turntable.metadata.Entries;
+import turntable.metadata.Item;
+import turntable.net.Transport;
+import turntable.proxy.ddl.ClusterSettings;
+import turntable.proxy.dispatch.RetryBudget;
+import turntable.proxy.spi.Procedure;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.type.SqlType;
+
+/** What is known about moving each table to engine B, and what still needs engine A. */
+public final class EngineEvidence {
+  private final Catalog catalog;
+  private final MigrationProcedures controller;
+
+  public EngineEvidence(Catalog catalog, MigrationProcedures controller) {
+    this.catalog = catalog;
+    this.controller = controller;
+  }
+
+  public List<Procedure> procedures() {
+    return List.of(
+        new Procedure(
+            "readiness",
+            List.of(SqlType.TEXT),
+            List.of("table_schema", "table_name", "holds_table", "statement", "reason"),
+            List.of(SqlType.TEXT, SqlType.TEXT, SqlType.BOOL, SqlType.TEXT, SqlType.TEXT),
+            (arguments, session) ->
+                blockers(MigrationProcedures.text(arguments, 0), session.entries()).toList()),
+        MigrationProcedures.action(
+            "dismiss",
+            List.of(SqlType.INT8),
+            (arguments, _) -> {
+              if (!controller.askController(
+                  ControlProtocol.DISMISS, (Long) requireNonNull(arguments.getFirst()))) {
+                throw new SqlException(
+                    SqlState.UNDEFINED_OBJECT, "shape " + arguments.getFirst() + " is not known");
+              }
+            }));
+  }
+
+  /** Checks every known shape of the matching tables first. */
+  private Readiness survey(String pattern, Entries entries) {
+    MigrationProcedures.requireMatch(pattern, entries);
+    return controller.askController(ControlProtocol.READINESS, pattern);
+  }
+
+  Stream<@Nullable Object[]> blockers(String pattern, Entries entries) {
+    return survey(pattern, entries).obstacles().stream()
+        .flatMap(obstacle ->
+            Stream.ofNullable(entries.byId(obstacle.tableId()))
+                .map(table ->
+                    ControlViews.row(
+                        entries.schemaName(table),
+                        table.name(),
+                        obstacle.writes(),
+                        obstacle.statement(),
+                        obstacle.reason())));
+  }
+
+  Stream<@Nullable Object[]> byTable(Entries entries) {
+    Readiness readiness = survey("*", entries);
+    Map<Long, Evidence> seen =
+        readiness.tables().stream().collect(Collectors.toMap(Evidence::tableId, each -> each));
+    Map<Long, List<Obstacle>> obstacles =
+        readiness.obstacles().stream().collect(Collectors.groupingBy(Obstacle::tableId));
+    return heads().values().stream()
+        .flatMap(head ->
+            Stream.ofNullable(entries.byId(head.id()))
+                .map(table -> {
+                  Evidence evidence =
+                      seen.getOrDefault(head.id(), new Evidence(head.id(), 0, 0, 0));
+                  List<Obstacle> own = obstacles.getOrDefault(head.id(), List.of());
+                  return ControlViews.row(
+                      entries.schemaName(table),
+                      table.name(),
+                      ControlViews.lowerCase(head.route().engine()),
+                      verdict(evidence, own),
+                      evidence.seen(),
+                      evidence.passed(),
+                      (long) own.size(),
+                      evidence.sinceMillis() == 0 ? null : evidence.sinceMillis() * 1_000);
+                }));
+  }
+
+  private static String verdict(Evidence evidence, List<Obstacle> obstacles) {
+    if (obstacles.stream().anyMatch(Obstacle::writes)) {
+      return "held back";
+    }
+    return evidence.seen() == 0
+        ? "unseen"
+        : evidence.passed() + obstacles.size() < evidence.seen() ? "partly checked" : "ready";
+  }
+
+  /** Engine A can be turned off when there are none. */
+  Stream<@Nullable Object[]> needsOfEngineA(Entries entries) {
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    if (ClusterSettings.defaultEngine(entries) == Engine.A) {
+      rows.add(
+          ControlViews.row(
+              "setting",
+              "turntable.default_engine",
+              "new tables start on engine A",
+              null,
+              null,
+              null,
+              null,
+              null));
+    }
+    Readiness readiness = survey("*", entries);
+    Map<Long, List<Calls>> calls =
+        readiness.calls().stream().collect(Collectors.groupingBy(Calls::shape));
+    Map<Long, Obstacle> shapes =
+        readiness.obstacles().stream()
+            .collect(Collectors.toMap(Obstacle::shape, each -> each, (first, _) -> first));
+    shapes.forEach((shape, obstacle) -> {
+      List<Calls> own = calls.getOrDefault(shape, List.of());
+      if (own.isEmpty()) {
+        rows.add(
+            ControlViews.row(
+                "statement",
+                obstacle.statement(),
+                obstacle.reason(),
+                shape,
+                null,
+                null,
+                null,
+                null));
+      }
+      own.forEach(each ->
+          rows.add(
+              ControlViews.row(
+                  "statement",
+                  obstacle.statement(),
+                  obstacle.reason(),
+                  shape,
+                  each.caller().role(),
+                  each.caller().application(),
+                  each.count(),
+                  each.lastMillis() * 1_000)));
+    });
+    Set<Long> held =
+        readiness.obstacles().stream()
+            .filter(Obstacle::writes)
+            .map(Obstacle::tableId)
+            .collect(Collectors.toSet());
+    for (TableHead head : heads().values()) {
+      Item table = entries.byId(head.id());
+      if (table != null && head.route().engine() == Engine.A) {
+        rows.add(
+            ControlViews.row(
+                "table",
+                entries.schemaName(table) + "." + table.name(),
+                held.contains(head.id()) ? "a write holds it back" : "it has not moved",
+                null,
+                null,
+                null,
+                null,
+                null));
+      }
+    }
+    return rows.stream();
+  }
+
+  private Map<Long, TableHead> heads() {
+    return Transport.await(catalog.allTables(RetryBudget.current().remaining())).tables();
+  }
+}

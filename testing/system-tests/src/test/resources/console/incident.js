@@ -1,0 +1,24 @@
+const nodes = JSON.parse(process.argv[2]);
+const signal = (how, prefix) => nodes.filter((node) => node.name.startsWith(prefix)).forEach((node) => process.kill(node.pid, how));
+
+require("./browser")(async ({ page, see, picture, signIn }) => {
+  const whileFrozen = async (prefix, check) => {
+    signal("SIGSTOP", prefix);
+    await check().finally(() => signal("SIGCONT", prefix));
+  };
+  await signIn();
+  await see("0 of 0 on engine B");
+  await whileFrozen("proxy-1", async () => {
+    await see("proxy-1 is down.");
+    await see("0 of 0 on engine B");
+  });
+  await whileFrozen("controller", () => see("The controller does not answer."));
+  await page.locator("#stale").waitFor({ state: "hidden" });
+  await whileFrozen("catalog", () => see("The catalog does not answer"));
+  signal("SIGKILL", "engine-a");
+  await see("No engine-a node is up. Writes");
+  await see("engine-a-2 (down)", "#nodes");
+  await picture("incident");
+  signal("SIGKILL", "proxy");
+  await see("No proxy node is up.");
+});

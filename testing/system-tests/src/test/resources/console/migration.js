@@ -1,0 +1,54 @@
+const assert = require("node:assert");
+const tables = Number(process.argv[2]);
+
+require("./browser")(async ({ page, site, see, press, picture, signIn }) => {
+  await signIn("admin", "wrong");
+  await see("The user or the password is wrong.");
+  await signIn("clerk", "clerk-password");
+  await see("clerk is not one");
+  await signIn();
+  await see(`1 of ${tables} on engine B`);
+  await see(`The first 50 of ${tables + 1}.`, "#needs");
+  await page.locator("#plot path.a").waitFor({ state: "attached" });
+
+  const token = await page.locator("[name=token]").first().inputValue();
+  const forge = async (form, headers) => (await page.request.post(`${site}/migrate`, { form, headers })).status();
+  assert.equal(await forge({ engine: "b", tables: "*" }), 403);
+  assert.equal(await forge({ engine: "b", tables: "*", token }, { Origin: "http://elsewhere.invalid" }), 403);
+
+  await page.locator("#traffic th").first().selectText();
+  await page.locator("#traffic.held").waitFor();
+  assert.equal(await page.evaluate(() => getSelection().toString().trim()), "engine");
+
+  await page.getByLabel("Tables").fill("mistyped");
+  await press("Move");
+  await see('no table matches "mistyped"');
+  await page.goto(site);
+  await page.getByLabel("Tables").fill("other_*");
+  await press("Move");
+  await see(`${tables} of ${tables} on engine B`);
+  await see("done", "#migrations");
+  await picture("overview");
+
+  await page.getByRole("link", { name: "Report" }).click();
+  await see("'<i>text</i>'");
+  await see("NULLS LAST");
+  assert.equal(await page.locator("i").count(), 0);
+  await page.goto(site);
+  await press("Dismiss");
+  await press("Start them on B");
+  await see("Yes.", "#needs");
+  await press("Undo");
+  await see("it has not moved", "#needs");
+
+  await page.getByLabel("Find a table").fill("other_17");
+  await press("Find");
+  await page.getByRole("link", { name: "History" }).first().click();
+  await see("public.other_17");
+  assert.equal(await page.locator("#moves td", { hasText: "admin" }).count(), 2);
+  await see("route", "#commits");
+
+  await press("Sign out");
+  await see("Sign in with");
+  assert.equal(await forge({ engine: "b", tables: "*", token }), 401);
+});
