@@ -82,6 +82,7 @@ inserts() {
 bulk() {
   local server
   sql -c "\\copy ($(payments "${BULK_ROWS:-2000000}" | tr -d '\n')) TO '$WORK/payments.txt'"
+  start_postgres
   for server in postgres turntable; do
     use $server
     create plain
