@@ -82,6 +82,24 @@ class StoredClusterTest {
     }
   }
 
+  @ParameterizedTest
+  @MethodSource("archives")
+  void buildsTheIndexesThatAStoredClusterDeclares(Path archive) throws Exception {
+    try (EmbeddedCluster cluster = PortableCluster.start(unpack(archive))) {
+      Deadline deadline = Deadline.after(Duration.ofMinutes(1));
+      for (String condition : List.of("reference = 'p7'", "paid_at = '1999-01-01'")) {
+        while (!cluster
+            .client("psql", "-Atc", "EXPLAIN SELECT * FROM books.payments WHERE " + condition)
+            .toString()
+            .contains("Index on")) {
+          assertThat(deadline.passed()).as("no index serves " + condition).isFalse();
+        }
+      }
+      assertThat(run(cluster, "questions.sql"))
+          .isEqualTo(Files.readString(root.resolve("answers-of-cluster")));
+    }
+  }
+
   @Test
   void aNewerCatalogIsRefusedAndLeftAsItWas() throws Exception {
     ClusterDirectory directory = unpack(archives().getLast());

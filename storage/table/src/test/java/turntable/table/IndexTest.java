@@ -1,0 +1,176 @@
+package turntable.table;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import turntable.kernel.OrderedRows;
+import turntable.kernel.Restriction;
+import turntable.sql.schema.Definition;
+import turntable.sql.type.SqlType;
+import turntable.table.format.FileName;
+import turntable.table.layer.Run;
+import turntable.table.upkeep.TableCheck;
+import turntable.table.upkeep.TableCleanUp;
+
+/** Stored indexes through building, upkeep, clean-up and damage. */
+class IndexTest {
+  private static final Definition.Key CODE = new Definition.Key("code", List.of(2));
+  private static final Definition.Table PLAIN =
+      Fixture.table(List.of(1), SqlType.INT8, SqlType.TEXT, SqlType.INT8);
+  private static final Definition.Table INDEXED =
+      Fixture.withUnique(CODE, PLAIN)
+          .withIndexes(
+              List.of(
+                  new Definition.Index(
+                      List.of(new Definition.IndexPart(3, null, true, true)), null)));
+
+  private final Fixture fixture = new Fixture(INDEXED);
+  private final StoredTables node = fixture.node();
+
+  @AfterEach
+  void close() {
+    fixture.close();
+  }
+
+  @Test
+  void aColdLookUpTakesAtMostThreeMoreRequestsThanOneByKey() {
+    load(0, 300_000, 0);
+    assertThat(fixture.checkpoint().runs().getFirst().roots())
+        .hasSize(3)
+        .anyMatch(root -> root.file().kind() == FileName.Kind.MANIFEST);
+    long byKey = coldRequests(new Restriction.OneOf(0, List.of(123_456L)));
+    assertThat(coldRequests(new Restriction.OneOf(1, List.of(code(123_456)))))
+        .isLessThanOrEqualTo(byKey + 3);
+  }
+
+  @Test
+  void anAbsentUniqueKeyIsMostlyTurnedAwayWithoutAPage() {
+    load(0, 100_000, 0);
+    Snapshot cold = fixture.latest(fixture.node());
+    fixture.gets.set(0);
+    LongStream.range(100_000, 101_000)
+        .forEach(id -> assertThat(cold.findUnique(CODE, List.of(code(id)))).isNull());
+    assertThat(fixture.gets.get()).isLessThan(50);
+  }
+
+  @Test
+  void compactionMergesIndexesAndCleanUpKeepsJustThose() {
+    load(0, 140_000, 0);
+    load(140_000, 280_000, 0);
+    load(100_000, 240_000, 1);
+    assertThat(fixture.checkpoint().runs()).hasSize(1);
+    cleanUp();
+    assertThat(fixture.files().stream().filter(name -> name.endsWith(".index")))
+        .isNotEmpty()
+        .allMatch(needed()::contains);
+    assertFinds(fixture.latest(fixture.node()), 120_000, 1);
+    assertThat(new TableCheck(fixture.catalog, fixture.blobs).checkAll().problems()).isEmpty();
+  }
+
+  @Test
+  void aNodeThatHasTheTableOpenLearnsOfABuildByAnother() {
+    fixture.redefine(PLAIN);
+    load(0, 20_000, 0);
+    StoredTables reader = fixture.node();
+    fixture.latest(reader);
+    fixture.redefine(INDEXED);
+    Snapshot unbuilt = fixture.latest(node);
+    assertThat(unbuilt.indexes().indexes()).isEmpty();
+    assertFinds(unbuilt, 777, 0);
+    long version = fixture.head().version();
+    build();
+    assertThat(fixture.head().version()).isEqualTo(version);
+    assertThat(fixture.latest(reader).indexes().indexes()).hasSize(2);
+    assertFinds(fixture.latest(reader), 777, 0);
+  }
+
+  @Test
+  void aReaderOutlivesTheFilesOfADroppedIndex() {
+    load(0, 20_000, 0);
+    Snapshot held = fixture.latest(fixture.node());
+    fixture.redefine(PLAIN);
+    build();
+    cleanUp();
+    assertThat(fixture.files()).noneMatch(name -> name.endsWith(".index"));
+    OrderedRows ordered =
+        requireNonNull(
+            held.scanInOrder(
+                new int[] {0},
+                List.of(),
+                new OrderedRows.Wanted(List.of(new OrderedRows.Key(2, false, false)), true, 5)));
+    assertThat(ordered.next()).isNull();
+    assertThat(ordered.gaveUp()).isTrue();
+    assertFinds(held, 777, 0);
+  }
+
+  @Test
+  void checkFindsAnIndexThatLacksARow() {
+    load(0, 5_000, 0);
+    Run other = Run.STORED.unwrap(((Change.Files) rows(1, 5_000, 0)).run());
+    Run sound = fixture.checkpoint().runs().getFirst();
+    fixture.commit(node, new Change.Truncate());
+    node.upkeep(Fixture.TABLE, true);
+    Run copy = Run.STORED.unwrap(((Change.Files) rows(0, 5_000, 0)).run());
+    fixture.commit(
+        node,
+        new Change.Files(
+            Run.STORED.wrap(new Run(sound.keyIds(), copy.root(), other.indexes())),
+            fixture.now().position(),
+            5_000));
+    assertThat(new TableCheck(fixture.catalog, fixture.blobs).checkAll().problems())
+        .hasSize(2)
+        .allMatch(problem -> problem.contains("does not match the rows"));
+  }
+
+  private static String code(long id) {
+    return UUID.nameUUIDFromBytes(Long.toString(id).getBytes(UTF_8)).toString();
+  }
+
+  private Change rows(long from, long to, long shift) {
+    return fixture.write(
+        node,
+        LongStream.range(from, to)
+            .mapToObj(id -> new Object[] {id, code(id), 2 * id + shift, id, shift + 1}));
+  }
+
+  /** A node that is told of no commit starts no upkeep of its own. */
+  private void load(long from, long to, long shift) {
+    fixture.commit(fixture.node(), rows(from, to, shift));
+    fixture.node().upkeep(Fixture.TABLE, true);
+  }
+
+  private void build() {
+    assertThat(node.buildIndexes(Fixture.TABLE, fixture.now().position(), Duration.ofMinutes(1)))
+        .isTrue();
+  }
+
+  private void cleanUp() {
+    fixture.flip();
+    new TableCleanUp(fixture.catalog, fixture.blobs).sweep(fixture.now().position());
+  }
+
+  private List<String> needed() {
+    return new TableFiles(fixture.blobs)
+        .of(fixture.catalog.tableLog(Fixture.TABLE, 0, 0, Fixture.soon()).join().orElseThrow());
+  }
+
+  private long coldRequests(Restriction restriction) {
+    Snapshot cold = fixture.latest(fixture.node());
+    fixture.gets.set(0);
+    assertThat(Fixture.scan(cold, 1, restriction)).hasSize(1);
+    return fixture.gets.get();
+  }
+
+  private static void assertFinds(Snapshot snapshot, long id, long shift) {
+    assertThat(requireNonNull(snapshot.findUnique(CODE, List.of(code(id)))).id()).isEqualTo(id);
+    assertThat(Fixture.scan(snapshot, 1, new Restriction.OneOf(2, List.of(2 * id + shift))))
+        .anyMatch(row -> row.getFirst().equals(id));
+  }
+}
