@@ -79,21 +79,21 @@ public final class Node implements AutoCloseable {
   }
 
   /**
-   * A proxy reads and writes a socket for every statement, which one thread does 10,000 times a
-   * second. Other nodes get theirs in batches.
+   * Statements run on these threads. Nodes that share a machine get more than their even share,
+   * since blob nodes, the controller and often one engine leave theirs idle.
    */
   private int networkThreads() {
     double cores = Cores.ofThisNode();
-    Integer given = Integer.getInteger("turntable.loops." + self.memberRole());
-    if (given != null) {
-      return given;
-    }
-    return (int)
-        Math.max(
-            1,
-            self.memberRole() == Member.Role.PROXY
-                ? Math.min(1.25 * cores, 2 + cores / 2)
-                : cores / 4);
+    double wanted =
+        switch (self.memberRole()) {
+          case PROXY -> 2.5 * cores;
+          case ENGINE_A, ENGINE_B -> 1.6 * cores;
+          case CATALOG -> Math.min(cores, 2 + cores / 8);
+          case RELAY, BLOB, CONTROLLER -> cores / 4;
+        };
+    return Integer.getInteger(
+        "turntable.loops." + self.memberRole(),
+        Math.clamp((long) wanted, 1, Runtime.getRuntime().availableProcessors()));
   }
 
   private <T extends AutoCloseable> T own(T part) {
