@@ -24,12 +24,16 @@ import turntable.net.RpcException;
 import turntable.net.Transport;
 import turntable.sql.SqlException;
 
-/** The controller. It works from when its constructor returns until it is closed. */
+/**
+ * The controller. Of several, the first live one by name works, and is the one that proxies report
+ * to. Two may overlap for a moment, so every chore is safe to run twice.
+ */
 public final class ControllerNode implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ControllerNode.class);
 
   private final Transport transport;
   private final Catalog catalog;
+  private final Member self;
   private final EntryCache entries;
   private final ShapeRegistry registry = new ShapeRegistry();
   private final Usage usage = new Usage();
@@ -40,6 +44,7 @@ public final class ControllerNode implements AutoCloseable {
   public ControllerNode(Transport transport, Catalog catalog, BlobStore store, Member self) {
     this.transport = transport;
     this.catalog = catalog;
+    this.self = self;
     entries = new EntryCache(catalog);
     archive = new ShapeArchive(store, registry, usage, entries::refresh);
     TrafficWindow traffic = new TrafficWindow();
@@ -99,7 +104,9 @@ public final class ControllerNode implements AutoCloseable {
               try {
                 while (true) {
                   try {
-                    chore.run();
+                    if (isActive()) {
+                      chore.run();
+                    }
                   } catch (RpcException | BlobException | SqlException e) {
                     LOG.info("{} will be tried again: {}", name, e.getMessage());
                   } catch (RuntimeException e) {
@@ -111,6 +118,12 @@ public final class ControllerNode implements AutoCloseable {
                 // Closed.
               }
             }));
+  }
+
+  private boolean isActive() {
+    return catalog.fleet().withRole(Member.Role.CONTROLLER).stream()
+        .limit(1)
+        .anyMatch(self::equals);
   }
 
   private void prune(RecordWriter records) {

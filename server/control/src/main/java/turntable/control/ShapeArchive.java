@@ -32,7 +32,8 @@ final class ShapeArchive {
   private final ShapeRegistry registry;
   private final Usage usage;
   private final LongSupplier position;
-  private boolean restored;
+
+  private List<String> merged = List.of();
   private long savedChanges;
 
   ShapeArchive(BlobStore store, ShapeRegistry registry, Usage usage, LongSupplier position) {
@@ -42,38 +43,37 @@ final class ShapeArchive {
     this.position = position;
   }
 
+  /** Takes in whatever was saved and is not yet known here, perhaps by another controller. */
   synchronized void restore() {
-    if (restored) {
-      return;
-    }
     List<String> names = saved(store);
-    if (!names.isEmpty()) {
-      String name = names.getLast();
-      byte[] bytes =
-          store.get(name, 0, Integer.parseInt(name.substring(name.lastIndexOf('-') + 1)));
-      try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(bytes))) {
-        int format = in.read();
-        switch (format) {
-          case 1 ->
-              registry.restore(Codec.of(ShapeRegistry.Contents.class).fromBytes(in.readAllBytes()));
-          case FORMAT -> {
-            Saved saved = CODEC.fromBytes(in.readAllBytes());
-            registry.restore(saved.shapes());
-            usage.restore(saved.usage());
-          }
-          default ->
-              throw new IllegalStateException(
-                  name
-                      + " has format "
-                      + format
-                      + ", but this release reads only up to format "
-                      + FORMAT);
+    names.reversed().stream().filter(name -> !merged.contains(name)).forEach(this::restore);
+    merged = names;
+  }
+
+  private void restore(String name) {
+
+    byte[] bytes = store.get(name, 0, Integer.parseInt(name.substring(name.lastIndexOf('-') + 1)));
+    try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(bytes))) {
+      int format = in.read();
+      switch (format) {
+        case 1 ->
+            registry.restore(Codec.of(ShapeRegistry.Contents.class).fromBytes(in.readAllBytes()));
+        case FORMAT -> {
+          Saved saved = CODEC.fromBytes(in.readAllBytes());
+          registry.restore(saved.shapes());
+          usage.restore(saved.usage());
         }
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
+        default ->
+            throw new IllegalStateException(
+                name
+                    + " has format "
+                    + format
+                    + ", but this release reads only up to format "
+                    + FORMAT);
       }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
-    restored = true;
   }
 
   synchronized void saveIfChanged() {
@@ -91,16 +91,13 @@ final class ShapeArchive {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    List<String> older = saved(store);
-    store.put(
-        PREFIX
-            + HexFormat.of().toHexDigits(position.getAsLong())
-            + "-"
-            + UUID.randomUUID()
-            + "-"
-            + bytes.size(),
-        bytes.toByteArray());
-    older.forEach(store::delete);
+    long at = position.getAsLong();
+    String name =
+        store.chooseName(() ->
+            PREFIX + HexFormat.of().toHexDigits(at) + "-" + UUID.randomUUID() + "-" + bytes.size());
+    store.put(name, bytes.toByteArray());
+    merged.forEach(store::delete);
+    merged = List.of(name);
     savedChanges = changes;
   }
 

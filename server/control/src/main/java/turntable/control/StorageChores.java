@@ -16,6 +16,7 @@ import turntable.net.Transport;
 import turntable.table.upkeep.BackupHold;
 import turntable.table.upkeep.TableCleanUp;
 import turntable.table.upkeep.TailFlusher;
+import turntable.table.upkeep.WriterFlushes;
 
 /** The storage work that the controller repeats. Each chore has one thread. */
 final class StorageChores implements AutoCloseable {
@@ -28,6 +29,9 @@ final class StorageChores implements AutoCloseable {
 
   /** A sweep lists every file, so files outstay the retention by up to this share of it. */
   private static final int SWEEPS_PER_RETENTION = 6;
+
+  /** After a round of this many, the next follows at once. */
+  private static final int MANY_FLUSHES = 500;
 
   private static final Logger LOG = LoggerFactory.getLogger(StorageChores.class);
 
@@ -47,14 +51,18 @@ final class StorageChores implements AutoCloseable {
 
   StorageChores(Transport transport, Catalog catalog, BlobStore store) {
     this.catalog = catalog;
-    flusher = new TailFlusher(catalog, store, TailFlusher.DEFAULT_TOTAL_BYTES);
+    flusher =
+        new TailFlusher(
+            catalog, store, TailFlusher.DEFAULT_TOTAL_BYTES, new WriterFlushes(transport, catalog));
     repair = new BlobRepair(transport, catalog);
     cleanUp = new TableCleanUp(catalog, store);
     backups = new BackupHold.Watch(catalog);
   }
 
   void flush() {
-    flusher.flushLargest();
+    while (flusher.flushLargest() >= MANY_FLUSHES && !Thread.currentThread().isInterrupted()) {
+      LOG.debug("Flushing goes on");
+    }
   }
 
   void repair() {

@@ -294,6 +294,13 @@ public final class StoredTables implements Tables, AutoCloseable {
   }
 
   @Override
+  public void flush(long tableId, long position) {
+    if (flush(tableId, position, true)) {
+      compactions.request(tableId, () -> compact(tableId, position));
+    }
+  }
+
+  @Override
   public boolean overlap(Change first, Change second, Definition.Table definition) {
     Schema schema = schemas.of(definition);
     return Failures.translate(() ->

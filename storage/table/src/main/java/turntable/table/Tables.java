@@ -83,6 +83,9 @@ public interface Tables {
    */
   void upkeep(long tableId, boolean now);
 
+  /** Moves the tail into files, and leaves any compaction to the background. */
+  void flush(long tableId, long position);
+
   /**
    * Whether the indexes that the table had at {@code position} are all built. If not, this node
    * builds them, and the call waits for that no longer than {@code wait}.

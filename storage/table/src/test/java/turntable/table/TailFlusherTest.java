@@ -102,6 +102,26 @@ class TailFlusherTest {
   }
 
   @Test
+  void leavesTheWorkToTheWriter() {
+    MemoryStore unused = new MemoryStore();
+    insert(1, 200);
+    try (TailFlusher flusher =
+        new TailFlusher(
+            fixture.catalog,
+            unused,
+            100,
+            (table, position) -> {
+              node.flush(table.id(), position);
+              return true;
+            })) {
+      assertThat(flusher.flushLargest()).isEqualTo(1);
+    }
+    assertThat(unused.list("", 1)).isEmpty();
+    assertThat(fixture.catalog.totals().tailBytes()).isZero();
+    assertThat(Fixture.scan(fixture.latest(fixture.node()), 1)).hasSize(1);
+  }
+
+  @Test
   void aQuietTableGivesBackWhatItTruncated() {
     fixture.commit(
         node,

@@ -40,6 +40,7 @@ import turntable.net.Transport;
 import turntable.proxy.ProxyNode;
 import turntable.proxy.ProxySettings;
 import turntable.table.StoredTables;
+import turntable.table.upkeep.WriterFlushes;
 
 /**
  * One node, running in this process. This is the only place where a role's parts are wired
@@ -135,12 +136,14 @@ public final class Node implements AutoCloseable {
           }
           WarmUp.start(member, scratch);
         }
+        StoredTables tables = tables(catalog, own(directory.openStore(transport, catalog)));
+        WriterFlushes.serve(transport, tables);
         EngineNode engine =
             own(
                 new EngineNode(
                     transport,
                     catalog,
-                    tables(catalog, own(directory.openStore(transport, catalog))),
+                    tables,
                     queryEngine(data),
                     EngineNode.Settings.defaults(member)));
         monitor.add(page -> Metrics.ofEngine(page, engine));

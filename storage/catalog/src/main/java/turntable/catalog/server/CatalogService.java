@@ -35,11 +35,13 @@ public final class CatalogService {
   private final FleetTracker fleet;
   private final StateExports exports;
   private final EntryPages entries;
+  private final MemoryWatch memory;
 
   private CatalogService(Replica replica, Transport transport, Scheduler scheduler) {
     this.replica = replica;
     this.scheduler = scheduler;
     fleet = new FleetTracker(transport, scheduler);
+    memory = new MemoryWatch(replica, scheduler);
     exports = new StateExports(scheduler);
     entries = new EntryPages(scheduler, replica.standing().incarnation());
   }
@@ -65,6 +67,7 @@ public final class CatalogService {
     if (!replica.isStopped()) {
       OptionalInt term = replica.servingTerm();
       term.ifPresent(fleet::tick);
+      memory.tick();
       replica.setLimping(term.isPresent() && fleet.limpsAt(replica.address()));
       scheduler.schedule(this::tick, FleetTracker.TICK);
     }

@@ -57,6 +57,7 @@ public final class CatalogState {
   private final Map<Reason, Long> rejections = new EnumMap<>(Reason.class);
   private long position;
   private long horizon;
+  private StateChunk.@Nullable LongMemory longMemory;
 
   public CatalogState(Limits limits) {
     this(limits, List.of(new StateChunk.Header(0, 0, 0, Map.of(), Map.of())));
@@ -74,6 +75,7 @@ public final class CatalogState {
     for (StateChunk chunk : snapshot) {
       switch (chunk) {
         case StateChunk.Header _ -> {}
+        case StateChunk.LongMemory memory -> lengthenMemory(memory);
         case StateChunk.EntryRun run -> run.entries().forEach(entries::add);
         case StateChunk.TableRun run -> run.tables().forEach(tables::put);
         case StateChunk.LockRun run -> run.tables().forEach(locks::put);
@@ -101,6 +103,10 @@ public final class CatalogState {
       case Command.SwapCheckpoint swap -> new Result.Swapped(swap(swap));
       case Command.Reserve(long counter, long count) -> reserve(counter, count);
       case Command.UseSequence(SequenceRequest request) -> new Result.OfSequence(use(request));
+      case Command.LengthenMemory _ -> {
+        lengthenMemory(new StateChunk.LongMemory(ids.oldestUsable(position)));
+        yield new Result.Value(position);
+      }
       case Command.AdvanceHorizon(long wanted) -> {
         if (wanted > horizon) {
           horizon = Math.clamp(wanted, horizon, position - 1);
@@ -109,6 +115,18 @@ public final class CatalogState {
         yield new Result.Value(horizon);
       }
     };
+  }
+
+  private void lengthenMemory(StateChunk.LongMemory memory) {
+    if (longMemory == null) {
+      longMemory = memory;
+      ids.lengthen(memory.oldestIdPosition());
+      tables.lengthenMemory();
+    }
+  }
+
+  public synchronized boolean hasLongMemory() {
+    return longMemory != null;
   }
 
   private Outcome once(CommitId id, Supplier<Outcome> attempt) {
@@ -350,6 +368,9 @@ public final class CatalogState {
             horizon,
             new TreeMap<>(counters),
             new EnumMap<>(rejections)));
+    if (longMemory != null) {
+      chunks.add(longMemory);
+    }
     split(entries.all(), run -> chunks.add(new StateChunk.EntryRun(run)));
     split(locks.all(), run -> chunks.add(new StateChunk.LockRun(run)));
     tables.recentKeys().runs().forEach(run -> chunks.add(new StateChunk.KeyRun(run)));

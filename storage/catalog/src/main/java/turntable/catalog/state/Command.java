@@ -33,6 +33,9 @@ public sealed interface Command {
 
   record UseSequence(SequenceRequest request) implements Command {}
 
+  /** From now on, ids and keys are remembered for {@link Limits#LONGER_MEMORY} times as long. */
+  record LengthenMemory() implements Command {}
+
   /** What applying a command gave. */
   sealed interface Result {
     record Ended(Outcome outcome) implements Result {}

@@ -1,6 +1,5 @@
 package turntable.catalog.state;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,8 +13,9 @@ import turntable.catalog.api.Outcome;
 final class IdMemory {
   record Remembered(long unique, long position, Outcome outcome) {}
 
-  private final int positions;
-  private final Long2ObjectMap<Outcome> byUnique;
+  private int positions;
+  private long oldestPosition = Long.MIN_VALUE;
+  private final Long2ObjectOpenHashMap<Outcome> byUnique;
   private final RunQueue<Remembered> inOrder = new RunQueue<>();
 
   IdMemory(int positions) {
@@ -30,8 +30,19 @@ final class IdMemory {
    */
   @Nullable Outcome find(CommitId id, long position) {
     Outcome known = byUnique.get(id.unique());
-    boolean usable = id.position() >= position - positions && id.position() < position;
+    boolean usable = id.position() >= oldestUsable(position) && id.position() < position;
     return known != null || usable ? known : new Outcome.Unknown();
+  }
+
+  long oldestUsable(long position) {
+    return Math.max(oldestPosition, position - positions);
+  }
+
+  /** Ids from before {@code oldest} stay unusable, since their outcomes may be gone. */
+  void lengthen(long oldest) {
+    oldestPosition = oldest;
+    positions *= Limits.LONGER_MEMORY;
+    byUnique.ensureCapacity(positions);
   }
 
   void add(Remembered remembered) {

@@ -14,6 +14,9 @@ public record Limits(int idPositions, int recentKeys, long tableTailBytes, long 
   /** At 50,000 commits a second, ids last as long as a statement's deadline, and keys about 3 s. */
   public static final Limits DEFAULT = new Limits(500_000, 300_000, 32L << 20, 192L << 20);
 
+  /** For up to 200,000 commits a second. It is part of what a stored log means. */
+  static final int LONGER_MEMORY = 4;
+
   /** Stored with the log, which means the same only under the same limits. */
   public int fingerprint() {
     return Arrays.hashCode(new long[] {idPositions, recentKeys, tableTailBytes, totalTailBytes});

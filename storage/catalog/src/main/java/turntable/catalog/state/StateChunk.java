@@ -29,4 +29,10 @@ public sealed interface StateChunk {
   record SequenceRun(List<Sequences.Stored> sequences) implements StateChunk {}
 
   record LockRun(List<LockHistories.OfTable> tables) implements StateChunk {}
+
+  /**
+   * Comes straight after the header, once memory has been lengthened. Older ids than this had been
+   * forgotten by then.
+   */
+  record LongMemory(long oldestIdPosition) implements StateChunk {}
 }

@@ -16,11 +16,17 @@ final class TableSet {
   private final Long2ObjectLinkedOpenHashMap<TableState> byId =
       new Long2ObjectLinkedOpenHashMap<>();
   private final KeyWindow recentKeys;
+  private long keysKept;
   private long tailBytes;
 
   TableSet(Limits limits) {
     this.limits = limits;
     recentKeys = new KeyWindow(limits.recentKeys());
+    keysKept = limits.recentKeys();
+  }
+
+  void lengthenMemory() {
+    keysKept *= Limits.LONGER_MEMORY;
   }
 
   @Nullable TableState get(long id) {
@@ -103,7 +109,7 @@ final class TableSet {
       recentKeys.add(
           new KeyWindow.Written(part.tableId(), table.head().version(), part.chain(), keys));
     }
-    while (recentKeys.keyCount() > limits.recentKeys()) {
+    while (recentKeys.keyCount() > keysKept) {
       KeyWindow.Written forgotten = recentKeys.forgetOldest();
       updateIfPresent(forgotten.tableId(), each -> each.withFloorAtLeast(forgotten.version()));
     }

@@ -14,6 +14,8 @@ import org.slf4j.LoggerFactory;
 import turntable.blob.BlobException;
 import turntable.blob.BlobStore;
 import turntable.catalog.api.Catalog;
+import turntable.catalog.api.ReadPoint;
+import turntable.catalog.api.TableHead;
 import turntable.catalog.api.Tails;
 import turntable.net.Transport;
 import turntable.sql.SqlException;
@@ -23,10 +25,20 @@ import turntable.table.cache.SharedCache;
 import turntable.table.format.Checkpoint;
 
 /**
- * Keeps the catalog's tails short where no writer does: on quiet tables, and when many small tails
- * add up. Compactions that it starts run in the background.
+ * Keeps the catalog's tails short on quiet tables, and when many small tails add up. It decides
+ * which to flush, and does the work itself only where the table's writer cannot. Compactions that
+ * it starts run in the background.
  */
 public final class TailFlusher implements AutoCloseable {
+  /**
+   * The tables' writers, which have their files cached and would otherwise have to fetch the new
+   * ones.
+   */
+  public interface Writers {
+    /** Blocks, and says whether the table's writer has flushed it. */
+    boolean flush(TableHead table, long position);
+  }
+
   /** A node that opens the table replays its tail, which at this size takes a few milliseconds. */
   public static final long TABLE_BYTES = 512 << 10;
 
@@ -34,13 +46,17 @@ public final class TailFlusher implements AutoCloseable {
   public static final long DEFAULT_TOTAL_BYTES = 64 << 20;
 
   private static final Logger LOG = LoggerFactory.getLogger(TailFlusher.class);
-  private static final int TABLES_PER_ROUND = 2000;
+  private static final int TABLES_PER_ROUND = 4000;
   private static final int TABLES_AT_ONCE = 4;
 
   /** A flush is mostly round trips, so more run at once for each this many bytes of backlog. */
-  private static final long BACKLOG_BYTES_PER_FLUSH = 1 << 20;
+  private static final long BACKLOG_BYTES_PER_FLUSH = 128 << 10;
 
-  private static final int MOST_TABLES_AT_ONCE = 64;
+  private static final int MOST_TABLES_AT_ONCE = 512;
+
+  /** Each takes this node's memory. */
+  private static final int MOST_OWN_FLUSHES = 64;
+
   private static final long CACHE_BYTES = 32 << 20;
 
   private final TableHistory history;
@@ -48,7 +64,15 @@ public final class TailFlusher implements AutoCloseable {
   private final long totalBytes;
   private final Background compactions = new Background("compaction", 1);
 
+  private final Semaphore ownPlaces = new Semaphore(MOST_OWN_FLUSHES);
+  private final Writers writers;
+
   public TailFlusher(Catalog catalog, BlobStore blobs, long totalBytes) {
+    this(catalog, blobs, totalBytes, (_, _) -> false);
+  }
+
+  public TailFlusher(Catalog catalog, BlobStore blobs, long totalBytes, Writers writers) {
+    this.writers = writers;
     FileStore store = new FileStore(blobs, new SharedCache(CACHE_BYTES));
     history = new TableHistory(catalog, store);
     upkeep = new Upkeep(history, store);
@@ -84,7 +108,12 @@ public final class TailFlusher implements AutoCloseable {
     if (tableIds.isEmpty()) {
       return 0;
     }
-    long position = history.position();
+    ReadPoint point =
+        Transport.await(
+            history
+                .catalog()
+                .readPoint(
+                    tableIds.stream().mapToLong(id -> id).toArray(), TableHistory.deadline()));
     Semaphore places = new Semaphore(atOnce);
     AtomicInteger flushed = new AtomicInteger();
     Queue<RuntimeException> failures = new ConcurrentLinkedQueue<>();
@@ -97,7 +126,11 @@ public final class TailFlusher implements AutoCloseable {
         }
         threads.execute(() -> {
           try {
-            flushed.addAndGet(flush(tableId, position) ? 1 : 0);
+            TableHead head = point.tables().get(tableId);
+            if (head != null
+                && (writers.flush(head, point.position()) || flush(tableId, point.position()))) {
+              flushed.incrementAndGet();
+            }
           } catch (RuntimeException e) {
             failures.add(e);
           } finally {
@@ -116,6 +149,7 @@ public final class TailFlusher implements AutoCloseable {
   }
 
   private boolean flush(long tableId, long position) {
+    ownPlaces.acquireUninterruptibly();
     try {
       Optional<Checkpoint> flushed = history.findLog(tableId, 0, position).flatMap(upkeep::flush);
       if (flushed.isPresent() && Upkeep.needsCompaction(flushed.get().runs())) {
@@ -128,6 +162,8 @@ public final class TailFlusher implements AutoCloseable {
       }
       LOG.warn("Could not flush table {}: {}", tableId, e.getMessage());
       return false;
+    } finally {
+      ownPlaces.release();
     }
   }
 
