@@ -29,6 +29,10 @@ public record Call(
     Map<Long, Long> alterations,
     List<Call.Table> tables) {
 
+  public Table table(long id) {
+    return tables.stream().filter(table -> table.id() == id).findFirst().orElseThrow();
+  }
+
   /** Whether it is a read whose read point is still on its way. */
   public boolean isEarly() {
     return !tables.isEmpty() && tables.getFirst().version() == Table.NEWEST;

@@ -114,14 +114,16 @@ public final class EngineProtocol {
   public record Release(long transaction, int first, int last) implements Freeing {}
 
   /**
-   * Ends a transaction. {@code versions} has, by table, what the commit with this unique id made at
-   * {@code position}, which is 0 if there was none.
+   * Ends a transaction. {@code position} is that of its commit, or 0 if there was none. {@code
+   * made} is by table.
    */
-  public record Finish(long transaction, long commit, long position, Map<Long, Long> versions)
-      implements Freeing {
+  public record Finish(long transaction, long position, Map<Long, Made> made) implements Freeing {
     /** The position of a commit that may have applied, or may yet. */
     public static final long IN_DOUBT = -1;
   }
+
+  /** The version that a commit gave a table, with the part of this seal. */
+  public record Made(long version, long seal) {}
 
   /** A table's new writer. */
   public record Successor(

@@ -16,8 +16,14 @@ public sealed interface Reply {
 
   /**
    * A write is done: committed, or without effect, or else {@code staged} for the proxy to commit.
+   * {@code sealed} is what a seal would give if the transaction did no more to the table.
    */
-  record Written(long count, Rows returned, @Nullable StagedPart staged) implements Reply {}
+  record Written(long count, Rows returned, @Nullable StagedPart staged, @Nullable Sealed sealed)
+      implements Reply {
+    public Written(long count, Rows returned, @Nullable StagedPart staged) {
+      this(count, returned, staged, null);
+    }
+  }
 
   /** The whole answer to an early read, and the version of each of its call's tables. */
   record Early(long[] versions, Rows rows) implements Reply {}
@@ -27,7 +33,8 @@ public sealed interface Reply {
 
   record Drafted(Draft draft) implements Reply {}
 
-  record Sealed(Part part) implements Reply {}
+  /** {@code id} names it to the writer that made it. */
+  record Sealed(long id, Part part) implements Reply {}
 
   /** The locks are held under this tenure, and were kept through this position and version. */
   record Reclaimed(long tenure, long position, long version) implements Reply {}

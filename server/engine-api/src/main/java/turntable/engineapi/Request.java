@@ -78,8 +78,17 @@ public record Request(
       Mode mode,
       @Nullable CommitId commitId,
       @Nullable Draft draft,
-      EngineProtocol.@Nullable Supply supply)
+      EngineProtocol.@Nullable Supply supply,
+      @Nullable Early early)
       implements Work {}
+
+  /**
+   * Marks a keyed write that has no read point. It runs on the writer's newest state, and either
+   * changes or locks every row that it names or is to be sent again with one.
+   *
+   * @param definitionsAt of the entries that it was planned and authorized under
+   */
+  public record Early(long definitionsAt) {}
 
   public enum Mode {
     READ_COMMITTED,
@@ -102,12 +111,14 @@ public record Request(
    *
    * @param held how they were last known to be held
    * @param version the table's version at {@code held.since}
+   * @param rivalled whether a commit under another tenure is known to have come since
    */
   public record Reclaim(
       Target target,
       Definition.Table definition,
       LockTrace held,
       long version,
+      boolean rivalled,
       List<StagedPart> parts)
       implements Work {}
 
@@ -137,7 +148,6 @@ public record Request(
       Definition.Table before,
       Definition.Table after,
       long tenure,
-      CommitId commitId,
       List<StagedPart> parts)
       implements Work {}
 

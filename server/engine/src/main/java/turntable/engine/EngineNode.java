@@ -118,7 +118,7 @@ public final class EngineNode implements AutoCloseable {
         finish -> {
           transactions.expectFinish(finish.transaction());
           return CompletableFuture.supplyAsync(
-              () -> silently(transactions::finish).apply(finish), Thread::startVirtualThread);
+              () -> silently(transactions::finish).apply(finish), EagerThreads::start);
         });
     transport.serveBlocking(
         EngineProtocol.WARM,

@@ -167,6 +167,7 @@ public final class Entries {
             case EntryChange.Drop drop -> result.remove(drop.id());
             case EntryChange.Require _,
                 EntryChange.RequireNoChildren _,
+                EntryChange.RequireUnchanged _,
                 EntryChange.KeepSequence _ ->
                 result;
           };

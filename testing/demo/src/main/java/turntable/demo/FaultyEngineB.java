@@ -92,7 +92,8 @@ public final class FaultyEngineB implements BiFunction<String, Transport, Transp
                   write.mode(),
                   write.commitId(),
                   write.draft(),
-                  write.supply()));
+                  write.supply(),
+                  write.early()));
       default -> message;
     };
   }

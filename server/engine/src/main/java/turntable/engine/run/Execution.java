@@ -44,6 +44,7 @@ public final class Execution {
   private final List<@Nullable Object> parameters;
   private final ZoneId sessionZone;
   private final @Nullable View[] views;
+  private @Nullable Snapshot substitute;
   private final Map<Integer, SavedRows> saved = new HashMap<>(0);
 
   /** A table as it was committed, and with the transaction's own work on top. */
@@ -110,6 +111,11 @@ public final class Execution {
     }
   }
 
+  /** Has every slot of the call's one table show this committed state, whatever the call says. */
+  public void readInstead(Snapshot committed) {
+    substitute = committed;
+  }
+
   public View view(int slot) {
     View view = views[slot];
     if (view == null) {
@@ -172,6 +178,9 @@ public final class Execution {
   }
 
   private Snapshot committed(Call.Table table, Definition.Table definition) {
+    if (substitute != null) {
+      return substitute;
+    }
     if (table.version() == Call.Table.NEWEST) {
       Snapshot newest = services.tables().newestSeen(table.id(), definition);
       if (newest == null) {

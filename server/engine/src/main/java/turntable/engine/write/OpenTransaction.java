@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import turntable.catalog.api.CommitId;
 import turntable.engine.run.AgainException;
 import turntable.engine.write.lock.Holder;
 import turntable.net.Address;
@@ -14,13 +13,14 @@ import turntable.table.Change;
  * What one transaction, or one lone statement, holds on this node. The monitor guards its fields.
  */
 public final class OpenTransaction {
+  private record Seal(long id, Change change) {}
+
   private final long id;
   private final Address caller;
   private final long since = System.nanoTime();
   private final Map<TableWriter, Holder> holders = new HashMap<>(2);
-  private final Map<TableWriter, Change> sealedChanges = new HashMap<>(0);
+  private final Map<TableWriter, Seal> seals = new HashMap<>(0);
 
-  private @Nullable CommitId sealedAs;
   private boolean ended;
   private boolean finished;
 
@@ -41,10 +41,6 @@ public final class OpenTransaction {
     return System.nanoTime() - since > age.toNanos();
   }
 
-  synchronized @Nullable CommitId sealedAs() {
-    return sealedAs;
-  }
-
   synchronized Map<TableWriter, Holder> holders() {
     return Map.copyOf(holders);
   }
@@ -60,23 +56,14 @@ public final class OpenTransaction {
     return holder;
   }
 
-  public synchronized void sealed(CommitId commit, TableWriter writer, @Nullable Change change) {
-    requireOpen();
-    if (!commit.equals(sealedAs)) {
-      sealedChanges.clear();
-    }
-    sealedAs = commit;
-    if (change != null) {
-      sealedChanges.put(writer, change);
-    }
+  /** Remembers the last change sealed for a table, which spares fetching it once it commits. */
+  public synchronized void sealed(TableWriter writer, long seal, Change change) {
+    seals.put(writer, new Seal(seal, change));
   }
 
-  /**
-   * Null unless this writer sealed the table's part of that very commit. The transaction may also
-   * have met a writer of an older definition, under which the rows would be misread.
-   */
-  synchronized @Nullable Change sealedChange(long commit, TableWriter writer) {
-    return sealedAs != null && sealedAs.unique() == commit ? sealedChanges.get(writer) : null;
+  synchronized @Nullable Change sealedChange(TableWriter writer, long seal) {
+    Seal last = seals.get(writer);
+    return last != null && last.id() == seal ? last.change() : null;
   }
 
   private void requireOpen() {

@@ -52,7 +52,7 @@ public final class TableWriter {
     return id;
   }
 
-  long tableId() {
+  public long tableId() {
     return tableId;
   }
 

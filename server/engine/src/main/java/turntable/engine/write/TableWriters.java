@@ -82,6 +82,17 @@ final class TableWriters {
     return writer;
   }
 
+  /** For a request whose target may be old. A writer that started from that would miss commits. */
+  TableWriter ifOpen(Request.Target target) {
+    TableWriter writer = current.get(target.head().id());
+    if (writer == null || !writer.serves(target.head()) || !writer.ready().isDone()) {
+      throw AgainException.overtaken();
+    }
+    writer.touch();
+    writer.head().catchUp(Version.of(target));
+    return writer;
+  }
+
   private TableWriter open(Request.Target target, Definition.Table definition) {
     TableHead table = target.head();
     long epoch = table.route().epoch();

@@ -9,7 +9,6 @@ import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import turntable.catalog.api.CommitId;
 import turntable.catalog.api.ReadPoint;
 import turntable.engine.run.Services;
 import turntable.engine.write.chain.Version;
@@ -146,15 +145,15 @@ public final class Transactions {
       OpenTransaction transaction,
       TableWriter writer,
       Holder holder) {
-    Long number = finish.versions().get(writer.tableId());
+    EngineProtocol.Made made = finish.made().get(writer.tableId());
     if (writer.locks().retired()) {
       return;
     }
     if (holder.mayRedefine()) {
       followCatalog(Set.of(writer));
-    } else if (number != null) {
-      Version version = new Version(number, finish.position());
-      Change change = transaction.sealedChange(finish.commit(), writer);
+    } else if (made != null) {
+      Version version = new Version(made.version(), finish.position());
+      Change change = transaction.sealedChange(writer, made.seal());
       writer.head().settle();
       if (change != null) {
         writer.changes().committed(version, change);
@@ -170,11 +169,8 @@ public final class Transactions {
       return;
     }
     try {
-      // This only spares the next holder a refusal. The end of the tenure is what keeps it safe.
-      CommitId commit = transaction.sealedAs();
-      if (commit != null) {
-        services.catalog().resolve(commit, Services.catalogDeadline()).join();
-      }
+      // Its commit may still be on its way. The end of the tenure is what keeps the next holder
+      // safe.
       followCatalog(transaction.holders().keySet());
     } catch (RuntimeException failure) {
       LOG.debug("Freeing the locks of {} without knowing its outcome", owner, failure);

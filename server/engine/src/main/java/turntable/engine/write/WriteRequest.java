@@ -11,10 +11,12 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.CommitId;
+import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.LockTrace;
 import turntable.catalog.api.Outcome;
 import turntable.catalog.api.Part;
 import turntable.catalog.api.TableHead;
+import turntable.engine.run.AgainException;
 import turntable.engine.write.bulk.BulkDraft;
 import turntable.engine.write.bulk.CatchUp;
 import turntable.engine.write.bulk.ChunkedWrite;
@@ -24,10 +26,12 @@ import turntable.engine.write.lock.LockedRows;
 import turntable.engine.write.lock.Locking;
 import turntable.engine.write.lock.RowKey;
 import turntable.engine.write.seal.Expectations;
+import turntable.engine.write.seal.Sealing;
 import turntable.engineapi.Draft;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.LockMode;
 import turntable.engineapi.Reply;
+import turntable.engineapi.Request;
 import turntable.engineapi.StagedPart;
 import turntable.engineapi.Values;
 import turntable.kernel.vector.Batch;
@@ -98,6 +102,9 @@ final class WriteRequest {
         batches.add(batch);
         rows += batch.size();
         boolean fits = memory.addOrSpill(batch.size(), Batches.bytes(batch));
+        if (run.request().early() != null && (!fits || rows > Changes.MAX_LISTED_ROWS)) {
+          throw AgainException.overtaken();
+        }
         if (mayStream && (!fits || rows > MAX_SHORT_ROWS)) {
           return now(stream(batches, stream));
         }
@@ -117,6 +124,7 @@ final class WriteRequest {
     EngineProtocol.Supply supply = run.request().supply();
     if (locking != null
         && !rows.isEmpty()
+        && run.request().early() == null
         && (run.job().busyNanos() - busyBefore > SLOW.toNanos()
             || (supply != null && supply.more()))) {
       Iterator<@Nullable Object[]> each = rows.iterator();
@@ -179,6 +187,11 @@ final class WriteRequest {
     }
     LockedRows.Effect effect = rows.effect();
     boolean small = Changes.isSmall(effect.rows());
+    Request.Early early = run.request().early();
+    // Only a lock or the commit's check shows that the writer's state of a row is the newest.
+    if (early != null && (changed.isEmpty() || changed.size() != proposals.size() || !small)) {
+      throw AgainException.overtaken();
+    }
     Change change = run.changes().of(effect.rows(), run.position());
     if (locking == null) {
       return now(
@@ -193,6 +206,9 @@ final class WriteRequest {
     if (own != null) {
       return commit(locking, own, rows.sight(), change, effect, answer);
     }
+    if (commitId != null && early != null) {
+      throw AgainException.overtaken();
+    }
     if (commitId != null && effect.rows().isEmpty()) {
       rows.sight().awaitCommitted();
       return now(answer);
@@ -202,11 +218,12 @@ final class WriteRequest {
         changed.size() != proposals.size()
             || run.program().returning() != null
             || run.program().onConflict() != null;
-    return now(
-        new Reply.Written(
-            changed.size(),
-            returned,
-            stage(locking, rows, change, effect, telling && rows.sawNewer())));
+    StagedPart part = stage(locking, rows, change, effect, telling && rows.sawNewer());
+    Reply.Sealed sealed =
+        part == null || commitId != null
+            ? null
+            : Sealing.ahead(run, locking, part, change, effect.expectations().hashes());
+    return now(new Reply.Written(changed.size(), returned, part, sealed));
   }
 
   /** Null if the statement leaves the transaction as it was. */
@@ -243,6 +260,7 @@ final class WriteRequest {
     byte[] encoded = run.changes().encode(change);
     long[] keys = effect.expectations().hashes();
     String operation = run.operation();
+    Request.Early early = run.request().early();
     Head head = held.writer().head();
     held.writer().gate().enter(run.job().owner());
     LockTrace trace =
@@ -263,6 +281,9 @@ final class WriteRequest {
                 effect.expectations(),
                 sight,
                 trace,
+                early == null
+                    ? List.of()
+                    : List.of(new EntryChange.RequireUnchanged(early.definitionsAt())),
                 (base, chain, link) ->
                     new Part(
                         table.id(),

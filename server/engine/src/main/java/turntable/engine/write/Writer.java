@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableHead;
 import turntable.engine.run.AgainException;
@@ -46,6 +47,9 @@ public final class Writer {
 
   private final Transactions transactions;
 
+  /** The position of the newest change to the entries that any proxy has told of. */
+  private final AtomicLong definitionsAt = new AtomicLong();
+
   public Writer(Services services, Address self) {
     this.services = services;
     this.waits = new Waits(services, self);
@@ -65,11 +69,21 @@ public final class Writer {
     }
     LockMode tableMode =
         programOf(execution).command().locksOnly() ? LockMode.ROW_SHARE : LockMode.ROW_EXCLUSIVE;
-    Locking locking = locking(job, request.step(), tableMode, request.target(), definition);
+    Request.Early early = request.early();
+    if (early != null) {
+      requireNewest(early);
+    }
+    TableWriter writer =
+        early == null
+            ? transactions.writers().of(request.target(), definition)
+            : transactions.writers().ifOpen(request.target());
+    Locking locking = locking(job, request.step(), tableMode, writer);
     boolean keepLocks = false;
     try {
       locking.lockTable(true);
-      if (missesLockedWork(request, locking)) {
+      if (early != null) {
+        execution.readInstead(writer.head().snapshot());
+      } else if (missesLockedWork(request, locking)) {
         keepLocks = true;
         throw new AgainException(Reply.Why.TABLE_WAS_LOCKED);
       }
@@ -83,6 +97,17 @@ public final class Writer {
       } else if (!keepLocks) {
         locking.releaseStep();
       }
+    }
+  }
+
+  /** The catalog would reject its commit, and with it the rest of the table's chain. */
+  private void requireNewest(Request.Early early) {
+    long newest = definitionsAt.get();
+    if (early.definitionsAt() < newest) {
+      throw AgainException.overtaken();
+    }
+    if (early.definitionsAt() > newest) {
+      definitionsAt.accumulateAndGet(early.definitionsAt(), Math::max);
     }
   }
 
@@ -148,6 +173,11 @@ public final class Writer {
   public Reply reclaim(Job job, Request.Reclaim request) {
     TableWriter writer = transactions.writers().of(request.target(), request.definition());
     Holder holder = transactions.of(job.owner(), job.caller()).holderIn(writer);
+    if (!request.rivalled() && writer.locks().tenureOf(holder) == request.held().tenure()) {
+      // The locks were handed over with the tenure.
+      return new Reply.Reclaimed(
+          request.held().tenure(), request.held().since(), request.version());
+    }
     Regrant regrant = new Regrant(writer, holder, request.parts());
     if (!regrant.grant(waits.of(job, writer.tableId()))) {
       return new Reply.Again(Reply.Why.LOCK_LOST);
@@ -188,7 +218,7 @@ public final class Writer {
   public Reply seal(Job job, Request.Seal request) {
     Sealing sealing = new Sealing(services, request);
     if (request.target().head().definedAt() == 0) {
-      return new Reply.Sealed(sealing.sealNew());
+      return sealing.sealNew();
     }
     TableWriter writer = transactions.writers().of(request.target(), request.before());
     OpenTransaction transaction = transactions.of(job.owner(), job.caller());
@@ -196,7 +226,7 @@ public final class Writer {
       return new Reply.Again(Reply.Why.TENURE_ENDED);
     }
     try {
-      return new Reply.Sealed(sealing.seal(transaction, writer));
+      return sealing.seal(transaction, writer);
     } catch (RuntimeException failure) {
       writer.gate().leave(job.owner());
       throw failure;
@@ -243,7 +273,10 @@ public final class Writer {
 
   private Locking locking(
       Job job, int step, LockMode tableMode, Request.Target target, Definition.Table definition) {
-    TableWriter writer = transactions.writers().of(target, definition);
+    return locking(job, step, tableMode, transactions.writers().of(target, definition));
+  }
+
+  private Locking locking(Job job, int step, LockMode tableMode, TableWriter writer) {
     OpenTransaction transaction = transactions.of(job.owner(), job.caller());
     return new Locking(
         transaction,

@@ -2,6 +2,7 @@ package turntable.proxy.dispatch;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -11,10 +12,9 @@ import turntable.catalog.api.LockTrace;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.Outcome;
 import turntable.catalog.api.Part;
+import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
-import turntable.net.Deadline;
-import turntable.net.TimeLimits;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 
@@ -52,21 +52,25 @@ final class Committing {
       refresh();
     }
     while (true) {
-      CommitId id = new CommitId(links.positions().fresh(), links.newId());
-      Deadline stale = Deadline.after(TimeLimits.COMMIT_ID);
-      List<Part> parts = seal(id);
-      if (parts != null && id.position() != 0 && !stale.passed()) {
-        Outcome outcome = submit(new Commit(id, parts, List.copyOf(work.changes())));
+      List<Reply.Sealed> seals = seal();
+      long position = links.positions().fresh();
+      if (seals != null && position != 0) {
+        List<Part> parts = seals.stream().map(Reply.Sealed::part).toList();
+        Outcome outcome =
+            submit(
+                new Commit(
+                    new CommitId(position, links.newId()), parts, List.copyOf(work.changes())));
         if (outcome instanceof Outcome.Committed committed) {
-          Map<Long, Long> versions = new HashMap<>();
+          Map<Long, EngineProtocol.Made> made = new HashMap<>();
           for (int i = 0; i < parts.size(); i++) {
-            versions.put(parts.get(i).tableId(), committed.versions()[i]);
+            made.put(
+                parts.get(i).tableId(),
+                new EngineProtocol.Made(committed.versions()[i], seals.get(i).id()));
           }
           owner.committed(
-              id.unique(),
               committed.position(),
-              versions,
-              locked.stream().allMatch(table -> versions.containsKey(table.id())));
+              made,
+              locked.stream().allMatch(table -> made.containsKey(table.id())));
           return committed.position();
         }
         requireWorthRetrying((Outcome.Rejected) outcome);
@@ -106,39 +110,35 @@ final class Committing {
   }
 
   /** Null if some writer could not be had. */
-  private @Nullable List<Part> seal(CommitId id) {
-    List<Exchange> exchanges = new ArrayList<>(tables.size());
+  private @Nullable List<Reply.Sealed> seal() {
+    List<Reply.Sealed> seals = new ArrayList<>(tables.size());
+    Map<StagedTable, Exchange> asked = new LinkedHashMap<>(0);
     for (StagedTable table : tables) {
-      Member node = links.writerOf(table);
-      if (node == null) {
-        break;
+      Reply.Sealed ahead = table.takeSeal();
+      if (ahead != null && work.changes().isEmpty()) {
+        seals.add(ahead);
+      } else if (links.writerOf(table) instanceof Member node) {
+        long tenure = table.hasLocks() ? table.locks().tenure() : 0;
+        Request.Seal request =
+            new Request.Seal(
+                table.target(),
+                table.definition(),
+                work.definitionAtCommit(table),
+                tenure,
+                List.copyOf(table.parts()));
+        asked.put(table, owner.send(node, links.newId(), request, budget));
       }
-      long tenure = table.hasLocks() ? table.locks().tenure() : 0;
-      exchanges.add(
-          owner.send(
-              node,
-              links.newId(),
-              new Request.Seal(
-                  table.target(),
-                  table.definition(),
-                  work.definitionAtCommit(table),
-                  tenure,
-                  id,
-                  List.copyOf(table.parts())),
-              budget));
     }
-
-    List<Part> parts = new ArrayList<>(tables.size());
-    for (int i = 0; i < exchanges.size(); i++) {
-      exchanges.get(i).discountTimeSoFar();
-      Reply reply = LockOwner.answer(exchanges.get(i), new Cancellation(), budget);
-      if (reply instanceof Reply.Sealed(Part part)) {
-        parts.add(part);
+    asked.forEach((table, exchange) -> {
+      exchange.discountTimeSoFar();
+      Reply reply = LockOwner.answer(exchange, new Cancellation(), budget);
+      if (reply instanceof Reply.Sealed sealed) {
+        seals.add(sealed);
       } else if (reply instanceof Reply.Again(Reply.Why why) && why == Reply.Why.TENURE_ENDED) {
-        tables.get(i).locks().doubt();
+        table.locks().doubt();
       }
-    }
-    return parts.size() == tables.size() ? parts : null;
+    });
+    return seals.size() == tables.size() ? seals : null;
   }
 
   private void refresh() {

@@ -27,6 +27,8 @@ import turntable.net.Deadline;
 import turntable.net.Method;
 import turntable.net.RpcException;
 import turntable.net.Transport;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Program;
 import turntable.sql.schema.Relation;
 
 /**
@@ -52,7 +54,8 @@ public final class FleetDispatcher implements Dispatcher {
             new Nodes(transport, catalog),
             new OpenWork(transport),
             new Shipments(),
-            new Positions(catalog));
+            new Positions(catalog),
+            new RecentTargets());
   }
 
   @Override
@@ -78,10 +81,24 @@ public final class FleetDispatcher implements Dispatcher {
     Relation target = statement.target();
     return target == null
         ? new Reading(links, statement, invocation, Scope.of(point)).run()
-        : write(statement, invocation, point);
+        : write(statement, invocation, point, null);
   }
 
-  private Result write(Statement statement, Invocation invocation, ReadPoint point) {
+  @Override
+  public @Nullable EarlyWrite early(Statement statement, long definitionsAt) {
+    // A lone lock has no commit that would check it.
+    return statement.bound().program() instanceof Program.Write<Plan> write
+            && !write.command().locksOnly()
+        ? EarlyWrite.of(
+            links,
+            statement,
+            definitionsAt,
+            (same, invocation, early) -> write(same, invocation, early.assumed(), early))
+        : null;
+  }
+
+  private Result write(
+      Statement statement, Invocation invocation, ReadPoint point, @Nullable EarlyWrite early) {
     LockOwner owner = new LockOwner(links);
     try (RetryBudget budget = RetryBudget.resume()) {
       return new Writing(
@@ -92,7 +109,7 @@ public final class FleetDispatcher implements Dispatcher {
               Request.Mode.READ_COMMITTED,
               owner,
               budget)
-          .run()
+          .run(early)
           .result();
     } catch (TooManyLocksException _) {
       owner.abort();

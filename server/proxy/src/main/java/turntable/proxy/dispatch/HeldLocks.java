@@ -13,6 +13,9 @@ import turntable.engineapi.Request;
  * lost.
  */
 final class HeldLocks {
+  /** In place of a tenure, for locks from more than one. Any commit may then be a rival's. */
+  private static final long SEVERAL = -1;
+
   private long tenure;
   private long since;
   private long version;
@@ -42,7 +45,10 @@ final class HeldLocks {
 
   /** A writer that grants under the same tenure has all the earlier locks too. */
   void noteGrant(Grant grant, Member grantor) {
-    writer = writer != null && grant.tenure() == tenure ? grantor : null;
+    if (grant.tenure() != tenure) {
+      tenure = SEVERAL;
+    }
+    writer = writer != null && tenure != SEVERAL ? grantor : null;
   }
 
   void doubt() {

@@ -27,7 +27,8 @@ record Links(
     Nodes nodes,
     OpenWork open,
     Shipments shipments,
-    Positions positions) {
+    Positions positions,
+    RecentTargets written) {
 
   @Nullable Member writerOf(StagedTable table) {
     return nodes.writer(table.target().head().route().engine(), table.id());
@@ -46,6 +47,7 @@ record Links(
 
       ReadPoint point = Transport.await(catalog.readPoint(tableIds, budget.deadline()));
       positions.note(point);
+      written.forgetMoved(tableIds, point);
       return point;
     } catch (RpcException failure) {
       throw unreachable(failure);

@@ -41,21 +41,22 @@ record LockCheck(Links links, LockOwner owner, StagedWork work) {
     table.requireTrusted();
     HeldLocks locks = table.locks();
     Member writer = links.writerOf(table);
-    if (locks.areAt(writer)
-        && locks.keptThrough(point, requireNonNull(point.tables().get(table.id())))) {
+    boolean kept = locks.keptThrough(point, requireNonNull(point.tables().get(table.id())));
+    if (kept && locks.areAt(writer)) {
       return true;
     }
     locks.doubt();
-    return writer != null && reclaim(table, writer, budget);
+    return writer != null && reclaim(table, writer, !kept, budget);
   }
 
-  private boolean reclaim(StagedTable table, Member writer, RetryBudget budget) {
+  private boolean reclaim(StagedTable table, Member writer, boolean rivalled, RetryBudget budget) {
     Request.Reclaim request =
         new Request.Reclaim(
             table.target(),
             table.definition(),
             table.trace(),
             table.locks().version(),
+            rivalled,
             table.lockingParts());
     if (owner.ask(writer, request, budget) instanceof Reply.Reclaimed reclaimed) {
       table.locks().reclaimed(reclaimed, writer);

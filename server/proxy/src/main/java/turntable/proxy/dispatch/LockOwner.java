@@ -104,19 +104,19 @@ final class LockOwner {
    * With {@code sealedEverywhere}, each of its locks is known to be on a node that it has
    * contacted.
    */
-  void committed(long commit, long position, Map<Long, Long> versions, boolean sealedEverywhere) {
+  void committed(long position, Map<Long, EngineProtocol.Made> made, boolean sealedEverywhere) {
     if (terms.traced()) {
       terms.log("its transaction committed at position " + position);
     }
-    finish(new EngineProtocol.Finish(id, commit, position, versions), !sealedEverywhere);
+    finish(new EngineProtocol.Finish(id, position, made), !sealedEverywhere);
   }
 
   void inDoubt() {
-    finish(new EngineProtocol.Finish(id, 0, EngineProtocol.Finish.IN_DOUBT, Map.of()), false);
+    finish(new EngineProtocol.Finish(id, EngineProtocol.Finish.IN_DOUBT, Map.of()), false);
   }
 
   void abort() {
-    finish(new EngineProtocol.Finish(id, 0, 0, Map.of()), !contacted.isEmpty());
+    finish(new EngineProtocol.Finish(id, 0, Map.of()), !contacted.isEmpty());
   }
 
   /** If a message is lost, the node finds out when it next asks what is still open. */

@@ -1,5 +1,6 @@
 package turntable.proxy.dispatch;
 
+import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.ReadPoint;
 
 /** Runs statements: each on its own, or within one transaction. */
@@ -10,6 +11,14 @@ public interface Runner {
   /** Whether it holds locks, which each read point then confirms. */
   default boolean holdsLocks() {
     return false;
+  }
+
+  /**
+   * A way to run a write that was planned under the entries up to this position without waiting for
+   * a read point, or null.
+   */
+  default @Nullable EarlyWrite early(Statement statement, long definitionsAt) {
+    return null;
   }
 
   /** Runs a statement whose names agree with {@code point}, which is from {@link #readPoint}. */

@@ -17,6 +17,7 @@ import turntable.catalog.api.TableHead;
 import turntable.engineapi.Call;
 import turntable.engineapi.Grant;
 import turntable.engineapi.LockMode;
+import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.StagedPart;
 import turntable.sql.schema.Definition;
@@ -53,6 +54,9 @@ final class StagedTable {
 
   /** Null for a table that the transaction creates. */
   private @Nullable HeldLocks locks;
+
+  /** What its writer sealed as the last part was staged. */
+  private Reply.@Nullable Sealed sealed;
 
   private long oldestEpoch = Long.MAX_VALUE;
 
@@ -97,6 +101,17 @@ final class StagedTable {
     if (oldestEpoch < target.head().route().trustedSince()) {
       throw Committing.distrusted();
     }
+  }
+
+  void sealedAhead(Reply.@Nullable Sealed all) {
+    sealed = all;
+  }
+
+  /** A seal of all its parts under the present route, if it has one. It is given out only once. */
+  Reply.@Nullable Sealed takeSeal() {
+    Reply.Sealed taken = sealed;
+    sealed = null;
+    return taken != null && taken.part().epoch() == target.head().route().epoch() ? taken : null;
   }
 
   boolean hasLocks() {
@@ -221,11 +236,13 @@ final class StagedTable {
     } else if (lock == null && excludesOthers(part)) {
       lock = part;
     }
+    sealed = null;
     oldestEpoch = Math.min(oldestEpoch, part.epoch());
     parts.add(part);
   }
 
   StagedPart removeLast() {
+    sealed = null;
     notes.removeLast();
     StagedPart part = parts.removeLast();
     cached.clear();

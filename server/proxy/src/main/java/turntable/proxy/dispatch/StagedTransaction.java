@@ -77,9 +77,23 @@ final class StagedTransaction implements Transaction {
               statement,
               invocation,
               point,
-              work.hasAlone(target.id()) ? Request.Mode.ALONE : shared);
+              work.hasAlone(target.id()) ? Request.Mode.ALONE : shared,
+              null);
     }
     return result;
+  }
+
+  @Override
+  public @Nullable EarlyWrite early(Statement statement, long definitionsAt) {
+    Relation target = statement.target();
+    return repeatable || target == null || work.hasAlone(target.id())
+        ? null
+        : EarlyWrite.of(
+            links,
+            statement,
+            definitionsAt,
+            (same, invocation, early) ->
+                write(same, invocation, early.assumed(), Request.Mode.READ_COMMITTED, early));
   }
 
   @Override
@@ -87,21 +101,26 @@ final class StagedTransaction implements Transaction {
     if (!work.hasAlone(requireNonNull(insert.target()).id())) {
       throw new IllegalStateException("the table is not locked");
     }
-    return write(insert, invocation, point, Request.Mode.REPLACE).count();
+    return write(insert, invocation, point, Request.Mode.REPLACE, null).count();
   }
 
   private Result write(
-      Statement statement, Invocation invocation, ReadPoint point, Request.Mode mode) {
+      Statement statement,
+      Invocation invocation,
+      ReadPoint point,
+      Request.Mode mode,
+      @Nullable EarlyWrite early) {
     Savepoint before = new Savepoint(owner.step());
     try (RetryBudget budget = RetryBudget.resume()) {
       new Folder(links, owner, work, budget)
           .beforeWrite(requireNonNull(statement.target()).id(), lastSavepoint);
       work.requireMemory();
       Writing.Done done =
-          new Writing(links, statement, invocation, scopeAt(point), mode, owner, budget).run();
+          new Writing(links, statement, invocation, scopeAt(point), mode, owner, budget).run(early);
       if (done.staged() != null) {
         budget.forgiveWork();
-        stage(done.target(), requireNonNull(statement.target()), done.staged(), done.writer());
+        stage(done.target(), requireNonNull(statement.target()), done.staged(), done.writer())
+            .sealedAhead(done.sealed());
       }
       return done.result();
     } catch (TooManyLocksException _) {
@@ -123,13 +142,14 @@ final class StagedTransaction implements Transaction {
   /**
    * An answer that tells of commits after its read point needs the locks to have lasted until then.
    */
-  private void stage(Request.Target target, Relation table, StagedPart part, Member writer) {
+  private StagedTable stage(Request.Target target, Relation table, StagedPart part, Member writer) {
     boolean heldOthers = holdsLocks();
     StagedTable staged = work.add(owner.step(), target, definitionOf(table), part, writer);
     Grant grant = part.grant();
     if (grant != null && (staged.locks().inDoubt() || (heldOthers && grant.sawNewer()))) {
       readPoint(new long[] {table.id()});
     }
+    return staged;
   }
 
   /** The write gets a new read point, which shows all that was committed before the lock. */
@@ -147,7 +167,7 @@ final class StagedTransaction implements Transaction {
       if (!Scope.sameDefinitions(statement, bound, point)) {
         throw new StalePlanException();
       }
-      return write(statement, invocation, point, Request.Mode.ALONE);
+      return write(statement, invocation, point, Request.Mode.ALONE, null);
     } catch (RuntimeException failure) {
       rollbackTo(before);
       throw failure;

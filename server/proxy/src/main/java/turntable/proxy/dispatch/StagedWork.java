@@ -102,7 +102,8 @@ final class StagedWork {
     }
     List<StagedTable> locked = new ArrayList<>();
     watched.forEach(id -> addIfLocked(id, locked));
-    for (long id : tableIds) {
+    for (long requested : tableIds) {
+      long id = Math.abs(requested);
       if (!watched.contains(id)) {
         addIfLocked(id, locked);
       }
@@ -234,7 +235,9 @@ final class StagedWork {
       case EntryChange.Drop drop -> remember(step, latest, drop.id(), change);
       case EntryChange.KeepSequence keep ->
           remember(step, alterations, keep.id(), keep.alteration());
-      case EntryChange.Require _, EntryChange.RequireNoChildren _ -> {}
+      case EntryChange.Require _,
+          EntryChange.RequireNoChildren _,
+          EntryChange.RequireUnchanged _ -> {}
     }
   }
 

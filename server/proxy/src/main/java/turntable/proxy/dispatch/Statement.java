@@ -28,6 +28,7 @@ public final class Statement {
   private final long[] tableIds;
   private final Map<ZoneId, Object> notes = new ConcurrentHashMap<>(1);
   private final EarlyOdds earlyOdds = new EarlyOdds();
+  private volatile @Nullable Boolean keyed;
   private volatile @Nullable PlanHash planHash;
   private volatile byte @Nullable [] slots;
 
@@ -120,6 +121,15 @@ public final class Statement {
   /** Saves computing it, when this differs from {@code other} only in its tables. */
   public void takePlanHashOf(Statement other) {
     planHash = other.planHash();
+  }
+
+  /** See {@link KeyedWrites}. */
+  public boolean isKeyedWrite() {
+    Boolean known = keyed;
+    if (known == null) {
+      keyed = known = tableIds.length == 1 && KeyedWrites.isKeyed(bound);
+    }
+    return known;
   }
 
   EarlyOdds earlyOdds() {

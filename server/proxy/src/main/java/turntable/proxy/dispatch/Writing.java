@@ -12,10 +12,12 @@ import turntable.catalog.api.Outcome;
 import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.TableHead;
 import turntable.engineapi.Draft;
+import turntable.engineapi.Futures;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.StagedPart;
 import turntable.net.RpcException;
+import turntable.net.TimeLimits;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.memory.WorkMemory;
@@ -33,11 +35,16 @@ final class Writing {
   private final @Nullable Supplies supplies;
   private Scope scope;
   private @Nullable Draft draft;
+  private @Nullable EarlyWrite early;
   private boolean resend;
 
   /** The write's answer, and its part if it is not committed yet. */
   record Done(
-      HeldResult result, Request.Target target, Member writer, @Nullable StagedPart staged) {}
+      HeldResult result,
+      Request.Target target,
+      Member writer,
+      @Nullable StagedPart staged,
+      Reply.@Nullable Sealed sealed) {}
 
   Writing(
       Links links,
@@ -59,7 +66,8 @@ final class Writing {
   }
 
   /** A write outside a transaction is committed when this returns. */
-  Done run() {
+  Done run(@Nullable EarlyWrite ifEarly) {
+    early = ifEarly;
     owner.open(scope.snapshot().position());
     owner.accept(invocation.cancellation().terms());
     boolean lone = scope.work() == null;
@@ -99,7 +107,7 @@ final class Writing {
     Member node = engine == null ? null : links.nodes().writer(engine, table.id());
     if (engine == null || node == null) {
       String trouble = "no node of engine " + target.head().route().engine() + " is available";
-      if (engine != null && links.nodes().outageIsLong(engine)) {
+      if (early == null && engine != null && links.nodes().outageIsLong(engine)) {
         throw RetryBudget.refusal(trouble);
       }
       budget.requireTimeForColdStart(trouble);
@@ -122,11 +130,14 @@ final class Writing {
             mode,
             commitId,
             draft,
-            supplies == null || draft != null ? null : supplies.first());
+            supplies == null || draft != null ? null : supplies.first(),
+            early == null ? null : new Request.Early(early.assumed().definitionsAt()));
     if (supplies != null) {
       links.open().startSupplying(id, supplies);
     }
     Exchange exchange = owner.send(node, id, write, budget);
+    ReadPoint meanwhile =
+        lone || early == null || early.isConfirmed() ? null : confirmEarly(exchange);
     Reply reply = await(exchange, id, commitId);
     if (lone && !exchange.reply().isCompletedExceptionally() && !leavesLocks(reply)) {
       owner.forget(node);
@@ -134,11 +145,17 @@ final class Writing {
     switch (reply) {
       case Reply.Written written -> {
         scope.noteCached(statement, shipment, node);
+        if (early == null && target.head().definedAt() != 0) {
+          links.written().note(target);
+        } else if (early != null && !lone) {
+          target = requireNewest(target, written, meanwhile);
+        }
         return new Done(
             collect(exchange, written, engine, lone && written.staged() == null),
             target,
             node,
-            written.staged());
+            written.staged(),
+            written.sealed());
       }
       case Reply.Drafted drafted -> {
         draft = drafted.draft();
@@ -154,9 +171,56 @@ final class Writing {
       case Reply.Again _ -> {
         retry("the table's writer could not commit in time");
       }
+      case Reply.Failed failed when early != null && !endsAnyAttempt(failed.state()) ->
+          throw new StalePlanException();
       default -> throw Exchange.errorOf(reply, invocation.cancellation());
     }
     return null;
+  }
+
+  /** Unlike an error that tells of the rows or the plan, which may have been old. */
+  private static boolean endsAnyAttempt(SqlState state) {
+    return state.code().startsWith("40") || state.code().startsWith("5");
+  }
+
+  /** Takes the read point that an early write in a transaction did not wait for. */
+  private ReadPoint confirmEarly(Exchange exchange) {
+    try {
+      ReadPoint point =
+          new LockCheck(links, owner, requireNonNull(scope.work()))
+              .readPoint(new long[] {ReadPoint.withLocks(table.id())}, budget);
+      if (point.definitionsAt() != scope.point().definitionsAt()) {
+        throw new StalePlanException();
+      }
+      requireNonNull(early).noteReadPoint();
+      return point;
+    } catch (RuntimeException failure) {
+      // Its locks can be freed only once it has stopped taking them.
+      exchange.cancel();
+      Futures.awaitFor(exchange.reply(), TimeLimits.RELEASE.toNanos());
+      throw failure;
+    }
+  }
+
+  /**
+   * Checks that the writer of an early write had every commit that was made under another tenure.
+   * Returns the table as the writer saw it, from when on its locks are known to be held.
+   */
+  private Request.Target requireNewest(
+      Request.Target assumed, Reply.Written written, @Nullable ReadPoint point) {
+    StagedPart part = requireNonNull(written.staged());
+    TableHead head = assumed.head();
+    if (point != null
+        && (!requireNonNull(point.tables().get(table.id())).route().equals(head.route())
+            || point
+                .locksOf(table.id())
+                .any()
+                .otherAfter(requireNonNull(part.grant()).tenure(), part.basePosition()))) {
+      throw new StalePlanException();
+    }
+    return new Request.Target(
+        new TableHead(head.id(), part.baseVersion(), head.definedAt(), head.route(), head.rows()),
+        part.basePosition());
   }
 
   private static boolean leavesLocks(Reply reply) {
@@ -264,6 +328,9 @@ final class Writing {
         head.route().engine() == Engine.B
             ? links.shipments().forB(statement, invocation.zone()).blocker()
             : null;
+    if (blocker != null && early != null) {
+      throw new StalePlanException();
+    }
     if (blocker == null) {
       if (head.route().engine() == Engine.B) {
         requireAdmitted();
@@ -293,6 +360,9 @@ final class Writing {
 
   /** Prepares for another attempt, after one that had no effect. */
   private void retry(String trouble) {
+    if (early != null) {
+      throw new StalePlanException();
+    }
     budget.backOff(trouble);
     refresh();
   }

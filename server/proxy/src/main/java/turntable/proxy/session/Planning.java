@@ -10,6 +10,7 @@ import turntable.catalog.api.ReadPoint;
 import turntable.engineapi.StatementText;
 import turntable.metadata.Entries;
 import turntable.net.EagerThreads;
+import turntable.proxy.dispatch.EarlyWrite;
 import turntable.proxy.dispatch.Runner;
 import turntable.proxy.dispatch.StalePlanException;
 import turntable.proxy.dispatch.Transaction;
@@ -41,6 +42,8 @@ final class Planning {
   private final PlanCache cache;
   private final TransactionState transaction;
   private @Nullable Reusable reusable;
+  private long confirmedMessages;
+  private long confirmedDefinitions;
 
   Planning(Session session) {
     this.session = session;
@@ -141,7 +144,9 @@ final class Planning {
       if (attempt == 0 && !(runner instanceof Transaction)) {
         meanwhile.accept(plan);
       }
+      long messages = session.connection().received();
       ReadPoint point = runner.readPoint(plan.statement().tableIds());
+      noteConfirmed(messages, point.definitionsAt());
       Entries entries = transaction.entriesAt(point);
       if (plan.agreesWith(entries) && plan.agreesWith(point)) {
         transaction.pin(point);
@@ -152,6 +157,43 @@ final class Planning {
       }
     }
     throw Errors.definitionChanged();
+  }
+
+  /**
+   * The plan of a keyed write that can do without a read point, with an EarlyWrite to run it; or
+   * null. It is right only if that runs it to the end.
+   */
+  @Nullable Confirmed assume(Planned statement, boolean last) {
+    if (hasReusable() || transaction.changesSchema()) {
+      return null;
+    }
+    CachedPlan plan = current(statement);
+    if (!plan.statement().isKeyedWrite()) {
+      return null;
+    }
+    Entries entries = transaction.entries();
+    EarlyWrite early =
+        transaction.runner(plan.writes(), last).early(plan.statement(), entries.definitionsAt());
+    if (early == null || !plan.agreesWith(entries) || !plan.agreesWith(early.assumed())) {
+      return null;
+    }
+    // A write that returns no rows tells its client too little to need a read point of its own.
+    if (plan.fields().isEmpty()
+        && session.connection().taken() <= confirmedMessages
+        && entries.definitionsAt() == confirmedDefinitions) {
+      early.noteConfirmed();
+    }
+    return new Confirmed(plan, early, early.assumed(), entries);
+  }
+
+  /** Notes that a read point showed these entries after so many messages had arrived. */
+  void noteConfirmed(long messages, long definitionsAt) {
+    confirmedMessages = messages;
+    confirmedDefinitions = definitionsAt;
+  }
+
+  private boolean hasReusable() {
+    return reusable != null && session.connection().taken() <= reusable.messages();
   }
 
   /** The statement's plan under the newest entries heard of. */

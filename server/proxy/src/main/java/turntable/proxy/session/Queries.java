@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.ReadPoint;
+import turntable.proxy.dispatch.EarlyWrite;
 import turntable.proxy.dispatch.Invocation;
 import turntable.proxy.dispatch.Result;
 import turntable.proxy.dispatch.StalePlanException;
@@ -50,6 +51,41 @@ final class Queries {
   }
 
   Answer run(Planned statement, Call call) {
+    Confirmed assumed = planning.assume(statement, call.last());
+    Answer answer = assumed == null ? null : writeEarly(statement, assumed, call);
+    return answer != null ? answer : runConfirmed(statement, call);
+  }
+
+  /** Null if the write had no effect, and needs a read point. */
+  private @Nullable Answer writeEarly(Planned statement, Confirmed assumed, Call call) {
+    if (session
+        .services()
+        .drift()
+        .quarantine()
+        .verified()
+        .contains(assumed.plan().statement().tableIds()[0])) {
+      return null;
+    }
+    try {
+      session.roles().rights(assumed.entries()).requireAll(assumed.plan().bound().uses());
+      long messages = session.connection().received();
+      Answer answer = run(statement, assumed, call);
+      if (((EarlyWrite) assumed.runner()).tookReadPoint()) {
+        planning.noteConfirmed(messages, assumed.entries().definitionsAt());
+      }
+      statement.releasePlan();
+      return answer;
+    } catch (StalePlanException _) {
+      return null;
+    } catch (SqlException error) {
+      if (((EarlyWrite) assumed.runner()).wasSent()) {
+        throw error;
+      }
+      return null;
+    }
+  }
+
+  private Answer runConfirmed(Planned statement, Call call) {
     for (int attempt = 1; ; attempt++) {
       Confirmed confirmed =
           authorize(

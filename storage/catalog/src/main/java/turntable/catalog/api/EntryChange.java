@@ -22,4 +22,7 @@ public sealed interface EntryChange {
 
   /** Commits an alteration of a sequence, which must not have been released. */
   record KeepSequence(long id, long alteration) implements EntryChange {}
+
+  /** Changes nothing, but no entry may have changed after this position. */
+  record RequireUnchanged(long definitionsAt) implements EntryChange {}
 }

@@ -188,6 +188,7 @@ public final class CatalogState {
         case EntryChange.Create _,
             EntryChange.Require _,
             EntryChange.RequireNoChildren _,
+            EntryChange.RequireUnchanged _,
             EntryChange.KeepSequence _ -> {}
       }
     }

@@ -94,6 +94,8 @@ final class Entries {
       case EntryChange.Drop(long id, long expected) ->
           isAsSeen(id, expected, before) ? drop(id, before) : new Rejected(Reason.SCHEMA, id);
       case EntryChange.KeepSequence _ -> null;
+      case EntryChange.RequireUnchanged(long since) ->
+          definitionsAt <= since ? null : new Rejected(Reason.SCHEMA, 0);
       case EntryChange.RequireNoChildren(long id) ->
           childCounts.get(id) == 0 ? null : new Rejected(Reason.NOT_EMPTY, id);
       case EntryChange.Require(long id, long expected) ->

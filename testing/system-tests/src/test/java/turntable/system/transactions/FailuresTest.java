@@ -157,7 +157,9 @@ class FailuresTest {
 
   @Test
   void aCommitFrozenAcrossAFlipAndBackIsSealedAgain() {
-    one.must("BEGIN", "UPDATE t SET v = v + 1 WHERE id = 1");
+    one.must("BEGIN");
+    // Too many statements to be sealed as they are staged.
+    IntStream.range(0, 8).forEach(_ -> one.must("UPDATE t SET v = v + 1 WHERE id = 1"));
     Tap.Trap frozen = tap("proxy-1").holdRequest(requestOf(Request.Seal.class));
     CompletableFuture<String> commit = one.start("COMMIT");
     frozen.awaitSprung();
@@ -251,6 +253,47 @@ class FailuresTest {
       two.must("ROLLBACK");
     }
     one.must("COMMIT");
+  }
+
+  private static boolean isEarly(Object message) {
+    return message instanceof Request request
+        && request.work() instanceof Request.Write write
+        && write.early() != null;
+  }
+
+  /** Repeats a write until one goes without a read point, and returns with that one held back. */
+  private CompletableFuture<String> holdEarlyWrite(Tap.Trap trap, String sql) {
+    while (true) {
+      CompletableFuture<String> write = one.start(sql);
+      CompletableFuture.anyOf(write, trap.sprung()).join();
+      if (trap.sprung().isDone()) {
+        return write;
+      }
+    }
+  }
+
+  @Test
+  void aWriteWithoutAReadPointCommitsNothingUnderDefinitionsThatHaveChanged() {
+    Tap.Trap held = tap("proxy-1").holdRequest(FailuresTest::isEarly);
+    CompletableFuture<String> write = holdEarlyWrite(held, "UPDATE t SET v = v + 1 WHERE id = 1");
+    String before = two.must("SELECT sum(v) FROM t");
+    two.must("ALTER SCHEMA " + schema + " RENAME TO " + schema + "_gone");
+    held.open();
+
+    assertThat(write.join()).isEqualTo("error 42P01");
+    assertThat(two.must("SELECT sum(v) FROM " + schema + "_gone.t")).isEqualTo(before);
+  }
+
+  @Test
+  void aWriteWithoutAReadPointFindsARowThatItsWriterHasNotHeardOf() {
+    Tap.Trap held = tap("proxy-1").holdRequest(FailuresTest::isEarly);
+    CompletableFuture<String> write = holdEarlyWrite(held, "UPDATE t SET v = v + 1 WHERE id = 3");
+    Tap.Trap unheard = tap("proxy-2").holdRequest(EngineProtocol.Finish.class::isInstance);
+    two.must("BEGIN", "INSERT INTO t VALUES (3, 0)", "COMMIT");
+    held.open();
+
+    assertThat(write.join()).isEqualTo("1 rows");
+    unheard.open();
   }
 
   @Test

@@ -69,7 +69,7 @@ final class Tap implements Transport {
 
   @Override
   public <Q> void send(Address to, Method<Q, ?> method, Q request) {
-    network.send(to, method, request);
+    var _ = pass(requestTraps, request).thenRun(() -> network.send(to, method, request));
   }
 
   @Override

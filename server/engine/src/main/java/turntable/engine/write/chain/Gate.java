@@ -25,6 +25,10 @@ public final class Gate {
 
   private CompletableFuture<Void> reopened = CompletableFuture.completedFuture(null);
 
+  public boolean isClosed() {
+    return closedBy != 0;
+  }
+
   public void enter(long owner) {
     passing.add(owner);
     if (closedBy != 0) {

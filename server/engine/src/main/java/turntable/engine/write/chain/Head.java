@@ -17,6 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import turntable.catalog.api.Commit;
 import turntable.catalog.api.CommitId;
+import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.LockTrace;
 import turntable.catalog.api.Outcome;
 import turntable.catalog.api.Part;
@@ -61,6 +62,7 @@ public final class Head {
       Expectations expectations,
       Sight sight,
       LockTrace locks,
+      List<EntryChange> conditions,
       Sealer sealer) {}
 
   public interface Sealer {
@@ -150,6 +152,11 @@ public final class Head {
     return committed.version();
   }
 
+  /** The committed state under the chain. */
+  public Snapshot snapshot() {
+    return committed.rows();
+  }
+
   public boolean quiet() {
     return pending.isEmpty();
   }
@@ -189,7 +196,7 @@ public final class Head {
         services
             .catalog()
             .commit(
-                new Commit(append.id(), List.of(part), List.of()),
+                new Commit(append.id(), List.of(part), append.conditions()),
                 List.of(append.locks()),
                 Services.catalogDeadline());
     Link link =

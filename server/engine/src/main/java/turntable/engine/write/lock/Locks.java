@@ -256,6 +256,8 @@ public final class Locks {
       if (rival != null) {
         return false;
       }
+      // Claiming a region again replaces the claim. Those who hold keys can then pass, and finish.
+      withdraw(each -> each != claim && each.region.equals(region));
       Deadline giveUp = Deadline.after(patience);
       Lock.Hold obstacle = obstacleOrGrant(claim, waiting);
       while (obstacle != null

@@ -11,10 +11,14 @@ import turntable.engine.write.Changes;
 import turntable.engine.write.Layout;
 import turntable.engine.write.OpenTransaction;
 import turntable.engine.write.TableWriter;
+import turntable.engine.write.WriteRun;
 import turntable.engine.write.chain.Version;
+import turntable.engine.write.lock.Locking;
+import turntable.engineapi.Call;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.StagedPart;
+import turntable.sql.schema.Definition;
 import turntable.table.Change;
 
 /**
@@ -24,6 +28,8 @@ import turntable.table.Change;
 public final class Sealing {
   /** A part that writes more keys lists none, as the catalog remembers only so many. */
   private static final int MAX_LISTED_KEYS = 10_000;
+
+  private static final int MAX_BYTES_AHEAD = 8 << 10;
 
   private final Services services;
   private final Request.Seal request;
@@ -36,23 +42,78 @@ public final class Sealing {
   }
 
   /** For a table that the transaction itself creates. */
-  public Part sealNew() {
-    return part(change(), 0, null);
+  public Reply.Sealed sealNew() {
+    return new Reply.Sealed(0, part(change(), 0, null));
+  }
+
+  /**
+   * Seals a short transaction's parts as the last is staged, which spares its commit a round trip.
+   * Null if they are not few and small, or a large commit is waiting for the table to be quiet.
+   */
+  public static Reply.@Nullable Sealed ahead(
+      WriteRun run, Locking locking, StagedPart last, Change change, long[] keys) {
+    Call.Table table = run.request().call().table(locking.writer().tableId());
+    if (table.cachedPart() != 0
+        || !(change instanceof Change.Rows)
+        || locking.writer().gate().isClosed()) {
+      return null;
+    }
+    List<StagedPart> parts = new ArrayList<>(table.parts());
+    parts.add(last);
+    long bytes = 0;
+    for (StagedPart part : parts) {
+      bytes += isListed(part) ? part.change().length : MAX_BYTES_AHEAD;
+    }
+    if (bytes >= MAX_BYTES_AHEAD || bytes == 0) {
+      return null;
+    }
+    Definition.Table definition = run.view().committed().definition();
+    Sealing sealing =
+        new Sealing(
+            run.services(),
+            new Request.Seal(run.request().target(), definition, definition, 0, parts));
+    return parts.size() == 1
+        ? sealing.sealed(locking.transaction(), locking.writer(), change, last.baseVersion(), keys)
+        : sealing.sealed(
+            locking.transaction(),
+            locking.writer(),
+            sealing.change(),
+            last.baseVersion(),
+            sealing.expectations(locking.writer()).hashes());
+  }
+
+  private static boolean isListed(StagedPart part) {
+    return part.kind() == StagedPart.Kind.ROWS || part.kind() == StagedPart.Kind.LOCKS;
+  }
+
+  private Expectations expectations(TableWriter writer) {
+    Expectations expectations = new Expectations();
+    parts.forEach(part -> expectations.addAll(part.expectations(), writer.layout()));
+    return expectations;
+  }
+
+  private Reply.Sealed sealed(
+      OpenTransaction transaction,
+      TableWriter writer,
+      Change change,
+      long base,
+      long @Nullable [] keys) {
+    long id = services.ids().next();
+    if (request.before().equals(request.after())) {
+      transaction.sealed(writer, id, change);
+    }
+    return new Reply.Sealed(id, part(change, base, keys));
   }
 
   /**
    * The transaction's locks keep its rows as it found them, and the catalog checks that it kept
    * those.
    */
-  public Part seal(OpenTransaction transaction, TableWriter writer) {
+  public Reply.Sealed seal(OpenTransaction transaction, TableWriter writer) {
     Change change = change();
-    Expectations expectations = new Expectations();
-    parts.forEach(part -> expectations.addAll(part.expectations(), writer.layout()));
+    Expectations expectations = expectations(writer);
     boolean listed =
-        expectations.keys().size() <= MAX_LISTED_KEYS
-            && parts.stream()
-                .allMatch(part ->
-                    part.kind() == StagedPart.Kind.ROWS || part.kind() == StagedPart.Kind.LOCKS);
+        expectations.keys().size() <= MAX_LISTED_KEYS && parts.stream().allMatch(Sealing::isListed);
     if (listed) {
       writer.gate().enter(transaction.id());
     } else {
@@ -63,9 +124,8 @@ public final class Sealing {
     if (base == null) {
       throw new AgainException(Reply.Why.LOCK_LOST);
     }
-    transaction.sealed(
-        request.commitId(), writer, request.before().equals(request.after()) ? change : null);
-    return part(change, base.number(), listed ? expectations.hashes() : null);
+    return sealed(
+        transaction, writer, change, base.number(), listed ? expectations.hashes() : null);
   }
 
   /** The parts that still have an effect: those since the table was last emptied. */

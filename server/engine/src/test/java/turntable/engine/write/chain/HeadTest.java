@@ -153,6 +153,7 @@ class HeadTest {
         expectations,
         sight,
         new LockTrace(TABLE, definedAt, 1, 1, LockTrace.UNCHECKED, false),
+        List.of(),
         (base, chain, link) ->
             new Part(
                 TABLE,
