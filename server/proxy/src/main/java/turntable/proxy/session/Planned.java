@@ -79,6 +79,17 @@ final class Planned implements Prepared {
     return literals.isEmpty() ? boundParameters : List.of();
   }
 
+  /**
+   * Whether it is a keyed write of which the client can learn nothing that a newer definition would
+   * change.
+   */
+  boolean tellsNothingOfDefinitions(List<SqlType> declared) {
+    return plan != null
+        && plan.statement().isKeyedWrite()
+        && fields == null
+        && parameters().equals(declared);
+  }
+
   Recipe recipe() {
     return recipe;
   }

@@ -77,7 +77,12 @@ final class Statements {
               ? new Prepared.Empty(text, declared)
               : prepare(text, script.getFirst().tree(), declared);
     }
-    if (prepared instanceof Planned planned) {
+    if (prepared instanceof Planned planned
+        && planned.tellsNothingOfDefinitions(declared)
+        && foreseen.apply(planned) != null) {
+      // Its Execute is on its way, and confirms it.
+      planned.fixTypes();
+    } else if (prepared instanceof Planned planned) {
       planning.confirmAndFix(
           planned,
           plan -> {

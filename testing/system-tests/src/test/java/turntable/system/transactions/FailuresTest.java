@@ -263,13 +263,14 @@ class FailuresTest {
 
   /** Repeats a write until one goes without a read point, and returns with that one held back. */
   private CompletableFuture<String> holdEarlyWrite(Tap.Trap trap, String sql) {
-    while (true) {
+    for (Deadline giveUp = Deadline.after(Duration.ofSeconds(20)); !giveUp.passed(); ) {
       CompletableFuture<String> write = one.start(sql);
       CompletableFuture.anyOf(write, trap.sprung()).join();
       if (trap.sprung().isDone()) {
         return write;
       }
     }
+    throw new AssertionError("every write took a read point");
   }
 
   @Test
