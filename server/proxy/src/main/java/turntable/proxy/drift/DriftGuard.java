@@ -11,6 +11,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -185,13 +186,14 @@ public final class DriftGuard implements AutoCloseable {
       Statement statement,
       Invocation invocation,
       ReadPoint point,
-      boolean committedSchema) {
+      boolean committedSchema,
+      Supplier<Caller> caller) {
     if (statement.text().length() > Shapes.MAX_TEXT_LENGTH) {
       return runner.run(statement, invocation, point);
     }
     Watch watch = shapes.seen(statement, invocation.parameters(), invocation.zone());
     if (watch.known.verdict() != Verdict.PASSED) {
-      shapes.called(watch, new Caller("", ""));
+      shapes.called(watch, caller.get());
     }
     Passage passage = new Passage(watch, statement, invocation, committedSchema);
     Engine forced =

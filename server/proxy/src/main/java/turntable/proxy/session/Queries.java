@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.ReadPoint;
+import turntable.controlapi.Caller;
 import turntable.proxy.dispatch.EarlyWrite;
 import turntable.proxy.dispatch.Invocation;
 import turntable.proxy.dispatch.Result;
@@ -41,12 +42,18 @@ final class Queries {
   private static final String SELECT = "SELECT ";
 
   private final Session session;
+  private final Supplier<Caller> caller;
   private final Planning planning;
   private final EarlyReads early;
 
   Queries(Session session, Planning planning, EarlyReads early) {
     this.early = early;
     this.session = session;
+    caller =
+        () ->
+            new Caller(
+                session.settings().values().sessionUser(),
+                session.settings().values().get("application_name"));
     this.planning = planning;
   }
 
@@ -232,7 +239,8 @@ final class Queries {
             statement,
             invocation,
             requireNonNull(confirmed.point()),
-            !session.transaction().changesSchema());
+            !session.transaction().changesSchema(),
+            caller);
   }
 
   private void requireWritable(CachedPlan plan) {
