@@ -12,6 +12,8 @@ import turntable.cli.cluster.LocalCluster;
 import turntable.cli.cluster.Node;
 import turntable.cli.cluster.NodeLauncher;
 import turntable.cli.cluster.NodeLock;
+import turntable.cli.cluster.TimeSlices;
+import turntable.net.Cores;
 
 @Command(name = "node", description = "Start, stop or run one node.")
 final class NodeCommand {
@@ -54,6 +56,10 @@ final class NodeCommand {
   @Command(name = "run", hidden = true, description = "Be the node, in this process.")
   int run(@Parameters(paramLabel = "NAME") String name, @Mixin DirectoryOption where)
       throws IOException {
+    // Where processors are short, more switches only add to the work.
+    if (Cores.oneToSpare()) {
+      TimeSlices.shorten();
+    }
     ClusterDirectory directory = where.directory();
     try (NodeLock lock = new NodeLock(directory, directory.description().node(name));
         Node node = new Node(directory, name, transport -> transport)) {
