@@ -54,7 +54,9 @@ enum Collector {
             "-XX:+UseZGC",
             "-Xms" + touched,
             "-XX:SoftMaxHeapSize=" + touched,
-            "-XX:+AlwaysPreTouch");
+            "-XX:+AlwaysPreTouch",
+            // Under root, its threads would otherwise go before statements.
+            "-XX:JavaPriority9_To_OSPriority=0");
       }
       case RARE_PAUSES ->
           List.of(
