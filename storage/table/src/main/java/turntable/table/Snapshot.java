@@ -32,6 +32,9 @@ public interface Snapshot extends DataSource {
   /** This snapshot with a change laid on top, in time proportional to the change. */
   Snapshot with(Change change);
 
+  /** False only if no change that was laid on it writes this primary key. It reads no file. */
+  boolean mayHaveStaged(List<Object> key);
+
   /** The same rows under a definition that adds, drops or renames columns. */
   Snapshot as(Definition.Table definition);
 }

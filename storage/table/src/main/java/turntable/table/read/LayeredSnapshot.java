@@ -1,5 +1,6 @@
 package turntable.table.read;
 
+import turntable.table.layer.MemoryLayer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,24 @@ public final class LayeredSnapshot implements Snapshot {
   @Override
   public Snapshot with(Change change) {
     return new LayeredSnapshot(store, base, schema, staged.with(Edits.of(change, schema)));
+  }
+
+  @Override
+  public boolean mayHaveStaged(List<Object> key) {
+    Object[] values = key.toArray();
+    KeyRange point = new KeyRange(schema.order(), values, true, values, true);
+    for (Layer layer : staged.layers()) {
+      boolean may =
+          switch (LayerReader.requireKey(layer, schema)) {
+            case MemoryLayer memory ->
+                memory.rows() > 0 && memory.find(values, Projection.all(schema)) != null;
+            case Run run -> point.overlaps(run.root());
+          };
+      if (may) {
+        return true;
+      }
+    }
+    return staged.truncated();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package turntable.engine.write.bulk;
 
+import turntable.engine.write.lock.WrittenRegion;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -38,7 +39,7 @@ import turntable.table.Snapshot;
  * changed, in rounds that shrink, each of which lays a patch over the draft. Only for the last
  * round does it lock its rows.
  */
-public final class CatchUp implements Locks.Region {
+public final class CatchUp implements WrittenRegion {
   /**
    * A round over so few versions takes about a millisecond, so the next one may hold writers back.
    */
@@ -124,7 +125,7 @@ public final class CatchUp implements Locks.Region {
 
   @Override
   public boolean covers(RowKey key) {
-    return (key.primary() || inserts()) && (movedTo.contains(key) || key.differs(before, after));
+    return (key.primary() || inserts()) && (movedTo.contains(key) || key.changes(before, after));
   }
 
   @Override
@@ -135,10 +136,13 @@ public final class CatchUp implements Locks.Region {
   }
 
   @Override
+  public boolean isApartFrom(Change other) {
+    return movedTo.isEmpty() && run.changes().areApart(draft, other);
+  }
+
+  @Override
   public boolean overlaps(Locks.Region other) {
-    if (other instanceof CatchUp twin
-        && twin.movedTo.isEmpty()
-        && run.changes().areApart(draft, twin.draft)) {
+    if (other instanceof WrittenRegion written && written.isApartFrom(draft)) {
       return false;
     }
     return run.changes().any(draft, row -> layout.keys(row).stream().anyMatch(other::covers));

@@ -59,6 +59,14 @@ public final class RowKey {
     return stampOf(findIn(one)) != stampOf(findIn(other));
   }
 
+  /**
+   * As {@link #differs}, where {@code after} is {@code before} with changes on top. Every lock is
+   * tested against every claim, so a key that is far from the changes must cost no look-up.
+   */
+  public boolean changes(Snapshot before, Snapshot after) {
+    return (!primary() || after.mayHaveStaged(values)) && differs(before, after);
+  }
+
   /** Zero stands for no row. */
   public static long stampOf(@Nullable Row row) {
     return row == null ? 0 : row.stamp();

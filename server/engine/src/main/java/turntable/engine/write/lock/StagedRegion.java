@@ -12,7 +12,7 @@ import turntable.table.Row;
 import turntable.table.Snapshot;
 
 /** The keys that a BULK part writes, on any node. */
-public final class StagedRegion implements Locks.Region {
+public final class StagedRegion implements WrittenRegion {
   private final Changes changes;
   private final Layout layout;
   private final Change change;
@@ -42,12 +42,17 @@ public final class StagedRegion implements Locks.Region {
 
   @Override
   public boolean covers(RowKey key) {
-    return key.differs(before, after);
+    return key.changes(before, after);
+  }
+
+  @Override
+  public boolean isApartFrom(Change other) {
+    return changes.areApart(change, other);
   }
 
   @Override
   public boolean overlaps(Locks.Region other) {
-    return !(other instanceof StagedRegion twin && changes.areApart(change, twin.change))
+    return !(other instanceof WrittenRegion written && written.isApartFrom(change))
         && changes.any(change, row -> layout.keys(row).stream().anyMatch(other::covers));
   }
 
