@@ -155,7 +155,7 @@ public final class Execution {
         }
         boolean staged = table.cachedPart() != 0 || !table.parts().isEmpty();
         return new View(
-            committed, staged ? services.staged().over(committed, table) : committed, staged);
+            committed, staged ? services.staged().over(committed, table, call.position()) : committed, staged);
       }
     }
     throw new IllegalStateException("the call has no version of " + relation.name());

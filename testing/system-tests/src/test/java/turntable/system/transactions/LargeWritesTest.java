@@ -186,4 +186,22 @@ class LargeWritesTest extends TwoClients {
     assertThat(upsert.join()).isEqualTo(answer);
     assertThat(one.must("SELECT count(*) FROM t WHERE u || '' = 'x'")).isEqualTo("1");
   }
+
+  @Test
+  void eachOfManySavepointsCanBeGoneBackTo() {
+    other.must("CREATE TABLE t (id int PRIMARY KEY, u text UNIQUE, v int)");
+    one.must("BEGIN");
+    for (int batch = 0; batch < 30; batch++) {
+      one.must("SAVEPOINT s" + batch, BATCH.formatted(batch * 1_100, batch * 1_100 + 1_099));
+      one.must("DELETE FROM t WHERE id = " + batch);
+    }
+    for (int batch : new int[] {27, 24, 13, 12, 11}) {
+      String totals = "%d|%d|%d".formatted(batch * 1_099, batch, batch * 1_100 - 1);
+      assertThat(one.run("INSERT INTO t VALUES (-1, 'u99', 0)")).isEqualTo("error 23505");
+      assertThat(one.must("ROLLBACK TO s" + batch, "SELECT count(*), min(id), max(id) FROM t"))
+          .isEqualTo(totals);
+      one.must(BATCH.formatted(0, batch - 1), BATCH.formatted(batch * 1_100, batch * 1_100));
+    }
+    assertThat(one.must("COMMIT", "SELECT count(*) FROM t")).isEqualTo("12101");
+  }
 }
