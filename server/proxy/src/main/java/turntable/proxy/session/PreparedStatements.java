@@ -1,5 +1,7 @@
 package turntable.proxy.session;
 
+import java.util.Set;
+import java.util.HashSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,13 +18,19 @@ final class PreparedStatements {
   private static final int MAX_STATEMENTS = 100_000;
 
   /** A shorter text's plan is shared through the cache, which has its own bound. */
-  private static final int MAX_UNCOUNTED_LENGTH = 16 << 10;
+  private static final int MAX_SHORT_LENGTH = 16 << 10;
+
+  /** As many short ones as a driver's cache holds are not counted, and so never refused. */
+  private static final int UNCOUNTED_SHORT = 256;
+
+  private static final int BYTES_PER_STATEMENT = 200;
 
   /** The text, its literals and its plan. */
   private static final int BYTES_PER_CHARACTER = 3;
 
   private final Map<String, Prepared> byName = new HashMap<>();
   private final Map<String, String> commands = new HashMap<>();
+  private final Set<String> counted = new HashSet<>();
   private final Charge memory = MemoryAccount.ofHeap().open("this session's prepared statements");
 
   /** Keeps what a PREPARE statement made, with that statement's text. */
@@ -43,15 +51,16 @@ final class PreparedStatements {
           "a session can hold at most " + MAX_STATEMENTS + " prepared statements");
     }
     close(name);
-    if (bytesOf(statement) > 0) {
+    if (statement.text().length() > MAX_SHORT_LENGTH
+        || (!name.isEmpty() && byName.size() > UNCOUNTED_SHORT)) {
       memory.add(bytesOf(statement));
+      counted.add(name);
     }
     byName.put(name, statement);
   }
 
   private static long bytesOf(Prepared statement) {
-    int length = statement.text().length();
-    return length > MAX_UNCOUNTED_LENGTH ? (long) BYTES_PER_CHARACTER * length : 0;
+    return BYTES_PER_STATEMENT + (long) BYTES_PER_CHARACTER * statement.text().length();
   }
 
   Prepared get(String name) {
@@ -87,7 +96,7 @@ final class PreparedStatements {
   void close(String name) {
     commands.remove(name);
     Prepared closed = byName.remove(name);
-    if (closed != null) {
+    if (closed != null && counted.remove(name)) {
       memory.remove(bytesOf(closed));
     }
   }
@@ -99,6 +108,7 @@ final class PreparedStatements {
   /** For the end of the session. */
   void discard() {
     byName.clear();
+    counted.clear();
     memory.close();
   }
 }

@@ -2,8 +2,6 @@ package turntable.engine.write.bulk;
 
 import static java.util.Objects.requireNonNull;
 
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
@@ -56,7 +54,7 @@ public final class BulkDraft implements AutoCloseable {
   private final boolean targetEmpty;
 
   /** The rows met so far, if a join can meet one twice. */
-  private final @Nullable LongSet met;
+  private final @Nullable MetRows met;
 
   /** For an insert. The ChangeWriter checks only the primary key. */
   private final @Nullable UniqueKeys uniqueKeys;
@@ -70,7 +68,7 @@ public final class BulkDraft implements AutoCloseable {
   public BulkDraft(WriteRun run) {
     this.run = run;
     this.layout = run.layout();
-    this.met = run.program().changes().joins() && !inserts() ? new LongOpenHashSet() : null;
+    this.met = run.program().changes().joins() && !inserts() ? new MetRows(run.job().memory()) : null;
     this.targetEmpty = inserts() && isEmpty(run.view().own());
     this.writer = run.changes().writer(run.position());
     this.uniqueKeys = inserts() ? new UniqueKeys(run, this::blameDuplicate) : null;
@@ -147,7 +145,7 @@ public final class BulkDraft implements AutoCloseable {
     rows += batch.size();
   }
 
-  private static Batch firstMeetings(Batch batch, LongSet met) {
+  private static Batch firstMeetings(Batch batch, MetRows met) {
     int[] kept =
         IntStream.range(0, batch.size())
             .filter(
@@ -227,6 +225,9 @@ public final class BulkDraft implements AutoCloseable {
   @Override
   public void close() {
     writer.close();
+    if (met != null) {
+      met.release();
+    }
     if (uniqueKeys != null) {
       uniqueKeys.close();
     }

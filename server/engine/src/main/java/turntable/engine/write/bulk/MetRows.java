@@ -1,0 +1,38 @@
+package turntable.engine.write.bulk;
+
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import turntable.sql.memory.WorkMemory;
+
+/** The ids of the rows that a join has met. Ids are given out in runs, so each mostly takes a bit. */
+final class MetRows {
+  /** While the map grows it has both its old arrays and ones twice as long. */
+  private static final int BYTES_PER_WORD = 64;
+
+  private static final int WORDS_PER_CHARGE = 1_024;
+
+  private final Long2LongOpenHashMap words = new Long2LongOpenHashMap();
+  private final WorkMemory memory;
+  private long held;
+
+  MetRows(WorkMemory memory) {
+    this.memory = memory;
+  }
+
+  /** Whether this is the row's first meeting. It may wait for memory, or throw. */
+  boolean add(long id) {
+    long index = id / Long.SIZE;
+    long word = words.get(index);
+    long bit = 1L << (id % Long.SIZE);
+    words.put(index, word | bit);
+    if ((long) BYTES_PER_WORD * words.size() > held) {
+      memory.hold(BYTES_PER_WORD * WORDS_PER_CHARGE);
+      held += BYTES_PER_WORD * WORDS_PER_CHARGE;
+    }
+    return (word & bit) == 0;
+  }
+
+  void release() {
+    memory.release(held);
+    held = 0;
+  }
+}
