@@ -1,5 +1,7 @@
 package turntable.proxy.session;
 
+import turntable.sql.memory.WorkMemory;
+import turntable.net.EagerThreads;
 import static java.util.Objects.requireNonNull;
 
 import java.time.ZoneId;
@@ -72,6 +74,9 @@ final class StatementContext implements Environment {
 
   @Override
   public void checkCancelled() {
+    if (WorkMemory.current() instanceof WorkMemory memory && memory.isHeavy()) {
+      EagerThreads.leaveForLongWork();
+    }
     session.checkCancelled();
   }
 
