@@ -17,6 +17,11 @@ public final class TimeLimits {
   /** An outcome is worth asking for even once that is spent. */
   public static final Duration LAST_RESOLVE = Duration.ofMillis(700);
 
+  /**
+   * No commit is begun with less left. A refusal can be sent again, and an unknown outcome cannot.
+   */
+  public static final Duration LEAST_FOR_COMMIT = Duration.ofMillis(1_500);
+
   /** For a node's word that it has freed locks. */
   public static final Duration RELEASE = Duration.ofMillis(200);
 
@@ -77,6 +82,7 @@ public final class TimeLimits {
   static {
     requireWithin(PROMISED, STATEMENT, LAST_RESOLVE, RELEASE);
     requireWithin(STATEMENT, ADMISSION, MEMORY);
+    requireWithin(STATEMENT, MEMORY, LEAST_FOR_COMMIT);
     requireWithin(STATEMENT, SEQUENCE);
     requireWithin(STATEMENT, DRIFT_CHECK);
     requireWithin(STATEMENT, COMMIT, COMMIT);

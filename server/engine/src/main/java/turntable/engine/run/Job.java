@@ -172,11 +172,12 @@ public final class Job {
   /**
    * The id under which it may commit itself, or null if the proxy has not renewed that lately. An
    * id ages with the log, and only the proxy can make it younger: one that it has cancelled must
-   * stay so.
+   * stay so. It is also null if the answer takes several replies, as all must arrive before the
+   * commit.
    */
   public synchronized @Nullable CommitId startCommit(CommitId given) {
     committing = true;
-    return System.nanoTime() - renewedAt > TimeLimits.COMMIT_ID.toNanos()
+    return hasMoreRows() || System.nanoTime() - renewedAt > TimeLimits.COMMIT_ID.toNanos()
         ? null
         : new CommitId(Math.max(given.position(), commitPosition), given.unique());
   }
@@ -205,7 +206,8 @@ public final class Job {
     }
     queueing.begin();
     try {
-      wait.accept(new Deadline(System.nanoTime() + patienceNanos()));
+      long kept = reads ? 0 : TimeLimits.LEAST_FOR_COMMIT.toNanos();
+      wait.accept(new Deadline(System.nanoTime() + patienceNanos() - kept));
     } finally {
       sliceStart = System.nanoTime();
       queueing.end();

@@ -1,5 +1,6 @@
 package turntable.proxy.dispatch;
 
+import org.jspecify.annotations.Nullable;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import turntable.catalog.api.CommitId;
@@ -41,6 +42,10 @@ final class Exchange {
   private final boolean mayCommit;
   private final long started = System.nanoTime();
   private final CompletableFuture<Reply> reply;
+
+  /** If the request may commit, this outlasts a {@code reply} that was given up. */
+  private final CompletableFuture<Reply> call;
+
   private long heardAtLastSlice;
 
   /**
@@ -71,8 +76,9 @@ final class Exchange {
             && write.commitId() != null;
     this.health = links.nodes().health(node);
     this.heardAtLastSlice = health.lastHeard();
-    this.reply =
+    this.call =
         links.transport().call(node.address(), method, request, Deadline.after(LONGEST_WORK));
+    this.reply = mayCommit ? call.copy() : call;
     Nodes.Health counted = health;
     counted.sent();
     var _ =
@@ -259,11 +265,7 @@ final class Exchange {
       }
       excuse(queued, budget);
       budget.noteAttempt(workedNanos(queued, false), !(answer instanceof Reply.Again));
-      if (!(answer instanceof Reply.Drew drew)) {
-        return answer;
-      }
-      drew.values().forEach(last -> draws.drew(last.sequenceId(), last.value()));
-      return drew.reply();
+      return noteDraws(answer);
     } catch (RpcException failure) {
       budget.noteAttempt(workedNanos(progress.queued(), isQueued()), false);
       if (failure.reason() != RpcException.Reason.HANDLER_FAILED) {
@@ -274,6 +276,27 @@ final class Exchange {
       }
       throw failure;
     }
+  }
+
+  /** For a write that was given up and then found committed: its answer, if that has come. */
+  Reply.@Nullable Written lateAnswer(Duration wait) {
+    if (!Futures.awaitFor(call, wait.toNanos()) || call.isCompletedExceptionally()) {
+      return null;
+    }
+    Reply answer = call.join() instanceof Reply.Waited waited ? waited.reply() : call.join();
+    return switch (noteDraws(answer)) {
+      case Reply.Written written -> written;
+      case Reply.InDoubt(Reply.Written written) -> written;
+      default -> null;
+    };
+  }
+
+  private Reply noteDraws(Reply answer) {
+    if (!(answer instanceof Reply.Drew drew)) {
+      return answer;
+    }
+    drew.values().forEach(last -> draws.drew(last.sequenceId(), last.value()));
+    return drew.reply();
   }
 
   void cancel() {

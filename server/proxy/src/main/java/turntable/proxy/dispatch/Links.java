@@ -62,9 +62,7 @@ record Links(
   /** Submits an entry, and returns Committed or Rejected. */
   Outcome submit(
       CommitId id, Function<Deadline, CompletableFuture<Outcome>> entry, RetryBudget budget) {
-    if (budget.deadline().passed()) {
-      throw RetryBudget.refusal("the commit could not be made in time");
-    }
+    budget.requireTimeToCommit();
     Outcome outcome = entry.apply(budget.deadline().atMost(TimeLimits.COMMIT)).join();
     return outcome instanceof Outcome.Unknown ? resolve(id, budget) : outcome;
   }

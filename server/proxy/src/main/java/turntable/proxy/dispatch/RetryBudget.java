@@ -167,6 +167,12 @@ public final class RetryBudget implements AutoCloseable {
     workedNanos = 0;
   }
 
+  void requireTimeToCommit() {
+    if (deadline.remainingNanos() < TimeLimits.LEAST_FOR_COMMIT.toNanos()) {
+      throw refusal("the commit could not be made in time");
+    }
+  }
+
   /** For when no node is left. One that came back any later could not answer in time. */
   void requireTimeForColdStart(String trouble) {
     if (deadline.remainingNanos() < TimeLimits.COLD_START.toNanos()) {

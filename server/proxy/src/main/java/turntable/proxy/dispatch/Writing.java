@@ -1,5 +1,6 @@
 package turntable.proxy.dispatch;
 
+import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -118,6 +119,9 @@ final class Writing {
         engine == Engine.A
             ? links.shipments().forA(statement)
             : requireNonNull(links.shipments().forB(statement, invocation.zone()).shipment());
+    if (lone) {
+      budget.requireTimeToCommit();
+    }
     long id = links.newId();
     CommitId commitId =
         lone ? new CommitId(Math.max(target.position(), links.positions().fresh()), id) : null;
@@ -151,7 +155,7 @@ final class Writing {
           target = requireNewest(target, written, meanwhile);
         }
         return new Done(
-            collect(exchange, written, engine, lone && written.staged() == null),
+            collect(exchange, written, engine),
             target,
             node,
             written.staged(),
@@ -244,8 +248,7 @@ final class Writing {
           && failure.reason() != RpcException.Reason.NOT_SENT
           && links.resolve(exchange.renewed(commitId), budget)
               instanceof Outcome.Committed committed) {
-        invocation.draws().lost();
-        return recall(committed);
+        return recall(committed, exchange);
       }
       return new Reply.Again(Reply.Why.UNAVAILABLE);
     } finally {
@@ -257,10 +260,34 @@ final class Writing {
   }
 
   /**
-   * The write committed, but its writer died before it answered. Any node can read the answer back.
+   * The write committed, but its writer did not answer in time. It may yet, and otherwise any node
+   * can read the answer back.
    */
-  private Reply recall(Outcome.Committed committed) {
-    do {
+  private Reply recall(Outcome.Committed committed, Exchange givenUp) {
+    while (true) {
+      if (givenUp.lateAnswer(Duration.ZERO) instanceof Reply.Written late) {
+        return late;
+      }
+      Reply reply = readBack(committed);
+      if (reply instanceof Reply.Written written && !written.returned().more()) {
+        invocation.draws().lost();
+        return reply;
+      }
+      if (!(reply instanceof Reply.Again) || !budget.pause()) {
+        break;
+      }
+    }
+    Duration left = Duration.ofNanos(budget.deadline().remainingNanos());
+    if (givenUp.lateAnswer(left.plus(TimeLimits.RELEASE)) instanceof Reply.Written late) {
+      return late;
+    }
+    invocation.draws().lost();
+    throw new SqlException(
+        SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+        "the statement was committed, but its answer was lost");
+  }
+
+  private Reply readBack(Outcome.Committed committed) {
       Shipment shipment = links.shipments().forA(statement);
       Member node = links.nodes().writer(Engine.A, table.id());
       if (node == null) {
@@ -268,37 +295,23 @@ final class Writing {
         node = links.nodes().writer(Engine.B, table.id());
       }
       if (node == null || shipment == null) {
-        continue;
+        return new Reply.Again(Reply.Why.UNAVAILABLE);
       }
-      long id = links.newId();
       Request.Recall recall =
           new Request.Recall(
               scope.call(statement, shipment, invocation, node, true),
               committed.versions()[0],
               committed.position());
       try {
-        Reply reply = owner.send(node, id, recall, budget).await(new Cancellation(), budget);
-        if (reply instanceof Reply.Written written && !written.returned().more()) {
-          return reply;
-        }
-        if (!(reply instanceof Reply.Again)) {
-          break;
-        }
+        return owner.send(node, links.newId(), recall, budget).await(new Cancellation(), budget);
       } catch (RpcException _) {
         // The node is now suspect, so the next turn asks another.
+        return new Reply.Again(Reply.Why.UNAVAILABLE);
       }
-    } while (budget.pause());
-    throw answerLost();
   }
 
-  private static SqlException answerLost() {
-    return new SqlException(
-        SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
-        "the statement was committed, but its answer was lost");
-  }
-
-  private HeldResult collect(
-      Exchange exchange, Reply.Written written, Engine engine, boolean committed) {
+  /** A write whose answer takes several replies is not committed yet, so this may fail. */
+  private HeldResult collect(Exchange exchange, Reply.Written written, Engine engine) {
     if (!written.returned().more()) {
       return HeldResult.of(written.returned(), written.count(), engine);
     }
@@ -309,12 +322,8 @@ final class Writing {
       for (Result.Chunk chunk = rows.next(); chunk != null; chunk = rows.next()) {
         chunks.add(chunk);
         bytes += chunk.dataRows().length;
-        if (!committed) {
-          WorkMemory.expect(bytes);
-        }
+        WorkMemory.expect(bytes);
       }
-    } catch (SqlException failure) {
-      throw committed ? answerLost() : failure;
     }
     return new HeldResult(chunks, written.count(), engine);
   }
