@@ -19,6 +19,9 @@ public sealed interface Draft {
   /** The rows of the {@code changes} query, as Values encodes them. */
   record Proposals(long epoch, Map<Integer, Saved> saved, byte[] rows) implements Draft {}
 
+  /** More rows of the {@code changes} query than may be held at once. */
+  record Spooled(long epoch, Map<Integer, Saved> saved, Saved rows) implements Draft {}
+
   /** A change to {@code rows} rows, in the table format. */
   record Bulk(long epoch, Map<Integer, Saved> saved, byte[] change, long rows) implements Draft {}
 }

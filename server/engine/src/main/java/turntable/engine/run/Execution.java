@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
 import turntable.engineapi.Call;
@@ -18,6 +19,7 @@ import turntable.engineapi.SequenceClient;
 import turntable.engineapi.Values;
 import turntable.kernel.DataSource;
 import turntable.kernel.MemorySource;
+import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.BatchStream;
 import turntable.net.TimeLimits;
 import turntable.sql.SqlException;
@@ -62,15 +64,30 @@ public final class Execution {
     this.views = new View[slots.size()];
     if (statement.program() instanceof Program.Write<PlannedQuery> write) {
       for (PlannedQuery query : write.saved()) {
-        saved.put(
-            views.length - write.saved().size() + saved.size(),
-            new SavedRows(
-                () -> open(query),
-                query.types(),
-                new SavedRows.Place(
-                    services.tables(), slots.get(write.target()).id(), call.position())));
+        saved.put(views.length - write.saved().size() + saved.size(), savedRowsOf(query, write));
       }
     }
+  }
+
+  private SavedRows savedRowsOf(PlannedQuery query, Program.Write<PlannedQuery> write) {
+    return new SavedRows(
+        () -> open(query),
+        query.types(),
+        new SavedRows.Place(services.tables(), slots.get(write.target()).id(), call.position()));
+  }
+
+  /** Puts the rows of a write's {@code changes} query in files that any node can read. */
+  public Draft.Saved spool(Program.Write<PlannedQuery> write, List<Batch> first, BatchStream rest) {
+    SavedRows rows = savedRowsOf(write.changes(), write);
+    rows.store(first, rest);
+    return requireNonNull(rows.export());
+  }
+
+  public BatchStream openSpooled(Program.Write<PlannedQuery> write, Draft.Saved spooled) {
+    SavedRows rows = savedRowsOf(write.changes(), write);
+    rows.restore(spooled);
+    int[] fields = IntStream.range(0, write.changes().types().size()).toArray();
+    return rows.scan(fields, List.of(), 1).getFirst();
   }
 
   public Map<Integer, Draft.Saved> exportSaved() {
@@ -155,7 +172,9 @@ public final class Execution {
         }
         boolean staged = table.cachedPart() != 0 || !table.parts().isEmpty();
         return new View(
-            committed, staged ? services.staged().over(committed, table, call.position()) : committed, staged);
+            committed,
+            staged ? services.staged().over(committed, table, call.position()) : committed,
+            staged);
       }
     }
     throw new IllegalStateException("the call has no version of " + relation.name());

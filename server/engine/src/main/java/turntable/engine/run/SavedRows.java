@@ -100,13 +100,18 @@ final class SavedRows implements DataSource {
         first.add(batch);
         bytes += Batches.bytes(batch);
       }
-      BatchStream held = Batches.stream(first);
-      stored =
-          store(() -> {
-            Batch batch = held.next();
-            return batch != null ? batch : rows.next();
-          });
+      store(first, rows);
     }
+  }
+
+  /** Makes these its rows, and puts them in files. */
+  synchronized void store(List<Batch> first, BatchStream rest) {
+    BatchStream held = Batches.stream(first);
+    stored =
+        store(() -> {
+          Batch batch = held.next();
+          return batch != null ? batch : rest.next();
+        });
   }
 
   private Change store(BatchStream rows) {

@@ -1,6 +1,5 @@
 package turntable.engine.run;
 
-import turntable.table.Change;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.time.Duration;
@@ -11,6 +10,7 @@ import turntable.engineapi.Call;
 import turntable.engineapi.Reply;
 import turntable.engineapi.StagedPart;
 import turntable.sql.schema.Definition;
+import turntable.table.Change;
 import turntable.table.Snapshot;
 import turntable.table.Tables;
 

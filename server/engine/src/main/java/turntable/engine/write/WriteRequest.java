@@ -84,6 +84,11 @@ final class WriteRequest {
         memory.require(rows.size(), proposals.rows().length);
         yield apply(rows);
       }
+      case Draft.Spooled spooled -> {
+        try (BatchStream rows = run.execution().openSpooled(run.program(), spooled.rows())) {
+          yield now(inChunks(List.of(), rows));
+        }
+      }
       case Draft.Bulk bulk ->
           now(
               new CatchUp(run, requireNonNull(locking), run.changes().decode(bulk.change()))
@@ -109,7 +114,8 @@ final class WriteRequest {
           return now(stream(batches, stream));
         }
         if (mayChunk && (!fits || rows > maxHeld)) {
-          return now(inChunks(batches, stream));
+          boolean worthSaving = locking != null && (rows > maxHeld || isSlowSince(busyBefore));
+          return now(worthSaving ? spool(batches, stream) : inChunks(batches, stream));
         }
 
         if (!fits) {
@@ -125,8 +131,7 @@ final class WriteRequest {
     if (locking != null
         && !rows.isEmpty()
         && run.request().early() == null
-        && (run.job().busyNanos() - busyBefore > SLOW.toNanos()
-            || (supply != null && supply.more()))) {
+        && (isSlowSince(busyBefore) || (supply != null && supply.more()))) {
       Iterator<@Nullable Object[]> each = rows.iterator();
       byte[] encoded = Values.encodeRows(each, MAX_DRAFT_BYTES);
       if (!each.hasNext()) {
@@ -158,6 +163,16 @@ final class WriteRequest {
                   run.changes().encode(change),
                   draft.rows()));
     }
+  }
+
+  private boolean isSlowSince(long busyNanos) {
+    return run.job().busyNanos() - busyNanos > SLOW.toNanos();
+  }
+
+  /** All the rows are computed before any is locked, so that a flip does not compute them again. */
+  private Reply spool(List<Batch> first, BatchStream rest) {
+    Draft.Saved rows = run.execution().spool(run.program(), first, rest);
+    return new Reply.Drafted(new Draft.Spooled(run.epoch(), run.execution().exportSaved(), rows));
   }
 
   private Reply inChunks(List<Batch> first, BatchStream rest) {

@@ -1,8 +1,8 @@
 package turntable.proxy.dispatch;
 
-import org.jspecify.annotations.Nullable;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.CommitId;
 import turntable.catalog.api.Member;
 import turntable.engineapi.EngineProtocol;

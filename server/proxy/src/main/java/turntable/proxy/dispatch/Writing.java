@@ -1,8 +1,8 @@
 package turntable.proxy.dispatch;
 
-import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -155,11 +155,7 @@ final class Writing {
           target = requireNewest(target, written, meanwhile);
         }
         return new Done(
-            collect(exchange, written, engine),
-            target,
-            node,
-            written.staged(),
-            written.sealed());
+            collect(exchange, written, engine), target, node, written.staged(), written.sealed());
       }
       case Reply.Drafted drafted -> {
         draft = drafted.draft();
@@ -288,26 +284,26 @@ final class Writing {
   }
 
   private Reply readBack(Outcome.Committed committed) {
-      Shipment shipment = links.shipments().forA(statement);
-      Member node = links.nodes().writer(Engine.A, table.id());
-      if (node == null) {
-        shipment = links.shipments().forB(statement, invocation.zone()).shipment();
-        node = links.nodes().writer(Engine.B, table.id());
-      }
-      if (node == null || shipment == null) {
-        return new Reply.Again(Reply.Why.UNAVAILABLE);
-      }
-      Request.Recall recall =
-          new Request.Recall(
-              scope.call(statement, shipment, invocation, node, true),
-              committed.versions()[0],
-              committed.position());
-      try {
-        return owner.send(node, links.newId(), recall, budget).await(new Cancellation(), budget);
-      } catch (RpcException _) {
-        // The node is now suspect, so the next turn asks another.
-        return new Reply.Again(Reply.Why.UNAVAILABLE);
-      }
+    Shipment shipment = links.shipments().forA(statement);
+    Member node = links.nodes().writer(Engine.A, table.id());
+    if (node == null) {
+      shipment = links.shipments().forB(statement, invocation.zone()).shipment();
+      node = links.nodes().writer(Engine.B, table.id());
+    }
+    if (node == null || shipment == null) {
+      return new Reply.Again(Reply.Why.UNAVAILABLE);
+    }
+    Request.Recall recall =
+        new Request.Recall(
+            scope.call(statement, shipment, invocation, node, true),
+            committed.versions()[0],
+            committed.position());
+    try {
+      return owner.send(node, links.newId(), recall, budget).await(new Cancellation(), budget);
+    } catch (RpcException _) {
+      // The node is now suspect, so the next turn asks another.
+      return new Reply.Again(Reply.Why.UNAVAILABLE);
+    }
   }
 
   /** A write whose answer takes several replies is not committed yet, so this may fail. */

@@ -1,10 +1,10 @@
 package turntable.proxy.session;
 
-import java.util.Set;
-import java.util.HashSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import turntable.proxy.spi.SessionInfo;
 import turntable.sql.SqlException;

@@ -1,7 +1,5 @@
 package turntable.proxy.session;
 
-import turntable.sql.memory.WorkMemory;
-import turntable.net.EagerThreads;
 import static java.util.Objects.requireNonNull;
 
 import java.time.ZoneId;
@@ -13,9 +11,11 @@ import turntable.kernel.Planner;
 import turntable.kernel.vector.BatchStream;
 import turntable.kernel.vector.Batches;
 import turntable.metadata.Entries;
+import turntable.net.EagerThreads;
 import turntable.proxy.spi.SessionInfo;
 import turntable.proxy.spi.SessionSequences;
 import turntable.sql.bind.Binder;
+import turntable.sql.memory.WorkMemory;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Program;

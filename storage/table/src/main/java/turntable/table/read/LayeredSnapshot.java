@@ -1,6 +1,5 @@
 package turntable.table.read;
 
-import turntable.table.layer.MemoryLayer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +20,7 @@ import turntable.table.index.OrderedRead;
 import turntable.table.layer.Chunk;
 import turntable.table.layer.Contents;
 import turntable.table.layer.Layer;
+import turntable.table.layer.MemoryLayer;
 import turntable.table.layer.Run;
 
 /**

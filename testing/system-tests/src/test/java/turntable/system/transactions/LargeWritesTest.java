@@ -2,12 +2,14 @@ package turntable.system.transactions;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import turntable.system.EmbeddedCluster;
 
 /** Writes too large for the ways that short ones take. */
 class LargeWritesTest extends TwoClients {
@@ -178,10 +180,7 @@ class LargeWritesTest extends TwoClients {
     CompletableFuture<String> upsert =
         one.start(
             "INSERT INTO t SELECT g, CASE g WHEN 70000 THEN 'x' ELSE 'u' || g END, 0 FROM generate_series(1, 70000) g ON CONFLICT (id) DO UPDATE SET u = excluded.u");
-    String waits = "SELECT count(*) FROM turntable.lock_waits WHERE table_schema = current_schema";
-    while (!upsert.isDone() && other.must(waits).equals("0")) {
-      Thread.onSpinWait();
-    }
+    awaitLockWaitOf(upsert);
     other.must(rival, "COMMIT");
     assertThat(upsert.join()).isEqualTo(answer);
     assertThat(one.must("SELECT count(*) FROM t WHERE u || '' = 'x'")).isEqualTo("1");
@@ -203,5 +202,39 @@ class LargeWritesTest extends TwoClients {
       one.must(BATCH.formatted(0, batch - 1), BATCH.formatted(batch * 1_100, batch * 1_100));
     }
     assertThat(one.must("COMMIT", "SELECT count(*) FROM t")).isEqualTo("12101");
+  }
+
+  @Test
+  void aHugeUpsertIsNotComputedAgainAtAFlip() throws SQLException {
+    other.must(
+        "CREATE SEQUENCE s",
+        "CREATE TABLE t (id int PRIMARY KEY, n bigint)",
+        "INSERT INTO t VALUES (30000, 0)");
+    try (Client holder = new Client(EmbeddedCluster.shared().connect("proxy-2"), schema)) {
+      holder.must("BEGIN", "UPDATE t SET n = -1");
+      CompletableFuture<String> upsert =
+          one.start(
+              "INSERT INTO t SELECT g, nextval('s') FROM generate_series(1, 70000) g ON CONFLICT (id) DO UPDATE SET n = excluded.n");
+      awaitLockWaitOf(upsert);
+      other.must("ALTER TABLE t SET ENGINE b");
+      holder.must("COMMIT");
+      assertThat(upsert.join()).isEqualTo("70000 rows");
+    }
+    assertThat(one.must("SELECT count(*) FROM t WHERE n = id")).isEqualTo("70000");
+  }
+
+  @Test
+  void aLongAnswerArrivesBeforeItsCommit() {
+    one.must("CREATE TABLE t (id int PRIMARY KEY)");
+    assertThat(one.must("INSERT INTO t SELECT generate_series(1, 3) RETURNING repeat('x', 300000)"))
+        .hasSize(900_004);
+    assertThat(other.must("SELECT count(*) FROM t")).isEqualTo("3");
+  }
+
+  private void awaitLockWaitOf(CompletableFuture<String> statement) {
+    String waits = "SELECT count(*) FROM turntable.lock_waits WHERE table_schema = current_schema";
+    while (other.must(waits).equals("0")) {
+      assertThat(statement).isNotDone();
+    }
   }
 }

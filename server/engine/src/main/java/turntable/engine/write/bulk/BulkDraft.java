@@ -68,7 +68,8 @@ public final class BulkDraft implements AutoCloseable {
   public BulkDraft(WriteRun run) {
     this.run = run;
     this.layout = run.layout();
-    this.met = run.program().changes().joins() && !inserts() ? new MetRows(run.job().memory()) : null;
+    this.met =
+        run.program().changes().joins() && !inserts() ? new MetRows(run.job().memory()) : null;
     this.targetEmpty = inserts() && isEmpty(run.view().own());
     this.writer = run.changes().writer(run.position());
     this.uniqueKeys = inserts() ? new UniqueKeys(run, this::blameDuplicate) : null;

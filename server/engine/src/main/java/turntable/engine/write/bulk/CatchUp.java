@@ -1,6 +1,5 @@
 package turntable.engine.write.bulk;
 
-import turntable.engine.write.lock.WrittenRegion;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -23,6 +22,7 @@ import turntable.engine.write.chain.Version;
 import turntable.engine.write.lock.Locking;
 import turntable.engine.write.lock.Locks;
 import turntable.engine.write.lock.RowKey;
+import turntable.engine.write.lock.WrittenRegion;
 import turntable.engine.write.seal.Expectations;
 import turntable.engineapi.LockMode;
 import turntable.engineapi.Reply;

@@ -3,7 +3,9 @@ package turntable.engine.write.bulk;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import turntable.sql.memory.WorkMemory;
 
-/** The ids of the rows that a join has met. Ids are given out in runs, so each mostly takes a bit. */
+/**
+ * The ids of the rows that a join has met. Ids are given out in runs, so each mostly takes a bit.
+ */
 final class MetRows {
   /** While the map grows it has both its old arrays and ones twice as long. */
   private static final int BYTES_PER_WORD = 64;
