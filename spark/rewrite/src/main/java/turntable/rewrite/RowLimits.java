@@ -88,9 +88,9 @@ record RowLimits(PlanPrinter plans) {
               count
                   + " > 0 AND "
                   + numbered.columns().getOrDefault(RANK, number).text()
-                  + (limit.offset() == null ? "" : " - " + offset)
                   + " <= "
-                  + count),
+                  + count
+                  + (limit.offset() == null ? "" : " + " + offset)),
           false);
     }
     return numbered.orderBy(List.of(new Select.Key(number, ""))).keep(limit.output());

@@ -22,12 +22,13 @@ public enum RowCount {
     return name.endsWith("limit") ? LIMIT : OFFSET;
   }
 
+  /** Two of these can be added. No row number comes near the point where they are cut off. */
   public long toLong(@Nullable Object count) {
     long rows = count instanceof Long given ? given : this == LIMIT ? Long.MAX_VALUE : 0;
     if (rows < 0) {
       throw new SqlException(ifNegative, this + " must not be negative");
     }
-    return rows;
+    return Math.min(rows, Long.MAX_VALUE / 2);
   }
 
   /** A count that Spark's own clause cannot hold makes the statement a blocker. */
