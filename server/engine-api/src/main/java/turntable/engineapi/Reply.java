@@ -16,10 +16,21 @@ public sealed interface Reply {
 
   /**
    * A write is done: committed, or without effect, or else {@code staged} for the proxy to commit.
-   * {@code sealed} is what a seal would give if the transaction did no more to the table.
+   * {@code sealed} is what a seal would give if the transaction did no more to the table. {@code
+   * keyReports} answer the request's {@link KeyWatch}es.
    */
-  record Written(long count, Rows returned, @Nullable StagedPart staged, @Nullable Sealed sealed)
+  record Written(
+      long count,
+      Rows returned,
+      @Nullable StagedPart staged,
+      @Nullable Sealed sealed,
+      List<byte[]> keyReports)
       implements Reply {
+    public Written(
+        long count, Rows returned, @Nullable StagedPart staged, @Nullable Sealed sealed) {
+      this(count, returned, staged, sealed, List.of());
+    }
+
     public Written(long count, Rows returned, @Nullable StagedPart staged) {
       this(count, returned, staged, null);
     }

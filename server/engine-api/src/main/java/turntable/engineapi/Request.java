@@ -79,7 +79,8 @@ public record Request(
       @Nullable CommitId commitId,
       @Nullable Draft draft,
       EngineProtocol.@Nullable Supply supply,
-      @Nullable Early early)
+      @Nullable Early early,
+      List<KeyWatch> watches)
       implements Work {}
 
   /**
@@ -102,8 +103,16 @@ public record Request(
   /** Rebuilds the lost answer of a write that committed as {@code version} at {@code position}. */
   public record Recall(Call call, long version, long position) implements Work {}
 
+  /**
+   * With a {@code key}, it locks only that value of the primary key, whether or not a row has it.
+   */
   public record LockTable(
-      Target target, Definition.Table definition, int step, LockMode mode, boolean nowait)
+      Target target,
+      Definition.Table definition,
+      int step,
+      LockMode mode,
+      boolean nowait,
+      List<Long> key)
       implements Work {}
 
   /**

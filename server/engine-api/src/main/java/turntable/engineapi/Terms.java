@@ -15,14 +15,25 @@ import turntable.sql.SqlState;
  * @param memoryBytes the most that one query's sorts, joins and aggregates may hold, or zero for no
  *     limit
  * @param trace the name under which every node logs its part, or null for silence
+ * @param companion another owner of locks in the same session, which waits whenever this one does;
+ *     or zero
  */
-public record Terms(int lockTimeoutMillis, long memoryBytes, @Nullable String trace) {
+public record Terms(
+    int lockTimeoutMillis, long memoryBytes, @Nullable String trace, long companion) {
   public static final Terms NONE = new Terms(0, 0, null);
 
   private static final Logger LOG = LoggerFactory.getLogger("Trace");
 
+  public Terms(int lockTimeoutMillis, long memoryBytes, @Nullable String trace) {
+    this(lockTimeoutMillis, memoryBytes, trace, 0);
+  }
+
   public Terms tracedAs(String name) {
-    return new Terms(lockTimeoutMillis, memoryBytes, name);
+    return new Terms(lockTimeoutMillis, memoryBytes, name, companion);
+  }
+
+  public Terms withCompanion(long owner) {
+    return owner == companion ? this : new Terms(lockTimeoutMillis, memoryBytes, trace, owner);
   }
 
   public boolean traced() {

@@ -19,6 +19,7 @@ import turntable.catalog.api.EntryUpdates;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
+import turntable.sql.schema.StoredObject;
 import turntable.sql.type.Texts;
 
 /** The entries at one moment. Immutable; a change costs time logarithmic in their number. */
@@ -152,6 +153,39 @@ public final class Entries {
    */
   public Stream<Item> dependents(long id) {
     return items(dependents.get(id));
+  }
+
+  /** In order of id: the foreign keys from or to a table. */
+  public Stream<Item> foreignKeys(long tableId) {
+    return dependents(Item.idOfForeignKeys(tableId));
+  }
+
+  public Stream<Item> foreignKeysFrom(long tableId) {
+    return foreignKeys(tableId).filter(key -> key.foreignKey().child().tableId() == tableId);
+  }
+
+  public Stream<Item> foreignKeysTo(long tableId) {
+    return foreignKeys(tableId).filter(key -> key.foreignKey().parent().tableId() == tableId);
+  }
+
+  public boolean hasForeignKeys(long tableId) {
+    return dependents.containsKey(Item.idOfForeignKeys(tableId));
+  }
+
+  /** The oldest unique index on just the columns that a foreign key refers to. */
+  public @Nullable Item indexBehind(StoredObject.KeyEnd parent) {
+    Definition.Table table = requireNonNull(byId(parent.tableId())).table();
+    List<String> names =
+        Stream.concat(Stream.ofNullable(table.primaryKey()), table.uniqueKeys().stream())
+            .filter(key ->
+                key.columnIds().size() == parent.columnIds().size()
+                    && key.columnIds().containsAll(parent.columnIds()))
+            .map(Definition.Key::name)
+            .toList();
+    return dependents(parent.tableId())
+        .filter(item -> item.kind() == Entry.Kind.INDEX && names.contains(item.name()))
+        .findFirst()
+        .orElse(null);
   }
 
   /** These entries with a transaction's changes laid on top. */

@@ -48,7 +48,7 @@ public final class Item {
   }
 
   public String name() {
-    return entry.name().name();
+    return object instanceof StoredObject.ForeignKey key ? key.name() : entry.name().name();
   }
 
   public Entry.Kind kind() {
@@ -79,6 +79,10 @@ public final class Item {
     return (Definition.Table) rel().definition();
   }
 
+  public StoredObject.ForeignKey foreignKey() {
+    return (StoredObject.ForeignKey) object();
+  }
+
   public StoredObject.Role role() {
     return (StoredObject.Role) object();
   }
@@ -96,6 +100,11 @@ public final class Item {
     return Long.MIN_VALUE / 2 + expression.hashCode();
   }
 
+  /** Stands for the foreign keys from or to a table. It is no entry's id. */
+  static long idOfForeignKeys(long tableId) {
+    return -tableId;
+  }
+
   /** The ids of what this entry relies on. */
   public List<Long> supports() {
     List<Long> ids = new ArrayList<>();
@@ -104,6 +113,9 @@ public final class Item {
     }
     if (object instanceof StoredObject.Index index) {
       ids.add(index.tableId());
+    } else if (object instanceof StoredObject.ForeignKey key) {
+      ids.add(idOfForeignKeys(key.child().tableId()));
+      ids.add(idOfForeignKeys(key.parent().tableId()));
     } else if (object instanceof Rel rel && rel.definition() instanceof Definition.View view) {
       view.dependencies().forEach(read -> ids.add(read.id()));
     } else if (object instanceof Rel rel

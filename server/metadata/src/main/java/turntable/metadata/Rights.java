@@ -95,6 +95,12 @@ public record Rights(Entries entries, long roleId) {
     }
   }
 
+  /** Whether an error may show the values of any of a table's rows. */
+  public boolean readsAllOf(Item table) {
+    return allows(table, Privilege.SELECT)
+        && (administrator() || !table.rel().options().contains(StoredObject.Rel.ROW_SECURITY));
+  }
+
   public void requireOwner(Item object) {
     Item owned =
         object.object() instanceof StoredObject.Index index

@@ -93,7 +93,8 @@ public final class FaultyEngineB implements BiFunction<String, Transport, Transp
                   write.commitId(),
                   write.draft(),
                   write.supply(),
-                  write.early()));
+                  write.early(),
+                  write.watches()));
       default -> message;
     };
   }

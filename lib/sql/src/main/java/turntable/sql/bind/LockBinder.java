@@ -1,5 +1,6 @@
 package turntable.sql.bind;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,11 +12,15 @@ import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Column;
+import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
+import turntable.sql.plan.JoinedRows;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
 import turntable.sql.plan.Program;
 import turntable.sql.schema.Access;
+import turntable.sql.schema.Definition;
+import turntable.sql.schema.Relation;
 import turntable.sql.syntax.FromItem;
 import turntable.sql.syntax.Query;
 
@@ -29,6 +34,7 @@ final class LockBinder {
   private final Set<String> unmatched = new LinkedHashSet<>();
   private @Nullable WriteTarget target;
   private List<Field> changes = List.of();
+  private final List<Field> joined = new ArrayList<>();
 
   private LockBinder(Query query, Scope scope) {
     this.query = query;
@@ -60,7 +66,9 @@ final class LockBinder {
               + "\" in FOR UPDATE clause not found in FROM clause");
     }
     SelectBinder binder = new SelectBinder(query, select, from, scope);
-    Plan plan = QueryBinder.typed(binder.bind(changes), binding);
+    Plan plan =
+        QueryBinder.typed(
+            binder.bind(Stream.concat(joined.stream(), changes.stream()).toList()), binding);
     binder.requireLockable();
     if (target == null) {
       return binding.read(tables.around(plan));
@@ -117,11 +125,10 @@ final class LockBinder {
     if (!isLocked(table)) {
       return FromBinder.read(table, scope);
     }
-    if (target != null) {
-      throw SqlException.unsupported("locking rows of several tables in one statement")
-          .with('H', "Name one with FOR UPDATE OF.");
-    }
     unmatched.remove(visibleName(table));
+    if (target != null) {
+      return joinedTable(table);
+    }
     target = WriteTarget.named(table, scope.binding());
     target.need(Access.Privilege.SELECT);
     target.need(Access.Privilege.UPDATE);
@@ -130,6 +137,34 @@ final class LockBinder {
         target.changes(
             WriteTarget.action(Program.Action.LOCK), old, Exprs.references(old.columns()));
     return target.scan(old, scope);
+  }
+
+  /** See {@link JoinedRows}. */
+  private Rows joinedTable(FromItem.Named table) {
+    Relation relation = scope.binding().slots().find(table.name());
+    Definition.Table definition = WriteTarget.definition(relation);
+    String obstacle =
+        command(query) == Program.Command.LOCK_SKIP_LOCKED
+            ? "with SKIP LOCKED"
+            : query.locking().stream()
+                        .map(locking -> List.of(locking.strength(), locking.command()))
+                        .distinct()
+                        .count()
+                    > 1
+                ? "in different ways"
+                : definition.primaryKey() == null
+                    ? "of which a later one has no primary key"
+                    : null;
+    if (obstacle != null) {
+      throw SqlException.unsupported("locking rows of several tables " + obstacle)
+          .with('H', "Name one with FOR UPDATE OF.");
+    }
+    scope.binding().slots().need(relation, Access.Privilege.UPDATE);
+    Rows rows = FromBinder.read(table, scope);
+    for (int i = 0; i < definition.columns().size(); i++) {
+      joined.add(new Field(JoinedRows.nameOf(i), new Expr.Reference(rows.plan().output().get(i))));
+    }
+    return rows;
   }
 
   private void rejectNamed(@Nullable String name, String what) {

@@ -1,14 +1,19 @@
 package turntable.sql.function;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import turntable.sql.SqlException;
 import turntable.sql.parse.Keywords;
 import turntable.sql.schema.ObjectIds;
 import turntable.sql.type.Environment;
 import turntable.sql.type.ObjectNames;
 import turntable.sql.type.SqlType;
+import turntable.sql.type.Texts;
 import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
 
@@ -24,7 +29,7 @@ final class CatalogFunctions {
       List.of(
           "pg_get_triggerdef(oid; bool): text",
           "pg_get_partkeydef or pg_get_statisticsobjdef or pg_get_statisticsobjdef_columns or pg_get_partition_constraintdef(oid): text",
-          "pg_get_functiondef or pg_get_function_result or pg_get_function_arguments or pg_get_function_identity_arguments(oid): text",
+          "pg_get_functiondef or pg_get_function_result or pg_get_function_arguments or pg_get_function_sqlbody or pg_get_function_identity_arguments(oid): text",
           "shobj_description(oid, name): text");
 
   private CatalogFunctions() {}
@@ -38,11 +43,20 @@ final class CatalogFunctions {
 
     r.add(
         "pg_type_is_visible(oid): bool", a -> Types.ofOid(a.int4(0)) == null ? null : Boolean.TRUE);
-    r.add("pg_function_is_visible or pg_collation_is_visible(oid): bool", _ -> true);
+    r.add(
+        "pg_function_is_visible or pg_collation_is_visible or pg_operator_is_visible or pg_opclass_is_visible or pg_opfamily_is_visible or pg_conversion_is_visible or pg_statistics_obj_is_visible or pg_ts_config_is_visible or pg_ts_dict_is_visible or pg_ts_parser_is_visible or pg_ts_template_is_visible(oid): bool",
+        _ -> true);
     r.add("pg_relation_is_publishable(regclass): bool", _ -> false);
     r.add("pg_is_in_recovery(): bool", _ -> false);
     r.add("pg_tablespace_location(oid): text", _ -> "");
     r.add("pg_encoding_to_char(int4): name", a -> a.int8(0) == UTF8_ENCODING ? "UTF8" : "");
+    r.add("pg_char_to_encoding(name): int4", a -> encodingNamed(a.text(0)));
+    r.add(
+        "oidvectortypes(oid[]): text",
+        a ->
+            a.array(0).stream()
+                .map(oid -> formatType((Long) requireNonNull(oid), null, a.environment()))
+                .collect(Collectors.joining(", ")));
     r.add("pg_client_encoding or getdatabaseencoding(): name", _ -> "UTF8");
     r.put(
         "pg_options_to_table(text[]): text",
@@ -58,6 +72,13 @@ final class CatalogFunctions {
     r.put(
         "pg_get_keywords(): text",
         new Registry.Table(List.of("word"), List.of(), true, _ -> Keywords.quoted().iterator()));
+  }
+
+  private static long encodingNamed(String name) {
+    if (!List.of("utf8", "unicode").contains(Texts.lower(name).replaceAll("[^a-z0-9]", ""))) {
+      throw SqlException.unsupported("the encoding " + name);
+    }
+    return UTF8_ENCODING;
   }
 
   private static String formatType(long oid, @Nullable Long typmod, Environment environment) {

@@ -30,8 +30,7 @@ final class GeneralFunctions {
         "pg_sleep_for(interval): void",
         Volatility.VOLATILE,
         a -> sleep(a, Intervals.addTo(0, a.interval(0), ZoneOffset.UTC) / 1e6));
-    // Pools call this to reset a connection. No session can hold an advisory lock.
-    r.add("pg_advisory_unlock_all(): void", Volatility.VOLATILE, _ -> "");
+
     r.add("pg_size_pretty(int8): text", a -> prettySize(a.int8(0)));
     r.add(
         "pg_size_pretty(numeric): text",

@@ -36,6 +36,10 @@ public enum SessionFunction {
   SERIAL_SEQUENCE("pg_get_serial_sequence(text, text): text"),
   OBJECT_DESCRIPTION("obj_description(oid; name): text"),
   COLUMN_DESCRIPTION("col_description(oid, int4): text"),
+  DESCRIBE_OBJECT("pg_describe_object(oid, oid, int4): text"),
+  MAX_LENGTH("_pg_char_max_length(oid, int4): int4"),
+  NUMERIC_PRECISION("_pg_numeric_precision(oid, int4): int4"),
+  NUMERIC_SCALE("_pg_numeric_scale(oid, int4): int4"),
   TO_REGCLASS("to_regclass(text): regclass"),
   TO_REGTYPE("to_regtype(text): regtype"),
   TO_REGNAMESPACE("to_regnamespace(text): regnamespace"),
@@ -81,19 +85,21 @@ public enum SessionFunction {
 
   static boolean hasEffect(String name) {
     // Reading a setting or a sequence must keep its place among the calls that change it.
-    return Stream.of(
-            CURRENT_SETTING,
-            SET_CONFIG,
-            SET_VALUE,
-            NEXT_VALUE,
-            CURRENT_VALUE,
-            LAST_VALUE,
-            CANCEL_BACKEND,
-            TERMINATE_BACKEND)
-        .anyMatch(function -> function.signatures.startsWith(name + "("));
+    return AdvisoryFunctions.includes(name)
+        || Stream.of(
+                CURRENT_SETTING,
+                SET_CONFIG,
+                SET_VALUE,
+                NEXT_VALUE,
+                CURRENT_VALUE,
+                LAST_VALUE,
+                CANCEL_BACKEND,
+                TERMINATE_BACKEND)
+            .anyMatch(function -> function.signatures.startsWith(name + "("));
   }
 
   static void register(Registry r) {
+    AdvisoryFunctions.register(r);
     for (SessionFunction function : values()) {
       function
           .signatures

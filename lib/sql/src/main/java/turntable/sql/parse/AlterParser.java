@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.syntax.QualifiedName;
+import turntable.sql.syntax.SchemaChange;
 import turntable.sql.syntax.SchemaChange.AddColumn;
 import turntable.sql.syntax.SchemaChange.AddConstraint;
 import turntable.sql.syntax.SchemaChange.AddIdentity;
@@ -132,14 +133,23 @@ final class AlterParser {
       return new SetRowSecurity(
           verb.equals("enable") || verb.equals("force"), verb.endsWith("force"));
     }
+    if (in.accept("enable", "trigger", "all")) {
+      return new SchemaChange.SetAllTriggers(true);
+    }
+    if (in.accept("disable", "trigger", "all")) {
+      return new SchemaChange.SetAllTriggers(false);
+    }
+    if (in.accept("alter", "constraint")) {
+      return new SchemaChange.RetimeConstraint(in.name(), ForeignKeyParser.timing(in));
+    }
     if (in.accept("enable", "trigger") || in.accept("disable", "trigger")) {
-      if (in.acceptAny("all", "user").isEmpty()) {
+      if (!in.accept("user")) {
         throw new SqlException(
             SqlState.UNDEFINED_OBJECT, "trigger \"" + in.name() + "\" does not exist");
       }
       return new NoEffect(null);
     }
-    if (in.at("alter", "constraint") || !in.accept("alter")) {
+    if (!in.accept("alter")) {
       throw other(in, "ALTER TABLE");
     }
     in.accept("column");

@@ -8,6 +8,7 @@ import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.Statement;
 import turntable.sql.syntax.Statement.Begin;
 import turntable.sql.syntax.Statement.Commit;
@@ -109,11 +110,11 @@ final class SessionParser {
       in.refuse("SET TRANSACTION SNAPSHOT", "snapshot");
       return new SetTransaction(modes(in), false);
     }
-    if (in.accept("constraints", "all")) {
-      in.expectAny("deferred", "immediate");
-      return new Statement.SetConstraints();
+    if (in.accept("constraints")) {
+      List<QualifiedName> names = in.accept("all") ? List.of() : in.list(Tokens::qualifiedName);
+      return new Statement.SetConstraints(
+          names, in.expectAny("deferred", "immediate").equals("deferred"));
     }
-    in.refuse("SET CONSTRAINTS with names", "constraints");
     if (in.accept("time", "zone")) {
       return new SetSetting("timezone", timeZone(in), local);
     }

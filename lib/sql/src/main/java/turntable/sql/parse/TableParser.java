@@ -167,7 +167,10 @@ final class TableParser {
         identity = identity(in);
         notNull = nullability(notNull, true, name, position);
       } else if (collation(in) == null) {
-        constraints.add(constraint(in, constraintName, _ -> List.of(name)));
+        constraints.add(
+            in.at("references")
+                ? ForeignKeyParser.references(in, constraintName, List.of(name))
+                : constraint(in, constraintName, _ -> List.of(name)));
       }
     }
     TypeName stored =
@@ -237,7 +240,9 @@ final class TableParser {
 
   static Constraint tableConstraint(Tokens in) {
     String name = in.accept("constraint") ? in.name() : null;
-    return constraint(in, name, TableParser::keyColumns);
+    return in.accept("foreign", "key")
+        ? ForeignKeyParser.references(in, name, keyColumns(in))
+        : constraint(in, name, TableParser::keyColumns);
   }
 
   private static List<String> keyColumns(Tokens in) {
@@ -247,7 +252,7 @@ final class TableParser {
 
   private static Constraint constraint(
       Tokens in, @Nullable String name, Function<Tokens, List<String>> columns) {
-    in.refuse("a foreign key", "foreign", "references");
+
     in.refuse("an exclusion constraint", "exclude");
     Constraint constraint;
     if (in.accept("check")) {

@@ -43,6 +43,10 @@ public sealed interface Definition {
       return !indexes.isEmpty() || !uniqueKeys.isEmpty();
     }
 
+    public TableColumn column(int id) {
+      return columns.stream().filter(column -> column.id() == id).findFirst().orElseThrow();
+    }
+
     /** The columns of a COPY that names none. */
     public List<TableColumn> copiedColumns() {
       return columns.stream().filter(column -> !column.generated()).toList();

@@ -106,6 +106,46 @@ public sealed interface StoredObject {
   /** A setting of the whole cluster. */
   record Setting(String value) implements StoredObject {}
 
+  /**
+   * A foreign key. Whoever adds or drops one also replaces both tables' entries, so that no write
+   * planned without it can commit.
+   *
+   * @param clearedIds the columns that ON DELETE SET NULL or SET DEFAULT sets; none means all
+   * @param valid whether the rows that were there before it have been checked
+   */
+  record ForeignKey(
+      String name,
+      KeyEnd child,
+      KeyEnd parent,
+      KeyRules rules,
+      List<Integer> clearedIds,
+      boolean valid)
+      implements StoredObject {
+    public ForeignKey withName(String changed) {
+      return new ForeignKey(changed, child, parent, rules, clearedIds, valid);
+    }
+
+    public ForeignKey with(KeyRules changed) {
+      return new ForeignKey(name, child, parent, changed, clearedIds, valid);
+    }
+
+    public ForeignKey validated() {
+      return new ForeignKey(name, child, parent, rules, clearedIds, true);
+    }
+  }
+
+  /**
+   * One side of a foreign key.
+   *
+   * @param enforced whether writes to this table heed the key, as they do unless its triggers are
+   *     disabled
+   */
+  record KeyEnd(long tableId, List<Integer> columnIds, boolean enforced) {
+    public List<Definition.TableColumn> columnsIn(Definition.Table table) {
+      return columnIds.stream().map(table::column).toList();
+    }
+  }
+
   default byte[] toBytes() {
     return StoredObjectFormat.encode(this);
   }

@@ -3,6 +3,7 @@ package turntable.sql.syntax;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import turntable.sql.schema.KeyRules;
 
 /** A statement that defines, changes or removes a schema or a relation. */
 public sealed interface SchemaChange extends Statement {
@@ -66,6 +67,21 @@ public sealed interface SchemaChange extends Statement {
 
   /** With {@code notValid}, the rows that are there already need not pass. */
   record CheckConstraint(@Nullable String name, Sourced<Expression> condition, boolean notValid)
+      implements Constraint {}
+
+  /**
+   * A foreign key. With no {@code parentColumns}, it refers to the primary key.
+   *
+   * @param cleared the columns named after ON DELETE SET NULL or SET DEFAULT
+   */
+  record ForeignKeyConstraint(
+      @Nullable String name,
+      List<String> columns,
+      QualifiedName parent,
+      List<String> parentColumns,
+      KeyRules rules,
+      List<String> cleared,
+      boolean notValid)
       implements Constraint {}
 
   /**
@@ -186,7 +202,11 @@ public sealed interface SchemaChange extends Statement {
   /** Makes a unique index a constraint, under the index's name if there is no other. */
   record AdoptIndex(@Nullable String name, boolean primary, String index) implements Alteration {}
 
-  /** Every constraint is valid from the start, so this only has to find it. */
+  record RetimeConstraint(String name, KeyRules.Timing timing) implements Alteration {}
+
+  /** ENABLE or DISABLE TRIGGER ALL, which includes the triggers behind foreign keys. */
+  record SetAllTriggers(boolean on) implements Alteration {}
+
   record ValidateConstraint(String name) implements Alteration {}
 
   /** SET or, without {@code set}, RESET of storage parameters. */
@@ -195,7 +215,7 @@ public sealed interface SchemaChange extends Statement {
   /** ENABLE or DISABLE ROW LEVEL SECURITY, or with {@code forOwner} FORCE or NO FORCE. */
   record SetRowSecurity(boolean on, boolean forOwner) implements Alteration {}
 
-  /** A change to what cannot exist here: all triggers, or the statistics of a column. */
+  /** A change to what cannot exist here: users' triggers, or the statistics of a column. */
   record NoEffect(@Nullable String column) implements Alteration {}
 
   /** For a sequence. A null column means NONE. */

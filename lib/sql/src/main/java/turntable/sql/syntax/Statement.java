@@ -87,7 +87,8 @@ public sealed interface Statement
   record Unlisten() implements SessionCommand {}
 
   /** SET CONSTRAINTS ALL, which test frameworks send. No constraint can be deferred. */
-  record SetConstraints() implements SessionCommand {}
+  /** No names means ALL. */
+  record SetConstraints(List<QualifiedName> names, boolean deferred) implements SessionCommand {}
 
   record Prepare(String name, List<TypeName> parameters, Sourced<Plannable> statement)
       implements SessionCommand {}

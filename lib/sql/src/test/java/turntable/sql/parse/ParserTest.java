@@ -91,7 +91,7 @@ class ParserTest {
         "CREATE MATERIALIZED VIEW v AS SELECT 1",
         "LISTEN c",
         "DO $$ BEGIN END $$",
-        "CREATE TABLE t (a int REFERENCES u)",
+        "CREATE TABLE t (a int REFERENCES u MATCH PARTIAL)",
         "CREATE TABLE t (a int) PARTITION BY RANGE (a)",
         "CREATE POLICY p ON t USING (true)",
         "COPY t FROM '/tmp/f'",

@@ -67,9 +67,21 @@ final class WriteRequest {
   }
 
   CompletableFuture<Reply> reply() {
-    try (memory) {
-      return startOrResume();
+    try (memory;
+        KeyLog log = run.keyLog()) {
+      return log.watches() ? startOrResume().thenApply(this::withKeyReports) : startOrResume();
     }
+  }
+
+  private Reply withKeyReports(Reply reply) {
+    return reply instanceof Reply.Written written
+        ? new Reply.Written(
+            written.count(),
+            written.returned(),
+            written.staged(),
+            written.sealed(),
+            run.keyLog().reports())
+        : reply;
   }
 
   private CompletableFuture<Reply> startOrResume() {
@@ -78,7 +90,7 @@ final class WriteRequest {
       run.execution().restoreSaved(draft.saved());
     }
     return switch (draft) {
-      case null -> compute(BulkDraft.suits(run.program()));
+      case null -> compute(BulkDraft.suits(run.program()) && !run.keyLog().watches());
       case Draft.Proposals proposals -> {
         List<@Nullable Object[]> rows = Values.decodeRows(proposals.rows());
         memory.require(rows.size(), proposals.rows().length);

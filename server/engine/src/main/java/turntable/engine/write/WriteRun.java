@@ -41,7 +41,8 @@ public record WriteRun(
     Layout layout,
     Changes changes,
     Execution.View view,
-    long stamp) {
+    long stamp,
+    KeyLog keyLog) {
 
   Relation table() {
     return execution.relation(program.target());
@@ -159,7 +160,8 @@ public record WriteRun(
         layout,
         changes,
         new Execution.View(view.committed(), table, true),
-        stamp);
+        stamp,
+        keyLog);
   }
 
   /**

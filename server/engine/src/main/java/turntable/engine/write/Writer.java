@@ -18,6 +18,7 @@ import turntable.engine.write.chain.Version;
 import turntable.engine.write.lock.Holder;
 import turntable.engine.write.lock.Locking;
 import turntable.engine.write.lock.Regrant;
+import turntable.engine.write.lock.RowKey;
 import turntable.engine.write.lock.Waits;
 import turntable.engine.write.seal.Sealing;
 import turntable.engineapi.EngineProtocol;
@@ -140,7 +141,8 @@ public final class Writer {
         changes.layout(),
         changes,
         target,
-        services.ids().next());
+        services.ids().next(),
+        new KeyLog(request.watches()));
   }
 
   private static Program.Write<PlannedQuery> programOf(Execution execution) {
@@ -148,10 +150,25 @@ public final class Writer {
   }
 
   public Reply lockTable(Job job, Request.LockTable request) {
+    boolean whole = request.key().isEmpty();
     Locking locking =
-        locking(job, request.step(), request.mode(), request.target(), request.definition());
+        locking(
+            job,
+            request.step(),
+            whole ? request.mode() : LockMode.ROW_SHARE,
+            request.target(),
+            request.definition());
+    Map<RowKey, LockMode> keys =
+        whole
+            ? Map.of()
+            : Map.of(
+                locking.writer().layout().key(RowKey.PRIMARY, List.copyOf(request.key())),
+                request.mode());
     try {
-      if (!locking.lockTable(!request.nowait())) {
+      if (!locking.lockTable(!request.nowait())
+          || !keys.keySet().stream()
+              .allMatch(key -> locking.acquire(key, request.mode(), !request.nowait()))) {
+        locking.releaseStep();
         return new Reply.Again(Reply.Why.WOULD_WAIT);
       }
       Head head = locking.writer().head();
@@ -163,7 +180,8 @@ public final class Writer {
       return new Reply.Written(
           0,
           Reply.Rows.NONE,
-          locking.keep(part, Map.of(), !LockMode.ROW_EXCLUSIVE.covers(request.mode()), false));
+          locking.keep(
+              part, keys, !whole || !LockMode.ROW_EXCLUSIVE.covers(request.mode()), false));
     } catch (RuntimeException failure) {
       locking.releaseStep();
       throw failure;

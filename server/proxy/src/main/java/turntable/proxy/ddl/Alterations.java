@@ -13,6 +13,7 @@ import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.StoredObject;
+import turntable.sql.syntax.SchemaChange;
 import turntable.sql.syntax.SchemaChange.*;
 import turntable.sql.syntax.SchemaChange.AdoptIndex;
 import turntable.sql.syntax.SchemaChange.ChangeIdentity;
@@ -133,7 +134,17 @@ final class Alterations {
       case DropExpression drop -> new Columns(editor, item).dropExpression(drop);
       case AdoptIndex adopt ->
           new Constraints(editor).adopt(Editor.ofKind(item, Entry.Kind.TABLE), adopt);
-      case ValidateConstraint validate -> hasConstraint(item, validate.name(), false);
+      case ValidateConstraint validate -> {
+        hasConstraint(item, validate.name(), false);
+        ForeignKeys keys = new ForeignKeys(editor);
+        keys.find(item, validate.name()).ifPresent(keys::validate);
+      }
+      case SchemaChange.RetimeConstraint retime -> {
+        hasConstraint(item, retime.name(), false);
+        new ForeignKeys(editor).retime(item, retime);
+      }
+      case SchemaChange.SetAllTriggers set ->
+          new ForeignKeys(editor).enforce(Editor.ofKind(item, Entry.Kind.TABLE), set.on());
       case ChangeStorage change -> changeStorage(Editor.ofKind(item, Entry.Kind.TABLE), change);
       case SetRowSecurity set -> setRowSecurity(Editor.ofKind(item, Entry.Kind.TABLE), set);
       case NoEffect none -> {

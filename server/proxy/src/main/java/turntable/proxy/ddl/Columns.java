@@ -2,6 +2,7 @@ package turntable.proxy.ddl;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -80,7 +81,10 @@ final class Columns {
         setNotNull(new SetNotNull(name, true));
       }
     }
-    add.column().constraints().forEach(constraint -> constraints.add(table(), constraint));
+    // A foreign key may refer to a key that is written after it.
+    add.column().constraints().stream()
+        .sorted(Comparator.comparing(SchemaChange.ForeignKeyConstraint.class::isInstance))
+        .forEach(constraint -> constraints.add(table(), constraint));
   }
 
   void drop(DropColumn drop) {
@@ -115,8 +119,13 @@ final class Columns {
         "column " + column.name() + " of table " + table().name(),
         drop.cascade(),
         editor);
+    ForeignKeys foreignKeys = new ForeignKeys(editor);
+    foreignKeys.dropUsing(table(), column, drop.cascade());
     Indexes indexes = new Indexes(editor);
-    indexes.using(table(), column).forEach(indexes::drop);
+    for (Item index : indexes.using(table(), column)) {
+      foreignKeys.dropRelyingOn(index, "column " + column.name(), drop.cascade());
+      indexes.drop(index);
+    }
     constraints.checksOn(table(), column).forEach(check -> constraints.drop(table(), check.name()));
     StoredSequences.of(table(), column, editor).forEach(editor::drop);
     TableDraft draft = TableDraft.of(editor, table());
@@ -238,6 +247,7 @@ final class Columns {
             .toList();
     constraints.rewrite(table(), draft, computed);
     affected.forEach(index -> indexes.recheck(index, table()));
+    new ForeignKeys(editor).recheck(tableId, seen);
   }
 
   private TableColumn retyped(TableColumn column, SetType set) {

@@ -43,6 +43,7 @@ final class Constraints {
 
   void add(Item table, Constraint constraint) {
     switch (constraint) {
+      case SchemaChange.ForeignKeyConstraint key -> new ForeignKeys(editor).add(table, key, false);
       case KeyConstraint key ->
           addKey(
               table,
@@ -132,8 +133,18 @@ final class Constraints {
     }
   }
 
-  /** As {@link #drop}, after the views that rely on the constraint. */
+  /** As {@link #drop}, after the views and foreign keys that rely on the constraint. */
   void dropWithViews(Item table, String name, boolean cascade) {
+    ForeignKeys foreignKeys = new ForeignKeys(editor);
+    Optional<Item> foreign = foreignKeys.find(table, name);
+    if (foreign.isPresent()) {
+      foreignKeys.drop(foreign.get());
+      return;
+    }
+    indexOfKey(table, name)
+        .ifPresent(index ->
+            foreignKeys.dropRelyingOn(
+                index, "constraint " + name + " on table " + table.name(), cascade));
     Definition.Key key = table.table().primaryKey();
     if (key != null && key.name().equals(name) && !Views.over(table, editor).isEmpty()) {
       TableDraft without = TableDraft.of(editor, table);
@@ -157,8 +168,15 @@ final class Constraints {
     }
   }
 
-  /** Renames a check, or a key with its index. */
+  /** Renames a check, a foreign key, or a key with its index. */
   void rename(Item table, String from, String to) {
+    ForeignKeys foreignKeys = new ForeignKeys(editor);
+    Optional<Item> foreign = foreignKeys.find(table, from);
+    if (foreign.isPresent()) {
+      TableDraft.of(editor, table).requireFreeConstraintName(to);
+      foreignKeys.replace(foreign.get(), foreign.get().foreignKey().withName(to));
+      return;
+    }
     indexOfKey(table, from)
         .ifPresent(index -> {
           editor.claim(index.parent(), to, false);

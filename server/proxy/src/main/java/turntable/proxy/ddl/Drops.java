@@ -33,7 +33,13 @@ public final class Drops {
         editor.rights().requireOwner(item);
       }
       List<Item> needing =
-          needing(item, editor).stream().filter(other -> !named.contains(other)).toList();
+          needing(item, editor).stream()
+              .filter(other ->
+                  !named.contains(
+                      other.kind() == Entry.Kind.CONSTRAINT
+                          ? editor.get(other.foreignKey().child().tableId())
+                          : other))
+              .toList();
       if (!needing.isEmpty()) {
         requireCascade(needing, item.noun() + " " + item.name(), drop.cascade(), editor);
       }
@@ -41,7 +47,7 @@ public final class Drops {
     for (Item item : named) {
       editor.workspace().requireNoCursorOn(item, "DROP TABLE");
       if (item.object() instanceof StoredObject.Index index) {
-        dropIndex(item, index, editor);
+        dropIndex(item, index, drop.cascade(), editor);
       } else {
         dropWithDependents(item, editor);
       }
@@ -62,6 +68,7 @@ public final class Drops {
     if (item.kind() == Entry.Kind.SCHEMA) {
       editor.entries().dependents(item.id()).forEach(rest -> dropWithDependents(rest, editor));
     }
+    editor.entries().foreignKeys(item.id()).forEach(new ForeignKeys(editor)::drop);
     editor.drop(item);
     if (item.kind() == Entry.Kind.SEQUENCE) {
       StoredSequences.replaceDefaults(before.nextValueOf(item), null, editor);
@@ -117,18 +124,25 @@ public final class Drops {
                   StoredSequences.tablesDrawingFrom(item, editor).stream(),
                   Views.over(item, editor).stream())
               .toList();
-      case TABLE, VIEW, INDEX, ROLE, SETTING, RECORD -> Views.over(item, editor);
+      case TABLE ->
+          Stream.concat(
+                  Views.over(item, editor).stream(), editor.entries().foreignKeysTo(item.id()))
+              .toList();
+      case VIEW, INDEX, ROLE, SETTING, RECORD, CONSTRAINT -> Views.over(item, editor);
     };
   }
 
-  private static void requireCascade(
-      List<Item> needing, String what, boolean cascade, Editor editor) {
-    requireCascade(
-        needing.getFirst().noun() + " " + needing.getFirst().name(),
-        needing.size(),
-        what,
-        cascade,
-        editor);
+  static void requireCascade(List<Item> needing, String what, boolean cascade, Editor editor) {
+    requireCascade(describe(needing.getFirst(), editor), needing.size(), what, cascade, editor);
+  }
+
+  private static String describe(Item item, Editor editor) {
+    return item.noun()
+        + " "
+        + item.name()
+        + (item.kind() == Entry.Kind.CONSTRAINT
+            ? " on table " + editor.get(item.foreignKey().child().tableId()).name()
+            : "");
   }
 
   static void requireCascade(String first, int count, String what, boolean cascade, Editor editor) {
@@ -147,7 +161,8 @@ public final class Drops {
                 "drop cascades to " + (count == 1 ? first : count + " other objects")));
   }
 
-  private static void dropIndex(Item item, StoredObject.Index index, Editor editor) {
+  private static void dropIndex(
+      Item item, StoredObject.Index index, boolean cascade, Editor editor) {
     Item table = editor.get(index.tableId());
     if (index.kind() != StoredObject.IndexKind.UNIQUE
         && index.kind() != StoredObject.IndexKind.PLAIN) {
@@ -161,6 +176,7 @@ public final class Drops {
               + table.name()
               + " requires it");
     }
+    new ForeignKeys(editor).dropRelyingOn(item, "index " + item.name(), cascade);
     new Indexes(editor).drop(item);
   }
 }

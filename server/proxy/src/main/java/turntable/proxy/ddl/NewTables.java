@@ -19,6 +19,7 @@ import turntable.sql.schema.Definition.TableColumn;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.schema.StoredObject.IndexKind;
 import turntable.sql.syntax.IndexShape;
+import turntable.sql.syntax.SchemaChange;
 import turntable.sql.syntax.SchemaChange.*;
 import turntable.sql.syntax.Statement;
 
@@ -65,6 +66,11 @@ final class NewTables {
     create.likes().forEach(like -> copyConstraints(like, draft));
     long tableId = finish(draft, header).id();
     sources.forEach((like, source) -> copyIndexesAndComments(like, source, tableId));
+    for (Constraint constraint : create.constraints()) {
+      if (constraint instanceof SchemaChange.ForeignKeyConstraint key) {
+        new ForeignKeys(editor).add(editor.get(tableId), key, true);
+      }
+    }
   }
 
   /** Returns the command tag. */
@@ -117,6 +123,8 @@ final class NewTables {
     for (Constraint constraint : constraints) {
       switch (constraint) {
         case CheckConstraint check -> draft.addCheck(check);
+        // It may refer to the table itself, so it waits until that exists.
+        case SchemaChange.ForeignKeyConstraint _ -> {}
         case KeyConstraint key -> keys.add(key.primary() ? 0 : keys.size(), key);
       }
     }

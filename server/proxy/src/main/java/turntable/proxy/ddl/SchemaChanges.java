@@ -102,7 +102,11 @@ public final class SchemaChanges {
   }
 
   private static void truncate(Truncate truncate, Editor editor) {
-    List<Item> tables = truncate.tables().stream().map(editor::table).distinct().toList();
+    List<Item> tables =
+        new ForeignKeys(editor)
+            .withChildren(
+                truncate.tables().stream().map(editor::table).distinct().toList(),
+                truncate.cascade());
     tables.forEach(table -> editor.rights().require(table, Privilege.TRUNCATE));
     for (Item table : tables) {
       editor.workspace().requireNoCursorOn(table, "TRUNCATE");

@@ -298,9 +298,10 @@ final class TableDraft {
 
   boolean hasConstraint(String constraint) {
     return Stream.concat(
-            Stream.concat(Stream.ofNullable(primaryKey), uniqueKeys.stream()).map(Key::name),
-            checks.stream().map(Check::name))
-        .anyMatch(constraint::equals);
+                Stream.concat(Stream.ofNullable(primaryKey), uniqueKeys.stream()).map(Key::name),
+                checks.stream().map(Check::name))
+            .anyMatch(constraint::equals)
+        || editor.entries().foreignKeysFrom(id).anyMatch(key -> key.name().equals(constraint));
   }
 
   void requireFreeConstraintName(String constraint) {

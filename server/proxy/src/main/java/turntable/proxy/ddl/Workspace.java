@@ -1,5 +1,6 @@
 package turntable.proxy.ddl;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.EntryChange;
@@ -62,6 +63,9 @@ public interface Workspace {
 
   /** Whether a query over a locked table has any row. */
   boolean anyRow(Item table, String query);
+
+  /** The one column, as text, of a query's first row. The tables are locked; no right is needed. */
+  @Nullable String firstText(List<Item> tables, String query);
 
   /** Inserts a query's rows, under the statement's parameters, and returns how many. */
   long fill(Item table, String query);

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Commit;
 import turntable.catalog.api.CommitId;
@@ -81,13 +82,21 @@ final class Committing {
   }
 
   private Outcome submit(Commit commit) {
-    List<LockTrace> traces = locked.stream().map(StagedTable::trace).toList();
+    NamedLocks guard = work.guard();
+    List<LockTrace> traces =
+        Stream.concat(
+                locked.stream().map(StagedTable::trace),
+                guard == null ? Stream.empty() : guard.traces().stream())
+            .toList();
     try {
       return links.submit(
           commit.id(), deadline -> links.catalog().commit(commit, traces, deadline), budget);
     } catch (SqlException failure) {
       if (failure.state() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
         owner.inDoubt();
+        if (guard != null) {
+          guard.noteCommitInDoubt();
+        }
       }
       throw failure;
     }

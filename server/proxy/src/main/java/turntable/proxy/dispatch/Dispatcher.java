@@ -26,6 +26,9 @@ public interface Dispatcher extends Runner {
 
   SequenceAccess sequences();
 
+  /** For one session. {@code onLoss} is told when a failure has cost it one of them. */
+  NamedLocks namedLocks(Runnable onLoss);
+
   /**
    * Returns once the tables are on {@code to}. With {@code force}, work under way can never commit.
    */

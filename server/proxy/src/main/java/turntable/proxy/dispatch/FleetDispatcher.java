@@ -137,6 +137,11 @@ public final class FleetDispatcher implements Dispatcher {
   }
 
   @Override
+  public NamedLocks namedLocks(Runnable onLoss) {
+    return new NamedLocks(links, onLoss);
+  }
+
+  @Override
   public SequenceAccess sequences() {
     return new SequenceAccess(links);
   }

@@ -6,13 +6,13 @@ import turntable.catalog.api.Engine;
 import turntable.engineapi.Reply;
 
 /** An answer that has arrived whole. */
-final class HeldResult implements Result {
+public final class HeldResult implements Result {
   private final List<Chunk> chunks;
   private final long count;
   private final Engine engine;
   private int next;
 
-  HeldResult(List<Chunk> chunks, long count, Engine engine) {
+  public HeldResult(List<Chunk> chunks, long count, Engine engine) {
     this.chunks = chunks;
     this.count = count;
     this.engine = engine;

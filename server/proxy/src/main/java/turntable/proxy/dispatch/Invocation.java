@@ -25,7 +25,8 @@ public record Invocation(
     Cancellation cancellation,
     @Nullable Supplies supplied,
     Draws draws,
-    EngineGuard guard) {
+    EngineGuard guard,
+    WatchedKeys watched) {
   public Invocation(
       List<@Nullable Object> parameters,
       List<Boolean> binary,
@@ -46,7 +47,8 @@ public record Invocation(
         cancellation,
         supplied,
         draws,
-        EngineGuard.NONE);
+        EngineGuard.NONE,
+        WatchedKeys.NONE);
   }
 
   /** A run that belongs to no session. */
@@ -82,6 +84,22 @@ public record Invocation(
         cancellation,
         supplied,
         draws,
-        other);
+        other,
+        watched);
+  }
+
+  public Invocation watching(WatchedKeys keys) {
+    return new Invocation(
+        parameters,
+        binary,
+        zone,
+        transactionTime,
+        statementTime,
+        forced,
+        cancellation,
+        supplied,
+        draws,
+        guard,
+        keys);
   }
 }

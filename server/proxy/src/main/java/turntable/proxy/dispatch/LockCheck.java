@@ -20,6 +20,20 @@ record LockCheck(Links links, LockOwner owner, StagedWork work) {
   }
 
   ReadPoint readPoint(long[] tableIds, List<StagedTable> locked, RetryBudget budget) {
+    ReadPoint point = confirmed(tableIds, locked, budget);
+    NamedLocks guard = work.guard();
+    if (guard != null) {
+      guard.confirm(budget);
+    }
+    return point;
+  }
+
+  /** For locks that belong to no transaction. */
+  static void confirmAlone(Links links, LockOwner owner, StagedTable table, RetryBudget budget) {
+    new LockCheck(links, owner, new StagedWork()).confirmed(new long[0], List.of(table), budget);
+  }
+
+  private ReadPoint confirmed(long[] tableIds, List<StagedTable> locked, RetryBudget budget) {
     if (locked.isEmpty()) {
       return links.readPoint(tableIds, budget);
     }

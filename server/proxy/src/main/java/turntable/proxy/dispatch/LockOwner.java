@@ -35,6 +35,11 @@ final class LockOwner {
     links.open().open(id, position, RetryBudget.current());
   }
 
+  /** Zero unless it is open. */
+  long id() {
+    return id;
+  }
+
   int step() {
     return step;
   }
@@ -82,6 +87,10 @@ final class LockOwner {
   /** For when a node has said that it holds nothing for a lone write. */
   void forget(Member node) {
     contacted.remove(node);
+  }
+
+  void release(int only) {
+    tellAndWait(EngineProtocol.RELEASE, new EngineProtocol.Release(id, only, only));
   }
 
   void releaseAfter(int kept) {

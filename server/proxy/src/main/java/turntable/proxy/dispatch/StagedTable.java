@@ -48,6 +48,7 @@ final class StagedTable {
   private Request.Target target;
   private int firstVisible;
   private boolean emptied;
+  private boolean beyondUse;
 
   /** The part from which on it has the table to itself. */
   private @Nullable StagedPart lock;
@@ -89,6 +90,7 @@ final class StagedTable {
   /** Notes the table's newest route, and refuses a transaction whose parts can no longer commit. */
   void update(@Nullable TableHead head, long position) {
     if (head == null || head.definedAt() != target.head().definedAt()) {
+      beyondUse = true;
       throw RetryBudget.refusal(
           "could not serialize access due to concurrent change of a table's definition");
     }
@@ -99,6 +101,7 @@ final class StagedTable {
 
   void requireTrusted() {
     if (oldestEpoch < target.head().route().trustedSince()) {
+      beyondUse = true;
       throw Committing.distrusted();
     }
   }
@@ -112,6 +115,20 @@ final class StagedTable {
     Reply.Sealed taken = sealed;
     sealed = null;
     return taken != null && taken.part().epoch() == target.head().route().epoch() ? taken : null;
+  }
+
+  /** Whether it has been found to be redefined, or moved by force. */
+  boolean isBeyondUse() {
+    return beyondUse;
+  }
+
+  /** Takes out the part of any one step, if there is one. No part may change rows. */
+  void removeLocksOf(int step) {
+    int index = countThrough(step) - 1;
+    if (index >= 0 && notes.get(index).step() == step) {
+      notes.remove(index);
+      parts.remove(index);
+    }
   }
 
   boolean hasLocks() {

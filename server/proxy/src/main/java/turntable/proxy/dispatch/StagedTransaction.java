@@ -2,6 +2,8 @@ package turntable.proxy.dispatch;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.Member;
@@ -23,7 +25,7 @@ import turntable.sql.schema.Relation;
  */
 final class StagedTransaction implements Transaction {
   private final Links links;
-  private final boolean repeatable;
+  private boolean repeatable;
   private final LockOwner owner;
   private final StagedWork work = new StagedWork();
   private @Nullable ReadPoint pinned;
@@ -61,7 +63,7 @@ final class StagedTransaction implements Transaction {
       owner.open(point.position());
       pinned = point;
     }
-    return new Scope(point, pinned != null ? pinned : point, repeatable, work);
+    return new Scope(point, repeatable && pinned != null ? pinned : point, repeatable, work);
   }
 
   @Override
@@ -222,7 +224,8 @@ final class StagedTransaction implements Transaction {
     owner.open(point.position());
     owner.accept(cancellation.terms());
     Request.LockTable request =
-        new Request.LockTable(target, definitionOf(table), owner.nextStep(), mode, nowait);
+        new Request.LockTable(
+            target, definitionOf(table), owner.nextStep(), mode, nowait, List.of());
     Reply reply =
         LockOwner.answer(owner.send(node, links.newId(), request, budget), cancellation, budget);
     if (reply instanceof Reply.Again(Reply.Why why) && why == Reply.Why.WOULD_WAIT) {
@@ -247,6 +250,27 @@ final class StagedTransaction implements Transaction {
           staged.definition(),
           StagedPart.truncation(links.newId(), staged.target().head().route().epoch()));
     }
+  }
+
+  @Override
+  public boolean pastSnapshot(BooleanSupplier statements) {
+    boolean was = repeatable;
+    repeatable = false;
+    try {
+      return statements.getAsBoolean();
+    } finally {
+      repeatable = was;
+    }
+  }
+
+  @Override
+  public void guardWith(NamedLocks locks) {
+    work.guardWith(locks);
+  }
+
+  @Override
+  public long ownerId() {
+    return owner.id();
   }
 
   @Override

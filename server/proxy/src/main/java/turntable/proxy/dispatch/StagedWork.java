@@ -55,6 +55,16 @@ final class StagedWork {
   private final Charge memory =
       MemoryAccount.ofHeap().open("the rows that the transaction has written");
   private long bytes;
+  private @Nullable NamedLocks guard;
+
+  void guardWith(NamedLocks locks) {
+    guard = locks;
+  }
+
+  /** The session's own locks, which must last as the transaction's do. Null if it holds none. */
+  @Nullable NamedLocks guard() {
+    return guard != null && guard.any() ? guard : null;
+  }
 
   boolean isEmpty() {
     return undo.isEmpty();
@@ -89,7 +99,7 @@ final class StagedWork {
   }
 
   boolean watchesLocks() {
-    return !watched.isEmpty();
+    return !watched.isEmpty() || guard() != null;
   }
 
   /**

@@ -1,9 +1,11 @@
 package turntable.proxy.dispatch;
 
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.ReadPoint;
 import turntable.engineapi.LockMode;
+import turntable.sql.SqlException;
 import turntable.sql.schema.Relation;
 
 /**
@@ -41,6 +43,21 @@ public interface Transaction extends Runner {
    * definition; a source may be the same table id under another name, with the old one.
    */
   long rewrite(Statement insert, Invocation invocation, ReadPoint point);
+
+  /** Runs reads and locking reads as under READ COMMITTED, whatever the isolation. */
+  boolean pastSnapshot(BooleanSupplier statements);
+
+  /** Whether this is the error of a transaction that a failure has cost a lock. */
+  static boolean lostLock(RuntimeException failure) {
+    return failure instanceof SqlException error
+        && LockLostException.DETAIL.equals(error.fields().get('D'));
+  }
+
+  /** From now on it answers and commits only while the session's locks last. */
+  void guardWith(NamedLocks locks);
+
+  /** The id that it holds locks under, or zero. */
+  long ownerId();
 
   Savepoint savepoint();
 

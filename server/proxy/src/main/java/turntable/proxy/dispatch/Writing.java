@@ -135,7 +135,8 @@ final class Writing {
             commitId,
             draft,
             supplies == null || draft != null ? null : supplies.first(),
-            early == null ? null : new Request.Early(early.assumed().definitionsAt()));
+            early == null ? null : new Request.Early(early.assumed().definitionsAt()),
+            invocation.watched().watches());
     if (supplies != null) {
       links.open().startSupplying(id, supplies);
     }
@@ -148,6 +149,7 @@ final class Writing {
     }
     switch (reply) {
       case Reply.Written written -> {
+        invocation.watched().report(written.keyReports());
         scope.noteCached(statement, shipment, node);
         if (early == null && target.head().definedAt() != 0) {
           links.written().note(target);

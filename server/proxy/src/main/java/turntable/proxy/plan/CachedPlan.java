@@ -17,6 +17,7 @@ import turntable.proxy.dispatch.Statement;
 import turntable.proxy.wire.Replies.Field;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.ConstantErrors;
+import turntable.sql.plan.JoinedRows;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Program;
 import turntable.sql.plan.SessionValues;
@@ -85,6 +86,7 @@ public final class CachedPlan {
     agreedWith = names.entries().stamp();
     fields =
         bound.results().stream()
+            .filter(column -> !JoinedRows.isHidden(column))
             .map(column ->
                 new Field(
                     column.name(),

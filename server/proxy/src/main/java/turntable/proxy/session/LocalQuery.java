@@ -65,6 +65,8 @@ final class LocalQuery {
   RowSource open(List<@Nullable Object> arguments, List<Field> fields) {
     if (confirmed.plan().needsProxy()) {
       EagerThreads.giveWay();
+      AdvisoryLocks.requireEveryRowWanted(
+          ((Program.Read<Plan>) confirmed.plan().bound().program()).query());
       Plans.anyExpression(
           ((Program.Read<Plan>) confirmed.plan().bound().program()).query(), this::resolveName);
     }

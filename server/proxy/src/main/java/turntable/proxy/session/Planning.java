@@ -164,11 +164,11 @@ final class Planning {
    * null. It is right only if that runs it to the end.
    */
   @Nullable Confirmed assume(Planned statement, boolean last) {
-    if (hasReusable() || transaction.changesSchema()) {
+    if (hasReusable() || transaction.changesSchema() || transaction.advisoryOwnerId() != 0) {
       return null;
     }
     CachedPlan plan = current(statement);
-    if (!plan.statement().isKeyedWrite()) {
+    if (!plan.statement().isKeyedWrite() || !KeySides.of(plan, transaction.entries()).isEmpty()) {
       return null;
     }
     Entries entries = transaction.entries();

@@ -134,7 +134,7 @@ final class Queries {
     if (replacing) {
       return session.transaction().work().rewrite(confirmed.plan().statement(), invocation, point);
     }
-    try (Result result = dispatch(confirmed, confirmed.plan().statement(), invocation)) {
+    try (Result result = foreignKeys().write(confirmed, invocation, call.last())) {
       return result.count();
     }
   }
@@ -203,7 +203,7 @@ final class Queries {
     if (!plan.writes()) {
       return new Answer(fields, read(confirmed, invocation), sent -> tag + sent);
     }
-    Result result = dispatch(confirmed, plan.statement(), invocation);
+    Result result = foreignKeys().write(confirmed, invocation, call.last());
     return new Answer(
         fields, RowSource.of(result), sent -> tag + (tag.equals(SELECT) ? sent : result.count()));
   }
@@ -227,6 +227,10 @@ final class Queries {
                 session.services().drift().quarantine(),
                 engine)
         : engine.get();
+  }
+
+  KeyedStatements foreignKeys() {
+    return new KeyedStatements(session, planning, this);
   }
 
   /** The one way from a session to an engine. */

@@ -245,6 +245,20 @@ final class Session {
     }
   }
 
+  /** For work that may fall between statements, as at a Sync. */
+  void whileRunning(Runnable work) {
+    if (running != null) {
+      work.run();
+      return;
+    }
+    startRunning(newCancellation());
+    try {
+      work.run();
+    } finally {
+      stopRunning();
+    }
+  }
+
   /** Passes them on to the query under a cursor as well. */
   void alsoRunning(Cancellation cursor) {
     cursorRunning = cursor;
@@ -282,10 +296,9 @@ final class Session {
 
   Cancellation newCancellation() {
     Values values = settings.values();
+    Terms terms = values.terms().withCompanion(transaction.advisoryOwnerId());
     return new Cancellation(
-        values.traced()
-            ? values.terms().tracedAs(processId + "." + ++tracedStatements)
-            : values.terms());
+        values.traced() ? terms.tracedAs(processId + "." + ++tracedStatements) : terms);
   }
 
   /** Runs work that the client can cancel, whether or not a statement is running. */
@@ -375,6 +388,7 @@ final class Session {
   void close() {
     stopRunning();
     transaction.rollback();
+    transaction.unlockSessionLocks();
     portals.closeAll();
     statements.discard();
     temporary.discard();

@@ -28,7 +28,7 @@ final class SessionCommands {
       case Statement.Reset reset -> new SettingCommands(session).reset(reset);
       case Statement.Show show -> new SettingCommands(session).show(show, call);
       case Statement.Discard discard -> discard(discard.what(), call);
-      case Statement.SetConstraints _ -> Answer.done("SET CONSTRAINTS");
+      case Statement.SetConstraints set -> queries.foreignKeys().setConstraints(set, call);
       case Statement.Unlisten _ -> Answer.done("UNLISTEN");
       case Statement.Prepare prepare -> {
         Planned planned =
@@ -99,6 +99,7 @@ final class SessionCommands {
       session.drawn().lost();
     }
     if (what == Statement.Discarded.ALL) {
+      session.transaction().unlockSessionLocks();
       session.portals().closeAll();
       session.statements().closeAll();
       session.settings().resetAll();

@@ -14,14 +14,18 @@ import turntable.metadata.Item;
 import turntable.proxy.ddl.Editor;
 import turntable.proxy.ddl.Workspace;
 import turntable.proxy.dispatch.Dispatcher;
+import turntable.proxy.dispatch.Result;
 import turntable.proxy.dispatch.Result.Chunk;
 import turntable.proxy.dispatch.RetryBudget;
 import turntable.proxy.dispatch.StalePlanException;
 import turntable.proxy.plan.Names;
 import turntable.proxy.plan.Scope;
 import turntable.proxy.rows.RowFormat;
+import turntable.proxy.rows.RowReader;
+import turntable.proxy.rows.RowSource;
 import turntable.proxy.session.Planned.Recipe;
 import turntable.proxy.spi.SessionInfo;
+import turntable.proxy.wire.Replies.Field;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.Binder;
@@ -156,6 +160,11 @@ final class SessionWorkspace implements Workspace {
 
   @Override
   public void requireNoCursorOn(Item table, String command) {
+    if (transaction.checks().concerns(table.id(), entries)) {
+      throw new SqlException(
+          SqlState.OBJECT_IN_USE,
+          "cannot " + command + " \"" + table.name() + "\" because it has pending trigger events");
+    }
     if (session.portals().anyReads(table.id())) {
       throw new SqlException(
           SqlState.OBJECT_IN_USE,
@@ -211,6 +220,28 @@ final class SessionWorkspace implements Workspace {
   }
 
   @Override
+  public @Nullable String firstText(List<Item> tables, String query) {
+    tables.forEach(this::requireNewestRows);
+    try (Result result = runUnchecked(query)) {
+      Chunk chunk = new RowReader(RowSource.of(result)).read(1);
+      return chunk == null
+          ? null
+          : (String)
+              new RowFormat(List.of(Field.of("", SqlType.TEXT)), environment())
+                  .decode(chunk)
+                  .getFirst()[0];
+    }
+  }
+
+  /** Runs a query whatever the role's rights. */
+  private Result runUnchecked(String query) {
+    Planning.Confirmed confirmed =
+        planning.confirm(planning.plan(Recipe.of(query, List.of())), false);
+    return queries.dispatch(
+        confirmed, confirmed.plan().statement(), queries.invocation(List.of(), List.of(), null));
+  }
+
+  @Override
   public long fill(Item table, String query) {
     Planned read = planning.plan(Recipe.of(query, types));
     if (requireNonNull(read.plan()).needsProxy()) {
@@ -263,9 +294,7 @@ final class SessionWorkspace implements Workspace {
   private void requireNewestRows(Item table) {
     if (transaction.repeatable()) {
       String probe = "SELECT 1 FROM " + entries.sqlName(table) + " WHERE false FOR UPDATE";
-      queries
-          .run(planning.plan(Recipe.of(probe, List.of())), new Call(List.of(), null, false))
-          .close();
+      runUnchecked(probe).close();
     }
   }
 }

@@ -15,6 +15,7 @@ import turntable.net.EagerThreads;
 import turntable.proxy.spi.SessionInfo;
 import turntable.proxy.spi.SessionSequences;
 import turntable.sql.bind.Binder;
+import turntable.sql.function.AdvisoryFunctions;
 import turntable.sql.memory.WorkMemory;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Plan;
@@ -87,6 +88,9 @@ final class StatementContext implements Environment {
 
   @Override
   public <T> T service(Class<T> type) {
+    if (type == AdvisoryFunctions.Locks.class) {
+      return type.cast(session.transaction().advisory(session));
+    }
     if (type == SessionSequences.class) {
       return type.cast(new StatementSequences(session, drawnLater));
     }

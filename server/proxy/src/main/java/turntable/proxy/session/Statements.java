@@ -142,8 +142,13 @@ final class Statements {
   void endImplicitTransaction() {
     planning.forgetReadPoint();
     if (!transaction.inBlock()) {
-      schema.commit();
+      commit();
     }
+  }
+
+  private void commit() {
+    queries.foreignKeys().beforeCommit();
+    schema.commit();
   }
 
   private Answer execute(Prepared.Utility utility, Call call) {
@@ -151,7 +156,7 @@ final class Statements {
     return switch (utility.tree()) {
       case Statement.Plannable _ -> throw new IllegalArgumentException("not a utility statement");
       case Statement.TransactionControl control ->
-          Answer.done(new TransactionCommands(session, schema::commit).execute(control, call));
+          Answer.done(new TransactionCommands(session, this::commit).execute(control, call));
       case Statement.SessionCommand command ->
           new SessionCommands(session, planning, queries).execute(command, utility.text(), call);
       case Statement.CursorCommand command ->

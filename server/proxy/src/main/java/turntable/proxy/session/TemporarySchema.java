@@ -90,7 +90,12 @@ public final class TemporarySchema {
             .dependents(schema.id())
             .flatMap(item -> Claims.withdraw(item, entries))
             .forEach(work::stage);
-        Stream.concat(entries.dependents(schema.id()), Stream.of(schema))
+        Stream.concat(
+                entries
+                    .dependents(schema.id())
+                    .flatMap(
+                        item -> Stream.concat(entries.foreignKeysFrom(item.id()), Stream.of(item))),
+                Stream.of(schema))
             .forEach(item -> work.stage(new EntryChange.Drop(item.id(), item.entry().definedAt())));
         work.commit();
       }

@@ -47,7 +47,9 @@ final class TransactionState {
       Settings.State settings,
       long portals,
       int truncated,
-      boolean readOnly) {}
+      boolean readOnly,
+      DeferredChecks checks,
+      int advisory) {}
 
   private final Services services;
   private final Settings settings;
@@ -59,6 +61,11 @@ final class TransactionState {
 
   /** By sequence, the staged alterations of it, oldest first. */
   private final Map<Long, List<Long>> alterations = new HashMap<>(0);
+
+  private DeferredChecks checks = DeferredChecks.NONE;
+
+  /** The session's, once it has used any. */
+  private @Nullable AdvisoryLocks advisory;
 
   private Block block = Block.NONE;
   private String isolation = "";
@@ -139,7 +146,32 @@ final class TransactionState {
   }
 
   boolean mayHoldLocks() {
-    return work != null;
+    return work != null || advisoryOwnerId() != 0;
+  }
+
+  long ownerId() {
+    return work == null ? 0 : work.ownerId();
+  }
+
+  /** The id that the session holds advisory locks under, or zero. */
+  long advisoryOwnerId() {
+    return advisory == null ? 0 : advisory.locks().ownerId();
+  }
+
+  AdvisoryLocks advisory(Session session) {
+    if (advisory == null) {
+      advisory = new AdvisoryLocks(session);
+      if (work != null) {
+        work.guardWith(advisory.locks());
+      }
+    }
+    return advisory;
+  }
+
+  void unlockSessionLocks() {
+    if (advisory != null) {
+      advisory.unlockAll();
+    }
   }
 
   /** Starts an implicit transaction if none is under way. */
@@ -214,7 +246,7 @@ final class TransactionState {
     queried = true;
     boolean alone = last && block == Block.NONE;
     boolean needsWork = repeatable() ? writes || !alone : writes && !alone;
-    return work != null || needsWork ? work() : services.dispatcher();
+    return mayHoldLocks() || needsWork ? work() : services.dispatcher();
   }
 
   Transaction work() {
@@ -226,6 +258,9 @@ final class TransactionState {
                   repeatable()
                       ? Transaction.Isolation.REPEATABLE_READ
                       : Transaction.Isolation.READ_COMMITTED);
+      if (advisory != null) {
+        work.guardWith(advisory.locks());
+      }
     }
     return work;
   }
@@ -342,6 +377,14 @@ final class TransactionState {
             .toList();
   }
 
+  DeferredChecks checks() {
+    return checks;
+  }
+
+  void setChecks(DeferredChecks changed) {
+    checks = changed;
+  }
+
   List<Deferred> atCommit() {
     return atCommit;
   }
@@ -427,11 +470,15 @@ final class TransactionState {
   }
 
   void discardWork() {
+    checks = DeferredChecks.NONE;
     if (work != null) {
       work.rollback();
       work = null;
       snapshot = null;
       unstageFrom(0);
+    }
+    if (advisory != null) {
+      advisory.unlockSince(0);
     }
   }
 
@@ -444,7 +491,9 @@ final class TransactionState {
         settings.save(),
         portals.mark(),
         truncated.size(),
-        readOnly);
+        readOnly,
+        checks,
+        advisory == null ? 0 : advisory.mark());
   }
 
   private void undoTo(Savepoint savepoint) {
@@ -454,6 +503,10 @@ final class TransactionState {
     atCommit.subList(savepoint.deferred(), atCommit.size()).clear();
     truncated.subList(savepoint.truncated(), truncated.size()).clear();
     settings.restore(savepoint.settings());
+    checks = savepoint.checks();
+    if (advisory != null) {
+      advisory.unlockSince(savepoint.advisory());
+    }
     readOnly = savepoint.readOnly();
   }
 

@@ -21,4 +21,7 @@ public interface SystemCatalog {
 
   /** What {@code Environment.service} gives for any type but SessionInfo, or null. */
   <T> @Nullable T service(Class<T> type, SessionInfo session);
+
+  /** Holds the table behind advisory locks, and is left out of the catalogs. */
+  String ADVISORY_SCHEMA = "pg_advisory";
 }

@@ -8,6 +8,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import turntable.metadata.Link;
 import turntable.sql.bind.Binder;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.parse.Parser;
@@ -20,17 +21,29 @@ import turntable.sql.type.SqlType;
 /**
  * A row of pg_constraint. A key shares its id with its index.
  *
- * @param kind PostgreSQL's contype: p, u or c
+ * @param kind PostgreSQL's contype: p, u, c or f
  * @param body a CHECK's expression, or a key's lists of columns
+ * @param link null unless it is a foreign key
  */
 record ConstraintInfo(
-    long id, RelationInfo table, String name, char kind, List<Integer> columnIds, String body) {
+    long id,
+    RelationInfo table,
+    String name,
+    char kind,
+    List<Integer> columnIds,
+    String body,
+    @Nullable Link link) {
+  ConstraintInfo(
+      long id, RelationInfo table, String name, char kind, List<Integer> columnIds, String body) {
+    this(id, table, name, kind, columnIds, body, null);
+  }
+
   static Stream<ConstraintInfo> of(RelationInfo table, Directory directory) {
     Stream<ConstraintInfo> keys =
         directory.dependents(table, 'i').flatMap(index -> Stream.ofNullable(key(table, index)));
     List<Definition.Check> checks = table.checks();
     return Stream.concat(
-        keys,
+        Stream.concat(keys, ForeignKeyCatalogs.of(table, directory)),
         IntStream.range(0, checks.size())
             .mapToObj(i ->
                 new ConstraintInfo(
@@ -62,10 +75,23 @@ record ConstraintInfo(
   }
 
   String typeName() {
-    return kind == 'p' ? "PRIMARY KEY" : kind == 'u' ? "UNIQUE" : "CHECK";
+    return kind == 'p'
+        ? "PRIMARY KEY"
+        : kind == 'u' ? "UNIQUE" : kind == 'f' ? "FOREIGN KEY" : "CHECK";
+  }
+
+  boolean deferrable() {
+    return link != null && link.key().rules().deferrable();
+  }
+
+  boolean initiallyDeferred() {
+    return link != null && link.key().rules().initiallyDeferred();
   }
 
   String definition(boolean pretty, Directory directory) {
+    if (link != null) {
+      return ForeignKeyCatalogs.definition(link, directory);
+    }
     return typeName() + " " + (kind == 'c' ? "(" + condition(pretty, directory) + ")" : body);
   }
 

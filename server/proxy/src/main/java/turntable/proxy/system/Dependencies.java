@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import turntable.metadata.Link;
 import turntable.sql.bind.Binder;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.schema.Definition;
@@ -138,6 +139,25 @@ final class Dependencies {
                         .map(kind -> onColumn(CONSTRAINT_CATALOG, check.id(), table, id, kind))));
   }
 
+  private static Stream<Row> ofForeignKey(ConstraintInfo key, Directory directory) {
+    Link link = requireNonNull(key.link());
+    RelationInfo parent = ForeignKeyCatalogs.parent(link, directory);
+    return Stream.of(
+            key.columnIds().stream()
+                .map(id -> onColumn(CONSTRAINT_CATALOG, key.id(), key.table(), id, 'a')),
+            link.key().parent().columnIds().stream()
+                .map(id -> onColumn(CONSTRAINT_CATALOG, key.id(), parent, id, 'n')),
+            Stream.of(
+                new Row(
+                    CONSTRAINT_CATALOG,
+                    key.id(),
+                    ObjectIds.CLASS_CATALOG,
+                    ForeignKeyCatalogs.index(link, directory).id(),
+                    0,
+                    'n')))
+        .flatMap(rows -> rows);
+  }
+
   private static Stream<Row> ofDefault(ColumnInfo column, Directory directory) {
     long id = ObjectIds.part(column.relation().id(), column.column().id());
     return Stream.concat(
@@ -172,7 +192,10 @@ final class Dependencies {
                       column.hasDefault() ? 'a' : 'i'));
       case Definition.Table _ ->
           Stream.concat(
-              ofChecks(relation, directory),
+              Stream.concat(
+                  ofChecks(relation, directory),
+                  ForeignKeyCatalogs.of(relation, directory)
+                      .flatMap(key -> ofForeignKey(key, directory))),
               ColumnInfo.of(relation)
                   .filter(ColumnInfo::hasDefault)
                   .flatMap(column -> ofDefault(column, directory)));

@@ -13,10 +13,12 @@ import turntable.metadata.Item;
 import turntable.metadata.Numbers;
 import turntable.metadata.Rights;
 import turntable.proxy.spi.SessionInfo;
+import turntable.proxy.spi.SystemCatalog;
 import turntable.sql.pack.FixedZone;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Definition;
+import turntable.sql.schema.ObjectIds;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.show.Definitions;
 import turntable.sql.show.Style;
@@ -34,7 +36,11 @@ record Directory(SessionInfo session, Entries entries, Layouts layouts) {
 
   Stream<SchemaInfo> schemas() {
     return Stream.concat(
-        SchemaInfo.SYSTEM.stream(), entries.ofKind(Entry.Kind.SCHEMA).map(SchemaInfo::of));
+        SchemaInfo.SYSTEM.stream(),
+        entries
+            .ofKind(Entry.Kind.SCHEMA)
+            .filter(schema -> !schema.name().equals(SystemCatalog.ADVISORY_SCHEMA))
+            .map(SchemaInfo::of));
   }
 
   @Nullable SchemaInfo schema(String name) {
@@ -99,6 +105,15 @@ record Directory(SessionInfo session, Entries entries, Layouts layouts) {
         .filter(dependent -> dependent.kind() == kind);
   }
 
+  /** The relation with this id, or the one that has the part or foreign key with it. */
+  @Nullable RelationInfo holderOf(long oid) {
+    Item item = entries.byId(oid);
+    return relation(
+        item != null && item.kind() == Entry.Kind.CONSTRAINT
+            ? item.foreignKey().child().tableId()
+            : ObjectIds.relationOf(oid));
+  }
+
   /** An index's table; any other relation itself. */
   RelationInfo tableOf(RelationInfo relation) {
     return relation.index() instanceof StoredObject.Index index
@@ -115,7 +130,7 @@ record Directory(SessionInfo session, Entries entries, Layouts layouts) {
               case VIEW -> 'v';
               case SEQUENCE -> 'S';
               case INDEX -> 'i';
-              case SCHEMA, ROLE, SETTING, RECORD -> ' ';
+              case SCHEMA, ROLE, SETTING, RECORD, CONSTRAINT -> ' ';
             };
     if (item == null || kind == ' ') {
       return null;

@@ -11,7 +11,10 @@ import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Entry;
+import turntable.metadata.Entries;
 import turntable.metadata.Item;
+import turntable.metadata.Link;
 import turntable.proxy.spi.SessionInfo;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Definition;
@@ -31,6 +34,8 @@ final class InformationSchema {
       return requireNonNull(key.table().column(key.columnIds().get(position))).name();
     }
   }
+
+  private record UsedColumn(RelationInfo table, int columnId, String schema, String constraint) {}
 
   private record TableGrant(RelationInfo table, Access.Grant grant) {}
 
@@ -102,7 +107,8 @@ final class InformationSchema {
                 ofConstraints(new Contents<>(PER_RELATION, InformationSchema::constraints), c -> c),
                 ConstraintInfo::table)
             .with("constraint_type", ConstraintInfo::typeName)
-            .constant("is_deferrable initially_deferred", false)
+            .with("is_deferrable", ConstraintInfo::deferrable)
+            .with("initially_deferred", ConstraintInfo::initiallyDeferred)
             .constant("enforced", true)
             .with("nulls_distinct", c -> c.kind() == 'u' ? Boolean.TRUE : null));
     add.accept(
@@ -115,8 +121,26 @@ final class InformationSchema {
                 "check_clause",
                 (c, directory) ->
                     c.id() == 0 ? c.body() : "(" + c.condition(false, directory) + ")"));
-    add.accept("key_column_usage", keyColumns().with("ordinal_position", k -> k.position() + 1));
-    add.accept("constraint_column_usage", keyColumns());
+    add.accept(
+        "key_column_usage",
+        keyColumns()
+            .with("ordinal_position", k -> k.position() + 1)
+            .with(
+                "position_in_unique_constraint",
+                (k, directory) ->
+                    k.key().link() == null
+                        ? null
+                        : Integer.valueOf(
+                            ForeignKeyCatalogs.placeInIndex(
+                                k.key().link(), k.position(), directory))));
+    add.accept("constraint_column_usage", usedColumns());
+    add.accept(
+        "referential_constraints",
+        ForeignKeyCatalogs.referential(
+            ofConstraints(
+                new Contents<>(
+                    PER_RELATION, seek -> constraints(seek).filter(c -> c.kind() == 'f')),
+                c -> c)));
   }
 
   private static <R> Contents<R> ofTables(Contents<R> contents, Function<R, RelationInfo> table) {
@@ -139,13 +163,60 @@ final class InformationSchema {
         new Contents<>(
             PER_RELATION,
             seek ->
-                constraints(seek)
+                Stream.concat(
+                        constraints(seek).filter(key -> key.kind() != 'f'),
+                        foreignKeys(seek.directory()))
                     .flatMap(key ->
                         IntStream.range(0, key.columnIds().size())
                             .mapToObj(i -> new KeyColumn(key, i))));
     return ofTables(ofConstraints(contents, KeyColumn::key), k -> k.key().table())
         .with("column_name", KeyColumn::name)
         .seeking("constraint_name", Seek.Key.NAME);
+  }
+
+  /** All of them, since a scan cannot seek one by its name as it can an index. */
+  private static Stream<ConstraintInfo> foreignKeys(Directory directory) {
+    return directory
+        .entries()
+        .ofKind(Entry.Kind.CONSTRAINT)
+        .map(key -> key.foreignKey().child().tableId())
+        .distinct()
+        .map(id -> requireNonNull(directory.relation(id)))
+        .filter(directory::isDisclosed)
+        .flatMap(table -> ForeignKeyCatalogs.of(table, directory));
+  }
+
+  /** A foreign key is listed with the columns that it refers to, under their table. */
+  private static Contents<UsedColumn> usedColumns() {
+    Contents<UsedColumn> contents =
+        new Contents<>(
+            PER_RELATION,
+            seek -> relations(seek, "r").flatMap(table -> usedColumns(table, seek.directory())));
+    return ofTables(contents, UsedColumn::table)
+        .database("constraint_catalog")
+        .with("constraint_schema", UsedColumn::schema)
+        .with("constraint_name", UsedColumn::constraint)
+        .with("column_name", used -> requireNonNull(used.table().column(used.columnId())).name());
+  }
+
+  private static Stream<UsedColumn> usedColumns(RelationInfo table, Directory directory) {
+    Entries entries = directory.entries();
+    return Stream.concat(
+        ConstraintInfo.of(table, directory)
+            .filter(c -> c.kind() != 'f')
+            .flatMap(c ->
+                c.columnsUsed(directory).stream()
+                    .map(id -> new UsedColumn(table, id, table.schema().name(), c.name()))),
+        entries
+            .foreignKeysTo(table.id())
+            .flatMap(key ->
+                key.foreignKey().parent().columnIds().stream()
+                    .map(id ->
+                        new UsedColumn(
+                            table,
+                            id,
+                            entries.schemaName(Link.of(key, entries).child().table()),
+                            key.name()))));
   }
 
   private static Contents<TableGrant> grants() {
@@ -186,12 +257,7 @@ final class InformationSchema {
         .with("is_nullable", c -> !c.column().notNull())
         .with(
             "data_type", c -> c.type().array() ? "ARRAY" : Types.displayName(c.type().unmodified()))
-        .with(
-            "character_maximum_length",
-            c ->
-                isText(c.type()) && c.type().hasModifier()
-                    ? Integer.valueOf(c.type().length())
-                    : null)
+        .with("character_maximum_length", c -> maxLength(c.type()))
         .with(
             "character_octet_length",
             c ->
@@ -237,7 +303,11 @@ final class InformationSchema {
     return Types.category(type) == 'S' && type.kind() != TypeKind.NAME;
   }
 
-  private static @Nullable Integer precision(SqlType type) {
+  static @Nullable Integer maxLength(SqlType type) {
+    return isText(type) && type.hasModifier() ? Integer.valueOf(type.length()) : null;
+  }
+
+  static @Nullable Integer precision(SqlType type) {
     return switch (type.kind()) {
       case INT2, INT4, INT8 -> Byte.SIZE * Types.length(type);
       case FLOAT4 -> Float.PRECISION;
@@ -253,7 +323,7 @@ final class InformationSchema {
         : precision(type) == null ? null : Integer.valueOf(2);
   }
 
-  private static @Nullable Integer scale(SqlType type) {
+  static @Nullable Integer scale(SqlType type) {
     return switch (type.kind()) {
       case INT2, INT4, INT8 -> 0;
       case NUMERIC -> type.hasModifier() ? Integer.valueOf(type.scale()) : null;

@@ -41,7 +41,7 @@ final class RelationCatalogs {
             .with("adnum", c -> c.column().id())
             .with("adbin", ColumnInfo::defaultText));
     add.accept("pg_index", indexes());
-    add.accept("pg_constraint", constraints());
+    add.accept("pg_constraint", ForeignKeyCatalogs.withColumns(constraints()));
     add.accept(
         "pg_description",
         new Contents<>(PER_RELATION, RelationCatalogs::comments)
@@ -71,7 +71,8 @@ final class RelationCatalogs {
             .with("tableowner", (r, directory) -> directory.ownerName(r))
             .with("hasindexes", RelationCatalogs::hasIndex)
             .with("rowsecurity", RelationInfo::hasRowSecurity)
-            .constant("hasrules hastriggers", false));
+            .with("hastriggers", RelationCatalogs::hasTriggers)
+            .constant("hasrules", false));
     add.accept(
         "pg_views",
         ofKind('v')
@@ -127,6 +128,7 @@ final class RelationCatalogs {
         .constant("reltuples", -1.0)
         .constant("relispopulated", true)
         .with("relhasindex", RelationCatalogs::hasIndex)
+        .with("relhastriggers", RelationCatalogs::hasTriggers)
         .with("relpersistence", r -> r.schema().temporary() ? 't' : 'p')
         .with("relkind", RelationInfo::kind)
         .with("relnatts", r -> r.columns().size())
@@ -210,9 +212,7 @@ final class RelationCatalogs {
         .key("connamespace", Seek.Key.SCHEMA_ID, c -> c.table().schema().id())
         .with("conname", ConstraintInfo::name)
         .with("contype", ConstraintInfo::kind)
-        .with("conindid", c -> c.kind() == 'c' ? 0 : c.id())
-        .constant("convalidated conislocal", true)
-        .constant("confupdtype confdeltype confmatchtype", ' ')
+        .constant("conislocal", true)
         .with("connoinherit", c -> c.kind() != 'c')
         .with("conkey", (c, directory) -> longs(c.columnsUsed(directory)))
         .with("conbin", (c, directory) -> c.kind() == 'c' ? c.condition(false, directory) : null);
@@ -251,6 +251,13 @@ final class RelationCatalogs {
                             comment.getValue()))));
   }
 
+  /**
+   * Clients look for foreign keys only on tables with triggers, by which PostgreSQL enforces them.
+   */
+  private static boolean hasTriggers(RelationInfo relation, Directory directory) {
+    return directory.entries().hasForeignKeys(relation.id());
+  }
+
   private static boolean hasIndex(RelationInfo relation, Directory directory) {
     return directory.dependents(relation, 'i').findAny().isPresent();
   }
@@ -263,7 +270,7 @@ final class RelationCatalogs {
     return requireNonNull(relation.index());
   }
 
-  private static List<Long> longs(List<Integer> numbers) {
+  static List<Long> longs(List<Integer> numbers) {
     return numbers.stream().map(Integer::longValue).toList();
   }
 }

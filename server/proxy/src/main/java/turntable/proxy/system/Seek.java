@@ -11,7 +11,6 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import turntable.kernel.Restriction;
 import turntable.sql.function.LikePrefix;
-import turntable.sql.schema.ObjectIds;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Texts;
 import turntable.sql.type.TypeCodec;
@@ -72,9 +71,7 @@ final class Seek {
   Stream<RelationInfo> relations() {
     Stream<RelationInfo> found =
         restrictions.get(Key.ID) instanceof Restriction.OneOf ids
-            ? ids.values().stream()
-                .flatMap(
-                    id -> Stream.ofNullable(directory.relation(ObjectIds.relationOf((Long) id))))
+            ? ids.values().stream().flatMap(id -> Stream.ofNullable(directory.holderOf((Long) id)))
             : schemas().flatMap(this::byName);
     Set<Long> seen = new HashSet<>();
     return found

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Catalog;
@@ -16,6 +17,7 @@ import turntable.sql.function.SessionFunction;
 import turntable.sql.schema.ObjectIds;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
+import turntable.sql.type.Types;
 
 /** The meaning of each {@link SessionFunction} in one statement. */
 @SuppressWarnings("BadInstanceof") // A pattern names a value that may be null.
@@ -72,6 +74,10 @@ record SessionFunctions(Directory directory, Catalog catalog, long startTime)
           serialSequence(RegisteredNames.column(names.relation(a.text(0)), a.text(1)));
       case OBJECT_DESCRIPTION -> description(a);
       case COLUMN_DESCRIPTION -> comment(a.int8(0), a.int4(1));
+      case DESCRIBE_OBJECT -> describe(a.int8(0), a.int8(1), a.int4(2));
+      case MAX_LENGTH -> ofType(a, InformationSchema::maxLength);
+      case NUMERIC_PRECISION -> ofType(a, InformationSchema::precision);
+      case NUMERIC_SCALE -> ofType(a, InformationSchema::scale);
       case TO_REGCLASS -> names.oidOrNull(TypeKind.REGCLASS, a.text(0));
       case TO_REGTYPE -> names.oidOrNull(TypeKind.REGTYPE, a.text(0));
       case TO_REGNAMESPACE -> names.oidOrNull(TypeKind.REGNAMESPACE, a.text(0));
@@ -96,6 +102,34 @@ record SessionFunctions(Directory directory, Catalog catalog, long startTime)
     };
   }
 
+  private static @Nullable Long ofType(Arguments a, Function<SqlType, @Nullable Integer> fact) {
+    SqlType type = Types.ofOid(a.int4(0));
+    Integer value =
+        type == null || type.array()
+            ? null
+            : fact.apply(new SqlType(type.kind(), a.int4(1), false));
+    return value == null ? null : Long.valueOf(value);
+  }
+
+  private @Nullable String describe(long catalogId, long id, int column) {
+    if (catalogId == ObjectIds.NAMESPACE_CATALOG) {
+      return directory.schema(id) instanceof SchemaInfo schema ? "schema " + schema.name() : null;
+    }
+    if (catalogId != ObjectIds.CLASS_CATALOG || column != 0) {
+      throw SqlException.unsupported("pg_describe_object of anything but a schema or a relation");
+    }
+    if (!(directory.relation(id) instanceof RelationInfo relation)) {
+      return null;
+    }
+    return switch (relation.kind()) {
+          case 'r' -> "table ";
+          case 'v' -> "view ";
+          case 'i' -> "index ";
+          default -> "sequence ";
+        }
+        + directory.shortestName(relation);
+  }
+
   private List<String> wholeSearchPath() {
     return directory.session().namespace().searchPath().stream()
         .flatMap(name ->
@@ -115,7 +149,7 @@ record SessionFunctions(Directory directory, Catalog catalog, long startTime)
   }
 
   private @Nullable String constraintDefinition(long oid, boolean pretty) {
-    return Optional.ofNullable(directory.relation(ObjectIds.relationOf(oid))).stream()
+    return Optional.ofNullable(directory.holderOf(oid)).stream()
         .flatMap(relation -> ConstraintInfo.of(directory.tableOf(relation), directory))
         .filter(constraint -> constraint.id() == oid)
         .map(constraint -> constraint.definition(pretty, directory))

@@ -15,7 +15,9 @@ public record Entry(Name name, long id, Kind kind, long definedAt, byte[] defini
     INDEX,
     ROLE,
     SETTING,
-    RECORD
+    RECORD,
+    /** A foreign key. */
+    CONSTRAINT
   }
 
   /**

@@ -49,7 +49,8 @@ final class ScriptsTest {
         "alterations",
         "zones",
         "modes",
-        "generated"
+        "generated",
+        "foreign_keys"
       })
   void printsWhatPostgresPrints(String script) {
     String expected = transcript(postgres, script);

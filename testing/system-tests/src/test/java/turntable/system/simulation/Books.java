@@ -29,7 +29,7 @@ final class Books {
   }
 
   private static int keys(Ledger ledger) {
-    return ledger == Ledger.GUARDED ? Mutex.values().length : Script.KEYS;
+    return ledger == Ledger.GUARDED ? Mutex.SESSION.ordinal() : Script.KEYS;
   }
 
   /** No fault strikes meanwhile, but the weather may have the transaction refused. */

@@ -122,7 +122,7 @@ final class Script {
         attempt.commit();
       }
       case MUTEX ->
-          guardedBy(Mutex.values()[(int) (world.now() / MUTEX_NANOS % Mutex.values().length)]);
+          guardedBy(Mutex.values()[(int) (world.now() / MUTEX_NANOS % Mutex.SESSION.ordinal())]);
       case READ_INSIDE -> {
         transfer(ledger, other);
         think();

@@ -29,7 +29,7 @@ class InterleavingsTest {
   private static final String WAITING_IN_POSTGRES =
       "SELECT count(*) FROM pg_locks WHERE NOT granted";
   private static final String WAITING_HERE =
-      "SELECT count(*) FROM turntable.lock_waits WHERE table_schema = current_schema";
+      "SELECT count(*) FROM turntable.lock_waits WHERE table_schema IN (current_schema, 'pg_advisory')";
 
   private static final long POLL_MILLIS = 10;
   private static final Postgres ORACLE = new Postgres();

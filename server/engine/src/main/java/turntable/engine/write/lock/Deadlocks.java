@@ -27,10 +27,13 @@ final class Deadlocks {
 
   private static final Duration REPORT_WAIT = Duration.ofMillis(200);
 
-  /** As in {@link Waiting.Blockers}, by transaction. */
-  record Edge(long waiter, long[] holders, long[] ahead) {
-    static Edge of(long waiter, Waiting.Blockers blockers) {
-      return new Edge(waiter, ids(blockers.holders()), ids(blockers.ahead()));
+  /**
+   * As in {@link Waiting.Blockers}, by transaction. The waiter's companion, unless zero, waits with
+   * it.
+   */
+  record Edge(long waiter, long companion, long[] holders, long[] ahead) {
+    static Edge of(long waiter, long companion, Waiting.Blockers blockers) {
+      return new Edge(waiter, companion, ids(blockers.holders()), ids(blockers.ahead()));
     }
 
     private static long[] ids(List<Holder> holders) {
@@ -104,24 +107,26 @@ final class Deadlocks {
     byNode.put(report.node(), known);
     List<Verdict> verdicts = new ArrayList<>(report.edges().size());
     for (Edge edge : report.edges()) {
-      Verdict verdict =
-          reaches(edge.holders(), edge.waiter(), false) ? Verdict.DEADLOCK : Verdict.WAIT;
+      Verdict verdict = reaches(edge.holders(), edge, false) ? Verdict.DEADLOCK : Verdict.WAIT;
       if (verdict != Verdict.DEADLOCK) {
         known.byWaiter().computeIfAbsent(edge.waiter(), _ -> new ArrayList<>(1)).add(edge);
+        if (edge.companion() != 0) {
+          known.byWaiter().computeIfAbsent(edge.companion(), _ -> new ArrayList<>(1)).add(edge);
+        }
       }
       verdicts.add(verdict);
     }
     // Any wait may have closed a cycle through another's place in a queue.
     for (int i = 0; i < verdicts.size(); i++) {
       Edge edge = report.edges().get(i);
-      if (verdicts.get(i) == Verdict.WAIT && reaches(edge.ahead(), edge.waiter(), true)) {
+      if (verdicts.get(i) == Verdict.WAIT && reaches(edge.ahead(), edge, true)) {
         verdicts.set(i, Verdict.PASS_QUEUE);
       }
     }
     return new Verdicts(verdicts);
   }
 
-  private boolean reaches(long[] from, long to, boolean throughQueues) {
+  private boolean reaches(long[] from, Edge to, boolean throughQueues) {
     Set<Long> seen = new HashSet<>();
     Deque<long[]> frontier = new ArrayDeque<>(List.of(from));
     while (!frontier.isEmpty()) {
@@ -139,6 +144,6 @@ final class Deadlocks {
         }
       }
     }
-    return seen.contains(to);
+    return seen.contains(to.waiter()) || seen.contains(to.companion());
   }
 }

@@ -252,6 +252,7 @@ public final class LockedRows {
   }
 
   public void insert(Row row) {
+    run.keyLog().note(null, row);
     for (RowKey key : layout.keys(row)) {
       if (key.primary() && !layout.hasPrimaryKey()) {
         // No one else can want a new row id.
@@ -268,6 +269,7 @@ public final class LockedRows {
   public void update(RowKey key, Row row) {
     Slot slot = take(key, LockMode.CHANGE);
     Row old = requireNonNull(slot.row());
+    run.keyLog().note(old, row);
     boolean moves = !key.equals(layout.primaryKey(row));
     if (moves) {
       vacate(key);
@@ -291,7 +293,9 @@ public final class LockedRows {
   }
 
   public void delete(RowKey key) {
-    layout.keys(requireNonNull(take(key, LockMode.CHANGE_KEY).row())).forEach(this::vacate);
+    Row old = requireNonNull(take(key, LockMode.CHANGE_KEY).row());
+    run.keyLog().note(old, null);
+    layout.keys(old).forEach(this::vacate);
   }
 
   private void vacate(RowKey key) {

@@ -27,7 +27,7 @@ public record Locking(
     return writer.locks().acquire(holder, null, tableMode, step, patient, waiting);
   }
 
-  boolean acquire(RowKey key, LockMode mode, boolean patient) {
+  public boolean acquire(RowKey key, LockMode mode, boolean patient) {
     return writer.locks().acquire(holder, key, mode, step, patient, waiting);
   }
 

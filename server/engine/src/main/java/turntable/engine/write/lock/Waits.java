@@ -140,7 +140,7 @@ public final class Waits {
       excuse(wait, blockers.chief());
       if (goesOn(wait) && wait.nanos() > LOOK_EVERY_NANOS) {
         waits.add(wait);
-        edges.add(Deadlocks.Edge.of(wait.job.owner(), blockers));
+        edges.add(Deadlocks.Edge.of(wait.job.owner(), wait.job.terms().companion(), blockers));
       }
     }
     long took = System.nanoTime() - start;

@@ -33,6 +33,8 @@ public final class Checker {
     all(history, Trouble.class)
         .forEach(trouble -> verdict.add(Promise.RECOVERS, trouble.description()));
     checkAnswers(history, verdict);
+    all(history, Event.Orphan.class)
+        .forEach(orphan -> verdict.add(Promise.REFERENCES, orphan.toString()));
     if (all(history, End.class).isEmpty()) {
       verdict.add(
           Promise.RECOVERS, "the final state was never read, so no write or read could be checked");

@@ -10,6 +10,7 @@ public enum Promise {
   SNAPSHOT("a read sees one committed snapshot"),
   SESSION("a session sees its own writes and never goes backward"),
   SEQUENCE("a sequence gives each value once, and the row keeps the value that its session saw"),
+  REFERENCES("no row is without the parent that its foreign key names"),
   FENCED("nothing commits through a stale engine or epoch"),
   PROMPT("no statement waits over 10 seconds"),
   SQLSTATE("a fault shows only as 40001, 08007 or a lost connection"),

@@ -13,6 +13,7 @@ import java.util.List;
   @JsonSubTypes.Type(Event.Fault.class),
   @JsonSubTypes.Type(Event.Trail.class),
   @JsonSubTypes.Type(Event.Serial.class),
+  @JsonSubTypes.Type(Event.Orphan.class),
   @JsonSubTypes.Type(Event.Commit.class),
   @JsonSubTypes.Type(Event.Trouble.class),
   @JsonSubTypes.Type(Event.End.class)
@@ -80,6 +81,9 @@ public sealed interface Event {
 
   /** The serial value in a write's order after the run, and the one that it put in its line. */
   record Serial(long write, long stored, long told) implements Event {}
+
+  /** A row that a query found without the parent that its foreign key names. */
+  record Orphan(long write, long parent) implements Event {}
 
   /** A row of turntable.commits after the run. */
   record Commit(String operation, Route route) implements Event {}

@@ -13,7 +13,12 @@ public enum Mutex {
   UPSERT("INSERT INTO latches VALUES (3) ON CONFLICT (k) DO UPDATE SET u = 3 WHERE false", ""),
   KEY("INSERT INTO latches VALUES (4)", "DELETE FROM latches WHERE k = 4"),
   UNIQUE_VALUE(
-      "INSERT INTO latches VALUES (nextval('latch_keys'), 5)", "DELETE FROM latches WHERE u = 5");
+      "INSERT INTO latches VALUES (nextval('latch_keys'), 5)", "DELETE FROM latches WHERE u = 5"),
+  ADVISORY("SELECT pg_advisory_xact_lock(1)", ""),
+  SESSION("SELECT 1 WHERE pg_try_advisory_lock(2)", "");
+
+  /** To be sent once a transaction under {@link #SESSION} has ended, in whatever way. */
+  public static final String END_SESSION_LOCKS = "SELECT pg_advisory_unlock_all()";
 
   public static final List<String> TABLES = List.of("gate", "latches");
   public static final List<String> SET_UP =

@@ -109,8 +109,13 @@ public final class Workload implements AutoCloseable {
           CLIENT_PAUSE,
           random -> session -> new Writes(session, keys, random).guardedBy(busyMutex()));
     }
+    for (int i = 0; i < Math.max(3, settings.clients() / 4); i++) {
+      launch(CLIENT_PAUSE, random -> session -> new Families(session, keys, random).run());
+    }
     launch(REDEFINE_PAUSE, random -> session -> List.of(redefine(session, random)));
-    Stream.concat(Stream.of(Ledger.values()).map(Ledger::table), Mutex.TABLES.stream())
+    Stream.concat(
+            Stream.of(Ledger.values()).map(Ledger::table),
+            Stream.concat(Mutex.TABLES.stream(), Families.TABLES.stream()))
         .forEach(table ->
             launch(
                 settings.flipPause(),
@@ -160,7 +165,8 @@ public final class Workload implements AutoCloseable {
   private void createTables() throws SQLException {
     try (Session session = connect(settings.proxies().getFirst())) {
       session.execute("CREATE SCHEMA " + schema);
-      for (String statement : Mutex.SET_UP) {
+      for (String statement :
+          Stream.concat(Mutex.SET_UP.stream(), Families.SET_UP.stream()).toList()) {
         session.execute(statement);
       }
       for (Ledger ledger : Ledger.values()) {
@@ -285,6 +291,7 @@ public final class Workload implements AutoCloseable {
         state.add(read);
       }
     }
+    state.addAll(Families.orphans(session));
     session.begin("REPEATABLE READ");
     for (Ledger ledger : Ledger.values()) {
       state.addAll(

@@ -108,18 +108,27 @@ final class Writes {
   /** Reads a count and takes the next place, with only the mutex to keep others from between. */
   List<Event> guardedBy(Mutex mutex) {
     long key = keys.windowStart(Ledger.GUARDED) + mutex.ordinal();
-    return attempt(
-        "under lock: " + Workload.label(mutex),
-        () -> {
-          session.begin(READ_COMMITTED);
-          if (enter(mutex)) {
-            appendAfterReading(Ledger.GUARDED, key);
-            if (!mutex.leave().isEmpty()) {
-              session.execute(mutex.leave());
-            }
-          }
-          session.commit();
-        });
+    List<Event> events =
+        attempt(
+            "under lock: " + Workload.label(mutex),
+            () -> {
+              session.begin(READ_COMMITTED);
+              if (enter(mutex)) {
+                appendAfterReading(Ledger.GUARDED, key);
+                if (!mutex.leave().isEmpty()) {
+                  session.execute(mutex.leave());
+                }
+              }
+              session.commit();
+            });
+    if (mutex == Mutex.SESSION) {
+      try {
+        session.execute(Mutex.END_SESSION_LOCKS);
+      } catch (SQLException e) {
+        session.close();
+      }
+    }
+    return events;
   }
 
   private boolean enter(Mutex mutex) throws SQLException {

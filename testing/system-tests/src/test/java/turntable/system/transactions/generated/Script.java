@@ -28,7 +28,10 @@ record Script(List<Step> steps) {
   List<String> tables() {
     return statements()
         .flatMap(statement -> statement.tables().stream())
-        .flatMap(table -> table.equals("lines") ? Stream.of("orders", table) : Stream.of(table))
+        .flatMap(table ->
+            table.equals("lines")
+                ? Stream.of("orders", table)
+                : Statement.FAMILY.contains(table) ? Statement.FAMILY.stream() : Stream.of(table))
         .distinct()
         .toList();
   }

@@ -9,6 +9,9 @@ record Statement(int session, String sql) implements Step {
   private static final Pattern TABLE =
       Pattern.compile("\\b(" + String.join("|", Script.TABLES.keySet()) + ")(?:_id_seq)?\\b");
 
+  /** A foreign key joins these, so a write to one may lock rows of both. */
+  static final List<String> FAMILY = List.of("owner", "pet");
+
   /** In the order named, so that the first is the one that a write changes. */
   List<String> tables() {
     return TABLE.matcher(sql).results().map(match -> match.group(1)).distinct().toList();
@@ -16,6 +19,10 @@ record Statement(int session, String sql) implements Step {
 
   /** The table on which it takes locks, if any. */
   List<String> targets() {
+    if (!onlyReads()
+        && (startsWith("SET CONSTRAINTS") || tables().stream().anyMatch(FAMILY::contains))) {
+      return FAMILY;
+    }
     return onlyReads() ? List.of() : tables().stream().limit(1).toList();
   }
 
@@ -33,7 +40,8 @@ record Statement(int session, String sql) implements Step {
   }
 
   boolean takesSnapshot() {
-    return !startsWith("BEGIN", "LOCK", "SAVEPOINT", "RELEASE", "ROLLBACK", "COMMIT", "FETCH");
+    return !startsWith(
+        "BEGIN", "LOCK", "SAVEPOINT", "RELEASE", "ROLLBACK", "COMMIT", "FETCH", "SET");
   }
 
   boolean takesSeveralLocks() {

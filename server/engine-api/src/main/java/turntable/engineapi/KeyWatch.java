@@ -1,0 +1,25 @@
+package turntable.engineapi;
+
+import java.util.List;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+
+/**
+ * Asks a write to report how it changed some columns, for a foreign key. The report is distinct
+ * rows in the encoding of {@link Values}.
+ *
+ * @param columns their places in the table
+ * @param referenced if so, a row is a key without NULLs that went away, followed by what it was
+ *     changed to unless it was deleted. Otherwise it is a key that came, and is not all NULL.
+ */
+public record KeyWatch(List<Integer> columns, boolean referenced) {
+  /** For one statement, and for all that a transaction leaves to its commit. */
+  public static final int MAX_BYTES = 32 << 20;
+
+  public static SqlException tooMany() {
+    return new SqlException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "more than " + (MAX_BYTES >> 20) + " MB of distinct keys await a foreign key check")
+        .with('H', "Write fewer rows at once, or add the foreign key after loading.");
+  }
+}

@@ -1,0 +1,54 @@
+package turntable.proxy.ddl;
+
+import java.util.List;
+import turntable.catalog.api.Entry;
+import turntable.metadata.Entries;
+import turntable.metadata.Item;
+import turntable.proxy.plan.Scope;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.syntax.QualifiedName;
+
+/** Finds what a name in SET CONSTRAINTS means. */
+public final class NamedConstraints {
+  private NamedConstraints() {}
+
+  /**
+   * The deferrable constraints of this name in the first schema that has any constraint of it. With
+   * {@code all}, there must be no others.
+   */
+  public static List<Item> deferrable(QualifiedName name, boolean all, Editor editor) {
+    editor.requireSchemaOf(name);
+    Entries entries = editor.entries();
+    Scope scope = editor.workspace().scope();
+    Constraints constraints = new Constraints(editor);
+    for (String each : name.schema() == null ? scope.searchPath() : List.of(name.schema())) {
+      Item schema =
+          entries.schema(
+              each.equals(Scope.TEMP) && scope.tempSchema() != null ? scope.tempSchema() : each);
+      List<Item> tables =
+          schema == null
+              ? List.of()
+              : entries
+                  .dependents(schema.id())
+                  .filter(table ->
+                      table.kind() == Entry.Kind.TABLE && constraints.exists(table, name.name()))
+                  .toList();
+      if (tables.isEmpty()) {
+        continue;
+      }
+      List<Item> keys =
+          tables.stream()
+              .flatMap(table -> new ForeignKeys(editor).find(table, name.name()).stream())
+              .filter(key -> key.foreignKey().rules().deferrable())
+              .toList();
+      if (all && keys.size() < tables.size()) {
+        throw new SqlException(
+            SqlState.WRONG_OBJECT_TYPE, "constraint \"" + name.name() + "\" is not deferrable");
+      }
+      return keys;
+    }
+    throw new SqlException(
+        SqlState.UNDEFINED_OBJECT, "constraint \"" + name.name() + "\" does not exist");
+  }
+}

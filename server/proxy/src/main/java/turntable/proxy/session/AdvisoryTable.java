@@ -1,0 +1,94 @@
+package turntable.proxy.session;
+
+import java.util.List;
+import turntable.catalog.api.Engine;
+import turntable.catalog.api.Entry;
+import turntable.catalog.api.EntryChange;
+import turntable.metadata.Entries;
+import turntable.metadata.Item;
+import turntable.proxy.ddl.ClusterSettings;
+import turntable.proxy.dispatch.RetryBudget;
+import turntable.proxy.dispatch.StalePlanException;
+import turntable.proxy.dispatch.Transaction;
+import turntable.proxy.spi.SystemCatalog;
+import turntable.sql.function.AdvisoryFunctions;
+import turntable.sql.schema.Access;
+import turntable.sql.schema.Definition;
+import turntable.sql.schema.Definition.TableColumn;
+import turntable.sql.schema.Relation;
+import turntable.sql.schema.StoredObject;
+import turntable.sql.type.SqlType;
+
+/**
+ * The table whose keys are the advisory locks. It never has a row, and is made when first needed.
+ */
+final class AdvisoryTable {
+  private static final String SCHEMA = SystemCatalog.ADVISORY_SCHEMA;
+  private static final String NAME = "locks";
+
+  private static final Definition.Table DEFINITION =
+      new Definition.Table(
+          List.of(column(1, "space"), column(2, "key")),
+          new Definition.Key("locks_pkey", List.of(1, 2)),
+          List.of(),
+          List.of(),
+          3);
+
+  private AdvisoryTable() {}
+
+  private static TableColumn column(int id, String name) {
+    return new TableColumn(id, name, SqlType.INT8, true, null, Definition.Identity.NONE, null);
+  }
+
+  static List<Long> key(AdvisoryFunctions.Lock lock) {
+    return List.of(lock.pair() ? 2L : 1L, lock.key());
+  }
+
+  static Relation obtain(Services services) {
+    Entries entries = services.mirror().current();
+    if (entries.relation(SCHEMA, NAME) == null) {
+      create(services, RetryBudget.waitFor(services.mirror()::confirmed));
+      entries = RetryBudget.waitFor(services.mirror()::confirmed);
+    }
+    Item table = entries.relation(SCHEMA, NAME);
+    if (table == null) {
+      throw Errors.definitionChanged();
+    }
+    return entries.asRelation(table);
+  }
+
+  private static void create(Services services, Entries entries) {
+    Transaction work = services.dispatcher().begin(Transaction.Isolation.READ_COMMITTED);
+    try {
+      Engine engine = ClusterSettings.defaultEngine(entries);
+      Item schema = entries.schema(SCHEMA);
+      long schemaId = schema != null ? schema.id() : RetryBudget.waitFor(services.entryIds()::next);
+      if (schema == null) {
+        byte[] bytes = new StoredObject.Schema(Access.ownedBy(Access.NO_ROLE), null).toBytes();
+        work.stage(
+            new EntryChange.Create(
+                new Entry(
+                    new Entry.Name(Entry.Space.SCHEMA, 0, SCHEMA),
+                    schemaId,
+                    Entry.Kind.SCHEMA,
+                    0,
+                    bytes),
+                engine));
+      }
+      work.stage(
+          new EntryChange.Create(
+              new Entry(
+                  new Entry.Name(Entry.Space.RELATION, schemaId, NAME),
+                  RetryBudget.waitFor(services.entryIds()::next),
+                  Entry.Kind.TABLE,
+                  0,
+                  StoredObject.tableBytes(DEFINITION)),
+              engine));
+      work.commit();
+    } catch (StalePlanException _) {
+      // Another session has made it.
+    } finally {
+      work.rollback();
+    }
+  }
+}

@@ -1,0 +1,311 @@
+package turntable.proxy.session;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import turntable.metadata.Entries;
+import turntable.metadata.Item;
+import turntable.metadata.Link;
+import turntable.proxy.dispatch.Invocation;
+import turntable.proxy.dispatch.Result;
+import turntable.proxy.dispatch.StalePlanException;
+import turntable.proxy.dispatch.WatchedKeys;
+import turntable.proxy.rows.RowSource;
+import turntable.proxy.session.KeyList.Sql;
+import turntable.proxy.session.Planning.Confirmed;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.schema.KeyRules.Action;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.Types;
+
+/**
+ * Acts on what one statement did to the two sides of foreign keys, with further statements in its
+ * transaction. A child locks its parent FOR KEY SHARE, which waits only for a change to the key. A
+ * parent that has lost its key holds that locked, so no new child can come while it looks for the
+ * old ones.
+ */
+final class KeyEnforcer {
+
+  /** Each attempt follows a change to the definition of one of a key's tables. */
+  private static final int MAX_ATTEMPTS = 20;
+
+  private final Session session;
+  private final TransactionState transaction;
+  private final Planning planning;
+  private final Queries queries;
+
+  /** What actions change joins the end, as in PostgreSQL. */
+  private final Deque<KeyChange> changes = new ArrayDeque<>();
+
+  /** Some keys of one side of a foreign key. */
+  private record Keys(KeyChange change, List<SqlType> types, List<List<@Nullable Object>> values) {
+    Keys part(int from, int to) {
+      return new Keys(change, types, values.subList(from, to));
+    }
+
+    Stream<Keys> batches() {
+      return new KeyList(types, values)
+          .batches()
+          .map(batch -> new Keys(change, types, batch.keys()));
+    }
+  }
+
+  KeyEnforcer(Session session, Planning planning, Queries queries) {
+    this.session = session;
+    this.transaction = session.transaction();
+    this.planning = planning;
+    this.queries = queries;
+  }
+
+  /** Runs a write in the transaction, and queues what it did to keys. */
+  Result write(Confirmed confirmed, Invocation invocation, List<KeySides.Side> sides) {
+    WatchedKeys watched = new WatchedKeys(sides.stream().map(KeySides.Side::watch).toList());
+    Result result =
+        queries.dispatch(
+            new Confirmed(
+                confirmed.plan(), transaction.work(), confirmed.point(), confirmed.entries()),
+            confirmed.plan().statement(),
+            invocation.watching(watched));
+    for (int i = 0; i < sides.size(); i++) {
+      if (watched.reportOf(i).length > 0) {
+        changes.add(
+            new KeyChange(
+                sides.get(i).keyId(), sides.get(i).watch().referenced(), watched.reportOf(i)));
+      }
+    }
+    return result;
+  }
+
+  /** Works through the queue. Checks that are deferred are left with the transaction. */
+  void finishStatement() {
+    for (KeyChange change = changes.poll(); change != null; change = changes.poll()) {
+      Item key = transaction.entries().byId(change.keyId());
+      if (key == null) {
+        continue;
+      }
+      if (!change.ofParent()) {
+        checkOrDefer(key, change);
+        continue;
+      }
+      int width = key.foreignKey().parent().columnIds().size();
+      Map<Boolean, List<List<@Nullable Object>>> deleted =
+          change.rows().stream().collect(Collectors.partitioningBy(row -> row.size() == width));
+      act(key, change, requireNonNull(deleted.get(true)), true);
+      act(key, change, requireNonNull(deleted.get(false)), false);
+    }
+  }
+
+  /** Runs the checks that were put off: all, or else those that are no longer deferred. */
+  void runDeferred(boolean all) {
+    DeferredChecks before = transaction.checks();
+    transaction.setChecks(before.withoutWaiting());
+    for (KeyChange change : before.merged()) {
+      Item key = transaction.entries().byId(change.keyId());
+      if (key != null && all) {
+        check(key, change);
+      } else if (key != null) {
+        checkOrDefer(key, change);
+      }
+    }
+  }
+
+  private void checkOrDefer(Item key, KeyChange change) {
+    if (transaction.checks().defers(key)) {
+      transaction.setChecks(transaction.checks().plus(change));
+    } else {
+      check(key, change);
+    }
+  }
+
+  private void check(Item key, KeyChange change) {
+    Link link = Link.of(key, transaction.entries());
+    Keys keys = keys(link, change, change.rows());
+    if (change.ofParent()) {
+      keys.batches().forEach(batch -> requireNoChild(link, batch, true));
+      return;
+    }
+    Map<Boolean, List<List<@Nullable Object>>> withNull =
+        keys.values().stream().collect(Collectors.partitioningBy(row -> row.contains(null)));
+    if (link.key().rules().full()) {
+      for (List<@Nullable Object> row : requireNonNull(withNull.get(true))) {
+        if (run(keys(link, change, List.of(row)), KeyQueries::findChildWithNulls) > 0) {
+          throw link.partlyNull(transaction.entries());
+        }
+      }
+    }
+    keys(link, change, requireNonNull(withNull.get(false)))
+        .batches()
+        .forEach(batch -> requireParents(link, batch));
+  }
+
+  private static Keys keys(Link link, KeyChange change, List<List<@Nullable Object>> values) {
+    Link.End end = change.ofParent() ? link.parent() : link.child();
+    return new Keys(
+        change, end.columns().stream().map(column -> column.type().unmodified()).toList(), values);
+  }
+
+  /** A key without a parent does no harm once its rows have gone again. */
+  private void requireParents(Link link, Keys keys) {
+    int count = keys.values().size();
+    if (run(keys, KeyQueries::lockParents) == count
+        || run(keys, queries -> queries.findChild(false, false)) == 0) {
+      return;
+    }
+    if (count == 1) {
+      throw link.notPresent(shown(link.child(), keys), transaction.entries());
+    }
+    requireParents(link, keys.part(0, count / 2));
+    requireParents(link, keys.part(count / 2, count));
+  }
+
+  /** With {@code orphans}, a key may have passed to another parent row. */
+  private void requireNoChild(Link link, Keys keys, boolean orphans) {
+    if (!hasChild(keys, orphans)) {
+      return;
+    }
+    int count = keys.values().size();
+    if (count == 1) {
+      throw link.stillReferenced(shown(link.parent(), keys), transaction.entries());
+    }
+    requireNoChild(link, keys.part(0, count / 2), orphans);
+    requireNoChild(link, keys.part(count / 2, count), orphans);
+  }
+
+  /** Children count that came after the transaction's snapshot. */
+  private boolean hasChild(Keys keys, boolean orphans) {
+    return transaction
+        .work()
+        .pastSnapshot(() ->
+            run(keys, queries -> queries.findChild(orphans, false)) > 0
+                && run(keys, queries -> queries.findChild(orphans, true)) > 0);
+  }
+
+  private void act(Item key, KeyChange change, List<List<@Nullable Object>> rows, boolean deleted) {
+    if (rows.isEmpty()) {
+      return;
+    }
+    Link link = Link.of(key, transaction.entries());
+    int width = link.parent().columns().size();
+    Keys old = keys(link, change, rows.stream().map(row -> row.subList(0, width)).toList());
+    Action action = deleted ? link.key().rules().onDelete() : link.key().rules().onUpdate();
+    switch (action) {
+      case NO_ACTION -> checkOrDefer(key, change.with(old.values()));
+      case RESTRICT -> old.batches().forEach(batch -> requireNoChild(link, batch, false));
+      case CASCADE -> {
+        if (deleted) {
+          old.batches().forEach(batch -> run(batch, KeyQueries::deleteChildren));
+        } else {
+          for (int i = 0; i < rows.size(); i++) {
+            List<@Nullable Object> to = rows.get(i).subList(width, 2 * width);
+            run(old.part(i, i + 1), queries -> queries.moveChildren(to));
+          }
+        }
+      }
+      case SET_NULL, SET_DEFAULT -> {
+        String value = action == Action.SET_NULL ? "NULL" : "DEFAULT";
+        old.batches()
+            .forEach(batch ->
+                run(
+                    batch,
+                    queries ->
+                        queries.resetChildren(
+                            deleted ? queries.link().cleared() : queries.link().child().columns(),
+                            value)));
+      }
+    }
+    if (action == Action.SET_DEFAULT && !transaction.repeatable()) {
+      // The default may be the very key that has gone.
+      old.batches().forEach(batch -> requireNoChild(link, batch, true));
+    } else if (action != Action.NO_ACTION
+        && action != Action.RESTRICT
+        && transaction.repeatable()) {
+      old.batches().forEach(batch -> requireNoneMissed(link, batch));
+    }
+  }
+
+  /** Under REPEATABLE READ, an action reaches only the children in the snapshot. */
+  private void requireNoneMissed(Link link, Keys keys) {
+    if (run(keys, queries -> queries.findChild(true, false)) > 0) {
+      requireNoChild(link, keys, true);
+    }
+    if (hasChild(keys, true)) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE, "could not serialize access due to concurrent update");
+    }
+  }
+
+  private @Nullable String shown(Link.End end, Keys one) {
+    if (!session.roles().rights(transaction.entries()).readsAllOf(end.table())) {
+      return null;
+    }
+    StatementContext context = new StatementContext(session);
+    List<@Nullable Object> key = one.values().getFirst();
+    return IntStream.range(0, key.size())
+        .mapToObj(i -> Types.codec(one.types().get(i)).toText(requireNonNull(key.get(i)), context))
+        .collect(Collectors.joining(", "));
+  }
+
+  /**
+   * Runs a statement, whatever the role's rights, and returns its count of rows. The key cannot be
+   * dropped meanwhile, as the transaction has locked one of its tables, but the other can be
+   * renamed.
+   */
+  private long run(Keys keys, Function<KeyQueries, Sql> statement) {
+    for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
+      Link link = link(keys, transaction.entries());
+      Sql sql = statement.apply(new KeyQueries(link, new KeyList(keys.types(), keys.values())));
+      try {
+        Confirmed confirmed =
+            planning.confirm(planning.plan(Planned.Recipe.of(sql.text(), sql.types())), false);
+        if (sameNames(link, link(keys, confirmed.entries()))) {
+          return count(confirmed, sql);
+        }
+      } catch (StalePlanException _) {
+        // The statement had no effect.
+      } catch (SqlException error) {
+        if (!error.state().code().startsWith("42")
+            || sameNames(link, link(keys, transaction.entries()))) {
+          throw error;
+        }
+      }
+    }
+    throw Errors.definitionChanged();
+  }
+
+  private static Link link(Keys keys, Entries entries) {
+    Item key = entries.byId(keys.change().keyId());
+    if (key == null) {
+      throw Errors.definitionChanged();
+    }
+    return Link.of(key, entries);
+  }
+
+  private static boolean sameNames(Link one, Link other) {
+    return one.join().equals(other.join())
+        && one.child().sqlName().equals(other.child().sqlName())
+        && one.parent().sqlName().equals(other.parent().sqlName());
+  }
+
+  private long count(Confirmed confirmed, Sql sql) {
+    List<@Nullable Object> arguments =
+        confirmed.plan().sessionValues().calls().isEmpty()
+            ? sql.values()
+            : new StatementContext(session, confirmed.entries())
+                .withSessionValues(sql.values(), confirmed.plan().sessionValues());
+    Invocation invocation = queries.invocation(arguments, List.of(), null);
+    try (Result result =
+        write(confirmed, invocation, KeySides.of(confirmed.plan(), confirmed.entries()))) {
+      RowSource.of(result).count();
+      return result.count();
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package turntable.proxy.session;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import turntable.metadata.Link;
+import turntable.proxy.session.KeyList.Sql;
+import turntable.sql.parse.Identifiers;
+import turntable.sql.schema.Definition.TableColumn;
+import turntable.sql.type.SqlType;
+
+/**
+ * The statements that enforce one foreign key for some of its values. They call the child table
+ * {@code c} and the parent {@code p}.
+ */
+record KeyQueries(Link link, KeyList keys) {
+
+  /** One row for each parent that exists. */
+  Sql lockParents() {
+    return keys.sql(
+        "SELECT 1 FROM "
+            + link.parent().sqlName()
+            + " p WHERE "
+            + matches(link.parent(), "p.")
+            + " FOR KEY SHARE");
+  }
+
+  /**
+   * A row if any child has one of the keys. With {@code orphans}, its parent must also be missing.
+   * With {@code lock}, it waits for whoever is deleting that child.
+   */
+  Sql findChild(boolean orphans, boolean lock) {
+    String parent =
+        "SELECT 1 FROM "
+            + link.parent().sqlName()
+            + " p WHERE "
+            + matches(link.parent(), "p.")
+            + " AND "
+            + link.join();
+    return keys.sql(
+        "SELECT 1 FROM "
+            + link.child().sqlName()
+            + " c WHERE "
+            + matches(link.child(), "c.")
+            + (orphans ? " AND NOT EXISTS (" + parent + ")" : "")
+            + " LIMIT 1"
+            + (lock ? " FOR KEY SHARE OF c" : ""));
+  }
+
+  /** A row if any child has the one key, NULLs included. */
+  Sql findChildWithNulls() {
+    return keys.sql(
+        "SELECT 1 FROM "
+            + link.child().sqlName()
+            + " c WHERE "
+            + KeyList.each(link.child().quoted("c."), " IS NOT DISTINCT FROM $", 1, "", " AND ")
+            + " LIMIT 1");
+  }
+
+  Sql deleteChildren() {
+    return keys.sql(
+        "DELETE FROM " + link.child().sqlName() + " c WHERE " + matches(link.child(), "c."));
+  }
+
+  /** {@code value} is NULL or DEFAULT. */
+  Sql resetChildren(List<TableColumn> columns, String value) {
+    return keys.sql(
+        update(
+            columns.stream()
+                .map(column -> Identifiers.quote(column.name()) + " = " + value)
+                .distinct()
+                .collect(Collectors.joining(", "))));
+  }
+
+  /** Gives the children of the one key another. */
+  Sql moveChildren(List<@Nullable Object> to) {
+    List<SqlType> types = keys.types();
+    List<@Nullable Object> values = new ArrayList<>(keys.keys().getFirst());
+    values.addAll(to);
+    return new Sql(
+        update(KeyList.each(link.child().quoted(""), " = $", types.size() + 1, "", ", ")),
+        Stream.concat(types.stream(), types.stream()).toList(),
+        values);
+  }
+
+  private String update(String assignments) {
+    return "UPDATE "
+        + link.child().sqlName()
+        + " c SET "
+        + assignments
+        + " WHERE "
+        + matches(link.child(), "c.");
+  }
+
+  private String matches(Link.End end, String alias) {
+    return keys.matches(end.quoted(alias));
+  }
+}

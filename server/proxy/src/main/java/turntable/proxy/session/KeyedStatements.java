@@ -1,0 +1,98 @@
+package turntable.proxy.session;
+
+import java.util.List;
+import turntable.metadata.Item;
+import turntable.proxy.ddl.Editor;
+import turntable.proxy.ddl.NamedConstraints;
+import turntable.proxy.dispatch.Invocation;
+import turntable.proxy.dispatch.Result;
+import turntable.proxy.dispatch.StalePlanException;
+import turntable.proxy.dispatch.Transaction;
+import turntable.proxy.session.Planning.Confirmed;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.plan.JoinedRows;
+import turntable.sql.syntax.QualifiedName;
+import turntable.sql.syntax.Statement;
+
+/**
+ * The points at which a session enforces foreign keys: after a write, at SET CONSTRAINTS and before
+ * a commit.
+ */
+record KeyedStatements(Session session, Planning planning, Queries queries) {
+  /**
+   * Runs a write with its checks and actions. On its own it commits here, so that it can run again
+   * if a failure costs it a lock.
+   */
+  Result write(Confirmed confirmed, Invocation invocation, boolean last) {
+    List<JoinedRows> joined = JoinedRows.of(confirmed.plan().bound());
+    if (!joined.isEmpty()) {
+      return new JoinedLocks(session, planning, queries).run(confirmed, invocation, joined);
+    }
+    List<KeySides.Side> sides = KeySides.of(confirmed.plan(), confirmed.entries());
+    if (sides.isEmpty()) {
+      return queries.dispatch(confirmed, confirmed.plan().statement(), invocation);
+    }
+    TransactionState transaction = session.transaction();
+    boolean alone = last && transaction.untouched();
+    KeyEnforcer enforcer = new KeyEnforcer(session, planning, queries);
+    try {
+      Result result = enforcer.write(confirmed, invocation, sides);
+      enforcer.finishStatement();
+      if (alone) {
+        enforcer.runDeferred(true);
+        transaction.commitWork();
+      }
+      return result;
+    } catch (StalePlanException | SqlException failure) {
+      if (!alone) {
+        throw failure;
+      }
+      transaction.discardWork();
+      throw invocation.supplied() == null && Transaction.lostLock(failure)
+          ? new StalePlanException()
+          : failure;
+    }
+  }
+
+  /** If a check fails, the transaction is over. */
+  void beforeCommit() {
+    if (session.transaction().checks().waiting().isEmpty()) {
+      return;
+    }
+    boolean passed = false;
+    try {
+      session.whileRunning(() -> new KeyEnforcer(session, planning, queries).runDeferred(true));
+      passed = true;
+    } finally {
+      if (!passed) {
+        session.transaction().rollback();
+      }
+    }
+  }
+
+  Answer setConstraints(Statement.SetConstraints set, Call call) {
+    TransactionState transaction = session.transaction();
+    if (call.last() && !transaction.inBlock()) {
+      session.warn(
+          SqlState.NO_ACTIVE_SQL_TRANSACTION,
+          "SET CONSTRAINTS can only be used in transaction blocks");
+    }
+    DeferredChecks checks = transaction.checks();
+    if (set.names().isEmpty()) {
+      checks = checks.withAll(set.deferred());
+    } else {
+      transaction.confirmedEntries();
+      Editor editor =
+          new Editor(new SessionWorkspace(session, planning, queries, List.of(), List.of()));
+      for (QualifiedName name : set.names()) {
+        for (Item key : NamedConstraints.deferrable(name, set.deferred(), editor)) {
+          checks = checks.with(key.id(), set.deferred());
+        }
+      }
+    }
+    transaction.setChecks(checks);
+    new KeyEnforcer(session, planning, queries).runDeferred(false);
+    return Answer.done("SET CONSTRAINTS");
+  }
+}

@@ -1,0 +1,137 @@
+package turntable.system.transactions;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import turntable.system.EmbeddedCluster;
+
+/** The locks behind foreign keys, and advisory locks, through flips and crashes. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@SuppressWarnings("NullAway.Init")
+class LostLocksTest {
+  private static final List<String> ENGINE_A = List.of("engine-a-1", "engine-a-2");
+
+  private EmbeddedCluster cluster;
+  private Client one;
+  private Client two;
+
+  @BeforeAll
+  void start(@TempDir Path root) {
+    cluster = new EmbeddedCluster(root, (_, network) -> network);
+  }
+
+  @AfterAll
+  void stop() {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void createTables() throws SQLException {
+    String schema = "lost_" + UUID.randomUUID().toString().substring(0, 8);
+    one = new Client(cluster.connect("proxy-1"), schema);
+    two = new Client(cluster.connect("proxy-2"), schema);
+    one.must(
+        "CREATE TABLE p (id int PRIMARY KEY, v int)",
+        "INSERT INTO p VALUES (1, 0), (2, 0)",
+        "CREATE TABLE c (p int REFERENCES p)",
+        "ALTER TABLE c SET ENGINE b");
+  }
+
+  @AfterEach
+  void disconnect() throws SQLException {
+    one.run("DISCARD ALL");
+    two.run("DISCARD ALL");
+    one.close();
+    two.close();
+  }
+
+  private void restartEngineA() {
+    ENGINE_A.forEach(cluster::stop);
+    ENGINE_A.forEach(cluster::start);
+  }
+
+  @Test
+  void aChildWhoseParentWentAfterACrashCannotCommit() {
+    one.must("BEGIN", "INSERT INTO c VALUES (1)");
+    restartEngineA();
+    assertThat(two.run("DELETE FROM p WHERE id = 1")).isEqualTo("1 rows");
+    assertThat(one.run("COMMIT")).isEqualTo("error 40001");
+    assertThat(two.must("SELECT count(*) FROM c")).isEqualTo("0");
+  }
+
+  @Test
+  void aParentThatGainedAChildAfterACrashCannotGo() {
+    one.must("BEGIN", "DELETE FROM p WHERE id = 1");
+    restartEngineA();
+    assertThat(two.run("INSERT INTO c VALUES (1)")).isEqualTo("1 rows");
+    assertThat(one.run("COMMIT")).isEqualTo("error 40001");
+    assertThat(two.must("SELECT count(*) FROM p")).isEqualTo("2");
+  }
+
+  @Test
+  void advisoryLocksLastThroughFlipsAndACrashThatNoOneUses() {
+    one.must("SELECT pg_advisory_lock(1), pg_advisory_lock(2)");
+    two.must("ALTER TABLE pg_advisory.locks SET ENGINE b");
+    one.must("SELECT pg_advisory_unlock(2)");
+    assertThat(two.must("SELECT pg_try_advisory_xact_lock(1), pg_try_advisory_xact_lock(2)"))
+        .isEqualTo("f|t");
+    two.must("ALTER TABLE pg_advisory.locks SET ENGINE a");
+    assertThat(two.must("SELECT pg_try_advisory_xact_lock(1)")).isEqualTo("f");
+    restartEngineA();
+    one.must("UPDATE p SET v = 1");
+    assertThat(two.must("SELECT pg_try_advisory_xact_lock(1)")).isEqualTo("f");
+  }
+
+  @Test
+  void aSessionWhoseLockAnotherHasUsedIsEnded() {
+    one.must("SELECT pg_advisory_lock(3)");
+    restartEngineA();
+    two.must("SELECT pg_advisory_lock(3)", "UPDATE p SET v = 2", "SELECT pg_advisory_unlock(3)");
+    assertThat(one.run("UPDATE p SET v = 1")).isEqualTo("error 57P01");
+    assertThat(two.must("SELECT sum(v) FROM p")).isEqualTo("4");
+  }
+
+  @Test
+  void aTransactionWhoseLockAnotherHasUsedCannotCommit() {
+    one.must("BEGIN", "SELECT pg_advisory_xact_lock(4)", "INSERT INTO c VALUES (NULL)");
+    restartEngineA();
+    two.must("BEGIN", "SELECT pg_advisory_xact_lock(4)", "INSERT INTO c VALUES (NULL)", "COMMIT");
+    assertThat(one.run("COMMIT")).isEqualTo("error 40001");
+    assertThat(one.must("SELECT count(*), pg_try_advisory_xact_lock(4) FROM c")).isEqualTo("1|t");
+  }
+
+  @Test
+  void lockingMoreRowsThanALimitTakesIsRefused() {
+    assertThat(one.run("SELECT id FROM p WHERE pg_try_advisory_lock(id) LIMIT 1"))
+        .isEqualTo("error 0A000");
+  }
+
+  @Test
+  void aClientThatVanishesFreesItsLocks() throws SQLException {
+    one.must("SELECT pg_advisory_lock(5)");
+    CompletableFuture<String> waiting =
+        two.start("SELECT 1 FROM (SELECT pg_advisory_lock(5)) locked");
+    one.vanish();
+    assertThat(waiting.join()).isEqualTo("1");
+  }
+
+  @Test
+  void aDeadlockThroughARowAndAnAdvisoryLockIsFound() {
+    one.must("BEGIN", "SELECT pg_advisory_xact_lock(6)");
+    two.must("BEGIN", "UPDATE p SET v = 1 WHERE id = 1");
+    CompletableFuture<String> first = one.start("UPDATE p SET v = 2 WHERE id = 1");
+    CompletableFuture<String> second = two.start("SELECT pg_advisory_xact_lock(6)");
+    assertThat(List.of(first.join(), second.join())).containsOnlyOnce("error 40P01");
+  }
+}
