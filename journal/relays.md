@@ -20,6 +20,10 @@ statements/s, but its machine 85%: the packets were the cost, not the work. It n
 together, and asks only the members that make a majority unless they take 10 ms. On 30 machines at 6,000/s, the p99 of reads fell from 71 to
 44 ms and of writes from 156 to 76. Other changes landed between those two runs.
 
+The fixed 5 ms then cost every read point, commit and pull 2.5 ms on average, however few relays there were. The span is now 50 µs for
+each relay, so that the leader hears about 20,000 rounds a second at any size, and a relay that has been quiet may send four batches at
+once. Nodes of a large cluster without relays are paced by the same rule.
+
 ## The rule
 
 A relay never hands out a read point that it already has or has already asked for. `RelayTest` fails if a late request joins a round
