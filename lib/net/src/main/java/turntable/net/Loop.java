@@ -8,8 +8,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -68,6 +70,16 @@ public final class Loop implements Executor {
       events.execute(task);
     } catch (RejectedExecutionException _) {
       task.run();
+    }
+  }
+
+  /** Runs a task here if the future takes longer. On this thread, that wakes no other. */
+  public void unlessDoneWithin(Duration wait, CompletableFuture<?> future, Runnable task) {
+    try {
+      Future<?> timer = events.schedule(task, wait.toNanos(), TimeUnit.NANOSECONDS);
+      var _ = future.whenComplete((_, _) -> timer.cancel(false));
+    } catch (RejectedExecutionException _) {
+      // The loop has stopped, and its calls have failed.
     }
   }
 

@@ -13,13 +13,14 @@ import turntable.catalog.protocol.Protocol;
 import turntable.catalog.protocol.Reply;
 import turntable.net.Address;
 import turntable.net.Deadline;
+import turntable.net.Loop;
 import turntable.net.Method;
 
 /**
- * Has other members witness that the leader's term is the newest. While rounds follow each other
- * closely, each asks only as many as make a majority. A witness that pauses then costs little: the
- * next round asks another, whose answer also serves every round that began before it was asked. Its
- * lock guards every field, and no future completes under it.
+ * Has other members witness that the leader's term is the newest. A round asks only as many as make
+ * a majority, if something will soon make up for one that pauses. On a network thread that is a
+ * timer. In a large cluster it is the next round, whose answers also serve every round that began
+ * before they were asked for. Its lock guards every field, and no future completes under it.
  */
 final class Rounds {
   private static final Duration MAX_TERM_WAIT = Duration.ofMillis(500);
@@ -32,7 +33,11 @@ final class Rounds {
   /** After a longer gap the next round may be far off too, so all members are asked. */
   private static final long CLOSE_NANOS = 2_000_000;
 
-  private static final long CLOSE_UNPACED_NANOS = 400_000;
+  /** Without pacing, how long the first witnesses get before the others are asked too. */
+  private static final Duration HEAD_START = Duration.ofMillis(1);
+
+  /** How long all are asked at once after that has happened, as it always does between zones. */
+  private static final Duration WARY = Duration.ofMillis(500);
 
   /** How often rounds that no other has followed are looked after. */
   private static final Duration SWEEP = Duration.ofMillis(5);
@@ -85,6 +90,8 @@ final class Rounds {
   private long begun;
   private long lastBegan;
   private boolean sweeping;
+  private @Nullable Deadline waryUntil;
+  private int firstWitness;
 
   Rounds(LeaderLink link) {
     this.link = link;
@@ -94,17 +101,21 @@ final class Rounds {
   CompletableFuture<Reply> confirm(LeaderLink.View view, CompletableFuture<Reply> heads) {
     Round round;
     int count;
+    Loop loop = link.slotNanos() == 0 ? Loop.current() : null;
     synchronized (this) {
-      round = new Round(view, ++begun, available(view));
+      round = new Round(view, ++begun, available(view, loop == null ? (int) begun : firstWitness));
       open.add(round);
       long now = link.scheduler().nanoTime();
       long slot = link.slotNanos();
-      count =
-          now - lastBegan < (slot > 0 ? CLOSE_NANOS + slot : CLOSE_UNPACED_NANOS)
-              ? round.missing()
-              : round.unasked.size();
+      boolean few =
+          loop != null
+              ? waryUntil == null || link.scheduler().passed(waryUntil)
+              : slot > 0 && now - lastBegan < CLOSE_NANOS + slot;
+      count = few ? round.missing() : round.unasked.size();
       lastBegan = now;
-      if (count < round.unasked.size() && !sweeping) {
+      if (count < round.unasked.size() && loop != null) {
+        loop.unlessDoneWithin(HEAD_START, round.result, () -> askTheRest(round));
+      } else if (count < round.unasked.size() && !sweeping) {
         sweeping = true;
         link.scheduler().schedule(this::sweep, SWEEP);
       }
@@ -114,8 +125,19 @@ final class Rounds {
     return round.result;
   }
 
-  /** Those with the fewest open questions come first, and equals take turns. */
-  private List<Witness> available(LeaderLink.View view) {
+  private void askTheRest(Round round) {
+    synchronized (this) {
+      if (round.missing() <= 0) {
+        return;
+      }
+      waryUntil = link.scheduler().after(WARY);
+      firstWitness++;
+    }
+    ask(round, Integer.MAX_VALUE);
+  }
+
+  /** Those with the fewest open questions come first, and equals by {@code turn}. */
+  private List<Witness> available(LeaderLink.View view, int turn) {
     List<Witness> found = new ArrayList<>(view.members().size());
     for (Address member : view.members()) {
       Witness witness = witnesses.computeIfAbsent(member, Witness::new);
@@ -125,7 +147,7 @@ final class Rounds {
         found.add(witness);
       }
     }
-    Collections.rotate(found, (int) begun);
+    Collections.rotate(found, turn);
     found.sort(Comparator.comparingInt(witness -> witness.unanswered));
     return found;
   }
@@ -168,7 +190,7 @@ final class Rounds {
       }
     }
     if (!confirms(witness, term, asking.view) && !asking.result.isDone()) {
-      ask(asking, 1);
+ askTheRest(asking);
     }
     settle();
   }
