@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * EagerThreads} that it has woken, and only then sends what they wrote, so a burst shares packets.
  */
 public final class Loop implements Executor {
-  /** Turns that have not begun after this long go to the pool, which so takes up an overload. */
-  private static final Duration LENT = Duration.ofMillis(Integer.getInteger("turntable.lent", 2));
+  /** Turns that have not begun after this long go to the pool, so that the sockets are served. */
+  private static final Duration LENT = Duration.ofMillis(20);
 
   private static final long TICK_MILLIS = 10;
   private static final FastThreadLocal<Loop> OF_THREAD = new FastThreadLocal<>();

@@ -35,6 +35,7 @@ public final class Costs {
 
   private final boolean computesElsewhere;
   private final LongAdder statements = new LongAdder();
+  private final LongAdder earlyReads = new LongAdder();
   private final LongAdder discarded = new LongAdder();
   private final LongAdder statementNanos = new LongAdder();
   private final LongAdder sampleNanos = new LongAdder();
@@ -55,6 +56,15 @@ public final class Costs {
 
   void countStatement() {
     statements.increment();
+  }
+
+  void countEarlyRead() {
+    statements.increment();
+    earlyReads.increment();
+  }
+
+  public long earlyReads() {
+    return earlyReads.sum();
   }
 
   void countDiscarded() {

@@ -233,7 +233,7 @@ public final class EngineNode implements AutoCloseable {
       throw AgainException.overtaken();
     }
     long[] versions = execution.versionsRead();
-    costs.countStatement();
+    costs.countEarlyRead();
     return new Reply.Early(versions, rows);
   }
 

@@ -88,13 +88,11 @@ public final class Node implements AutoCloseable {
     double wanted =
         switch (self.memberRole()) {
           case PROXY -> 2.5 * cores;
-          case ENGINE_A, ENGINE_B -> 1.6 * cores;
+          case ENGINE_A, ENGINE_B -> 2.1 * cores;
           case CATALOG -> Math.min(cores, 2 + cores / 8);
           case RELAY, BLOB, CONTROLLER -> cores / 4;
         };
-    return Integer.getInteger(
-        "turntable.loops." + self.memberRole(),
-        Math.clamp((long) wanted, 1, Runtime.getRuntime().availableProcessors()));
+    return Math.clamp((long) wanted, 1, Runtime.getRuntime().availableProcessors());
   }
 
   private <T extends AutoCloseable> T own(T part) {

@@ -117,8 +117,12 @@ public final class Metrics {
         "Statements that this node ran for clients.",
         engine.costs().statements());
     page.value(
+        "engine_early_reads_total",
+        "Those of its statements that it answered before their read point.",
+        engine.costs().earlyReads());
+    page.value(
         "engine_discarded_reads_total",
-        "Those of its statements that started before their read point, and whose rows went unused.",
+        "Early reads whose rows went unused.",
         engine.costs().discarded());
     page.values(
         "engine_cpu_seconds_total",

@@ -40,7 +40,7 @@ public final class Job {
   private static final long STALL_NANOS = 200_000_000;
 
   /** An early read may prove useless, and a longer one gains next to nothing by its head start. */
-  private static final Duration MAX_EARLY_TIME = Duration.ofMillis(3);
+  private static final long MAX_EARLY_NANOS = 3_000_000;
 
   private final long id;
   private final long owner;
@@ -146,7 +146,7 @@ public final class Job {
     throwIfCancelled();
     long slice = System.nanoTime() - sliceStart;
     if (slice > TIME_SLICE_NANOS) {
-      if (early && olderThan(MAX_EARLY_TIME)) {
+      if (early && worked.get() + slice > MAX_EARLY_NANOS) {
         throw AgainException.overtaken();
       }
       if (idle) {

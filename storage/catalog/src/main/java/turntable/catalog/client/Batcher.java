@@ -32,6 +32,11 @@ final class Batcher<I, O> {
 
     /** Roughly the request's bytes. */
     long weight(I request);
+
+    /** For how long after it left a batch that is still unanswered holds the next one back. */
+    default long gapNanos() {
+      return 0;
+    }
   }
 
   private record Waiter<I, O>(I request, Deadline deadline, CompletableFuture<O> result) {}
@@ -49,6 +54,7 @@ final class Batcher<I, O> {
   private boolean paused;
   private final Pace pace = new Pace();
   private boolean awaitingSlot;
+  private long lastSent;
 
   Batcher(LeaderLink link, int maxInFlight, Exchange<I, O> exchange) {
 
@@ -79,15 +85,24 @@ final class Batcher<I, O> {
       Batch<I, O> batch;
       CompletableFuture<Reply> sent;
       synchronized (this) {
-        if (paused || waiting.isEmpty() || inFlight.size() >= maxInFlight || !takeSlot()) {
+        if (paused
+            || waiting.isEmpty()
+            || inFlight.size() >= maxInFlight
+            || isTooSoon()
+            || !takeSlot()) {
           return;
         }
+        lastSent = link.scheduler().nanoTime();
         batch = new Batch<>();
         inFlight.add(batch);
         sent = fillAndSend(batch);
       }
       var _ = sent.whenComplete((reply, failure) -> answered(batch, reply, failure));
     }
+  }
+
+  private synchronized boolean isTooSoon() {
+    return !inFlight.isEmpty() && link.scheduler().nanoTime() - lastSent < exchange.gapNanos();
   }
 
   private synchronized boolean takeSlot() {

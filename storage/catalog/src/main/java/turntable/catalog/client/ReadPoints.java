@@ -20,8 +20,11 @@ import turntable.net.Loop;
  * reports no later term, the leader's heads hold every acknowledged commit.
  */
 public final class ReadPoints {
-  /** With a second round allowed, a caller seldom waits for the first to end. */
+  /** With a second round allowed, a caller seldom waits long for the first to end. */
   private static final int MAX_IN_FLIGHT = 2;
+
+  /** A shorter wait passes while the engine works, and lets more statements share a round. */
+  private static final long GAP_NANOS = 1_000_000;
 
   private static final Duration MAX_WAIT = Duration.ofSeconds(10);
 
@@ -66,6 +69,11 @@ public final class ReadPoints {
           @Override
           public long weight(long[] ids) {
             return (long) Long.BYTES * ids.length;
+          }
+
+          @Override
+          public long gapNanos() {
+            return link.slotNanos() == 0 ? GAP_NANOS : 0;
           }
         });
   }

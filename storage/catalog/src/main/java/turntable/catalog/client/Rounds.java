@@ -39,6 +39,9 @@ final class Rounds {
   /** How long all are asked at once after that has happened, as it always does between zones. */
   private static final Duration WARY = Duration.ofMillis(500);
 
+  /** A loop whose rounds follow this closely is busy, and then late answers are its own doing. */
+  private static final long BUSY_NANOS = 1_000_000;
+
   /** How often rounds that no other has followed are looked after. */
   private static final Duration SWEEP = Duration.ofMillis(5);
 
@@ -92,6 +95,7 @@ final class Rounds {
   private boolean sweeping;
   private @Nullable Deadline waryUntil;
   private int firstWitness;
+  private long usualGapNanos = CLOSE_NANOS;
 
   Rounds(LeaderLink link) {
     this.link = link;
@@ -107,9 +111,12 @@ final class Rounds {
       open.add(round);
       long now = link.scheduler().nanoTime();
       long slot = link.slotNanos();
+      usualGapNanos += (Math.clamp(now - lastBegan, 0, 4 * BUSY_NANOS) - usualGapNanos) / 16;
       boolean few =
           loop != null
-              ? waryUntil == null || link.scheduler().passed(waryUntil)
+              ? usualGapNanos < BUSY_NANOS
+                  || waryUntil == null
+                  || link.scheduler().passed(waryUntil)
               : slot > 0 && now - lastBegan < CLOSE_NANOS + slot;
       count = few ? round.missing() : round.unasked.size();
       lastBegan = now;
@@ -190,7 +197,7 @@ final class Rounds {
       }
     }
     if (!confirms(witness, term, asking.view) && !asking.result.isDone()) {
- askTheRest(asking);
+      askTheRest(asking);
     }
     settle();
   }
