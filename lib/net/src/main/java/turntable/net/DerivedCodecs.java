@@ -125,12 +125,13 @@ final class DerivedCodecs {
     List<Codec<Object>> components = new ArrayList<>();
     for (RecordComponent component : type.getRecordComponents()) {
       Since since = component.getAnnotation(Since.class);
-      Codec<Object> codec =
-          since != null && since.value() > version
-              ? BasicCodecs.of((_, _) -> {}, _ -> List.of())
-              : derive(component.getGenericType(), variables);
-      components.add(
-          component.getAnnotatedType().isAnnotationPresent(Nullable.class)
+      boolean nullable = component.getAnnotatedType().isAnnotationPresent(Nullable.class);
+      if (since != null && since.value() > version) {
+        components.add(absent(nullable));
+        continue;
+      }
+      Codec<Object> codec = derive(component.getGenericType(), variables);
+      components.add(nullable
               ? optional(codec)
               : required(codec, type.getSimpleName() + "." + component.getName()));
     }
@@ -147,6 +148,11 @@ final class DerivedCodecs {
           }
         },
         in -> in.readBoolean() ? codec.read(in) : null);
+  }
+
+  @SuppressWarnings("NullAway") // Only a record's own codec calls it.
+  private static Codec<Object> absent(boolean nullable) {
+    return BasicCodecs.of((_, _) -> {}, _ -> nullable ? null : List.of());
   }
 
   private static Codec<Object> required(Codec<Object> codec, String name) {

@@ -174,8 +174,10 @@ final class IndexMatcher {
       if (asked != null) {
         Field field = new Field(0, Types.codec(column.type()));
         BiPredicate<Run, Restriction> holds = holdsFor(condition, column, field);
-        proofs.add(run ->
-            asked.resolve(run, field) instanceof Restriction allowed && holds.test(run, allowed));
+        proofs.add(run -> {
+  Restriction allowed = asked.resolve(run, field);
+  return allowed != null && holds.test(run, allowed);
+});
       }
     }
     return proofs;
@@ -190,7 +192,10 @@ final class IndexMatcher {
     if (new ScanTerms(own).isBound(condition, column)) {
       Bound declared = requireNonNull(bound(new Expr.Reference(column), List.of(condition)));
       return (run, allowed) ->
-          declared.resolve(run, field) instanceof Restriction all && field.covers(all, allowed);
+          {
+  Restriction all = declared.resolve(run, field);
+  return all != null && field.covers(all, allowed);
+};
     }
     if (GroupPlanner.exactColumn(new Expr.Reference(column)).isEmpty()) {
       return (_, _) -> false;

@@ -145,7 +145,7 @@ final class ScanPlanner {
     double cost = traits.cost();
     Traits.Seek seek = traits.seek();
     for (IndexOffer.Index index : offer.indexes()) {
-      if (index.unique() && fixed.containsAll(index.fields())) {
+      if (index.unique() && !index.partial() && fixed.containsAll(index.fields())) {
         cost = 1;
         seek = null;
       } else if (!index.partial() && fixed.contains(index.fields().getFirst())) {

@@ -1,5 +1,8 @@
 package turntable.sql.bind;
 
+import turntable.sql.plan.Expr;
+import java.util.HashSet;
+import turntable.sql.plan.Exprs;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -70,7 +73,7 @@ final class ConflictBinder {
         Stream.concat(Stream.ofNullable(table.primaryKey()), table.uniqueKeys().stream());
     String name = clause.constraint();
     if (name != null) {
-      Optional<Definition.Key> named = keys.filter(key -> key.name().equals(name)).findFirst();
+      Optional<Definition.Key> named = keys.filter(key -> key.name().equals(name) && key.computed() == null).findFirst();
       if (named.isPresent()) {
         return named.get().columnIds();
       }
@@ -86,19 +89,47 @@ final class ConflictBinder {
                   + target.relation().name()
                   + "\" does not exist");
     }
-    if (clause.columns().isEmpty()) {
+    if (clause.columns().isEmpty() && clause.expressions().isEmpty()) {
       return null;
     }
     Set<Integer> ids =
         clause.columns().stream()
             .map(column -> target.columns().get(target.indexOf(column)).id())
             .collect(Collectors.toSet());
-    return keys.filter(key -> Set.copyOf(key.columnIds()).equals(ids))
+    return keys.filter(key -> key.computed() == null && clause.expressions().isEmpty() && Set.copyOf(key.columnIds()).equals(ids))
         .findFirst()
         .map(Definition.Key::columnIds)
+        .or(() -> computedArbiter(clause, ids, target))
         .orElseThrow(() ->
             new SqlException(
                 SqlState.INVALID_COLUMN_REFERENCE,
                 "there is no unique or exclusion constraint matching the ON CONFLICT specification"));
+  }
+
+  /** The first computed key with just these parts, whose condition the clause's repeats. */
+  private static Optional<List<Integer>> computedArbiter(Modification.ConflictClause clause, Set<Integer> ids, WriteTarget target) {
+    Set<Expr> expressions = new HashSet<>();
+    clause.expressions().forEach(key -> expressions.add(RowExpression.overPlaces(key, false, target.relation())));
+    List<Expr> given = clause.predicate() == null ? List.of() : Exprs.conjuncts(RowExpression.overPlaces(clause.predicate(), true, target.relation()));
+    Definition.Table table = target.table();
+    for (int place = 0; place < table.uniqueKeys().size(); place++) {
+      Definition.Index index = table.uniqueKeys().get(place).computed();
+if (index != null) {
+String where = index.where();
+        Set<Integer> itsIds = new HashSet<>();
+        Set<Expr> itsExpressions = new HashSet<>();
+        for (Definition.IndexPart part : index.parts()) {
+          if (part.expression() == null) {
+            itsIds.add(part.columnId());
+          } else {
+            itsExpressions.add(RowExpression.overPlaces(part.expression(), false, table));
+          }
+        }
+        if (itsIds.equals(ids) && itsExpressions.equals(expressions) && (where == null || given.containsAll(Exprs.conjuncts(RowExpression.overPlaces(where, true, table))))) {
+          return Optional.of(List.of(~place));
+        }
+      }
+    }
+    return Optional.empty();
   }
 }

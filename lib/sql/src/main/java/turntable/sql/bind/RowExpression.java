@@ -33,11 +33,11 @@ public record RowExpression(
 
   /** Binds stored text. Each column that it reads has its place in the table as its id. */
   public static Expr overPlaces(String text, boolean condition, Definition.Table table) {
-    Scope scope =
-        Scope.root(new Binding(Namespace.EMPTY, List.of()))
-            .overRowOf(new Relation(0, "", "", table))
-            .in(Clause.CHECK);
-    Expression written = Parser.parseExpression(text);
+    return overPlaces(Parser.parseExpression(text), condition, new Relation(0, "", "", table));
+  }
+
+  static Expr overPlaces(Expression written, boolean condition, Relation table) {
+    Scope scope = Scope.root(new Binding(Namespace.EMPTY, List.of())).overRowOf(table).in(Clause.CHECK);
     List<Expr> row = Field.values(scope.ranges().getFirst().fields());
     return Exprs.rewrite(
         condition ? scope.condition(written) : scope.typed(written),

@@ -48,6 +48,10 @@ final class LiteralLifter {
   private int depth;
   private boolean lifting;
   private boolean awaitsSet;
+
+  /** Between ON CONFLICT and DO, where literals must match those of an index. */
+  private boolean namesKey;
+
   private int copied;
   private String previous = "";
   private Token token;
@@ -78,7 +82,8 @@ final class LiteralLifter {
     copied = token.start();
     int end = copied;
     for (; token.kind() != Kind.END && !token.is(";"); advance()) {
-      boolean operand = lifting && BEFORE_OPERAND.contains(previous);
+      namesKey = previous.equals("conflict") || (namesKey && !previous.equals("do"));
+      boolean operand = lifting && !namesKey && BEFORE_OPERAND.contains(previous);
       // The parser folds a sign into a number through parentheses and other signs, which can change
       // the number's type.
       if (token.kind() == Kind.PARAMETER

@@ -81,27 +81,27 @@ final class ModificationParser {
   private static ConflictClause conflictClause(Tokens in) {
     int position = in.position();
     in.expect("on", "conflict");
-    List<ColumnTarget> columns = List.of();
-    if (in.at("(")) {
-      columns = in.parenthesizedList(ModificationParser::conflictColumn);
-      // A predicate only admits partial indexes, and every key here is total.
-      QueryParser.clause(in, "where");
+    List<ColumnTarget> columns = new ArrayList<>();
+    List<Expression> expressions = new ArrayList<>();
+    Expression predicate = null;
+    boolean inferred = in.at("(");
+    if (inferred) {
+      for (Expression key : in.parenthesizedList(OperandParser::operand)) {
+        if (key instanceof Expression.ColumnName name && name.parts().size() == 1) {
+          columns.add(new ColumnTarget(name.parts().getFirst(), name.position()));
+        } else {
+          expressions.add(key);
+        }
+      }
+      predicate = QueryParser.clause(in, "where");
     }
-    String constraint = columns.isEmpty() && in.accept("on", "constraint") ? in.name() : null;
+    String constraint = !inferred && in.accept("on", "constraint") ? in.name() : null;
     in.expect("do");
     if (in.accept("nothing")) {
-      return new ConflictClause(columns, constraint, List.of(), null, position);
+      return new ConflictClause(columns, expressions, predicate, constraint, List.of(), null, position);
     }
     in.expect("update");
-    return new ConflictClause(
-        columns, constraint, setClauses(in), QueryParser.clause(in, "where"), position);
-  }
-
-  private static ColumnTarget conflictColumn(Tokens in) {
-    if (in.at("(") || in.peek(1).is("(")) {
-      throw in.unsupported("an expression in ON CONFLICT");
-    }
-    return column(in);
+    return new ConflictClause(columns, expressions, predicate, constraint, setClauses(in), QueryParser.clause(in, "where"), position);
   }
 
   private static Update update(Tokens in, @Nullable With with) {

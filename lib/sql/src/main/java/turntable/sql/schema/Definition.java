@@ -169,16 +169,25 @@ public sealed interface Definition {
     }
   }
 
-  record Key(String name, List<Integer> columnIds) {}
+  /**
+   * A primary or unique key.
+   *
+   * @param columnIds its columns, or if it is {@code computed} all those that it reads
+   * @param computed for a unique index that is partial or on an expression
+   */
+  record Key(String name, List<Integer> columnIds, @Since(2) @Nullable Index computed) {
+    public Key(String name, List<Integer> columnIds) {
+      this(name, columnIds, null);
+    }
 
-  /** What an index sorts by, and the condition on the rows that it holds. */
-  record Index(List<IndexPart> parts, @Nullable String where) {
-    /** The index that serves a unique key. */
-    public static Index of(Key key) {
-      return new Index(
-          key.columnIds().stream().map(id -> new IndexPart(id, null, false, false)).toList(), null);
+    /** What storage keeps for it. Keys that have the same are the same but for their names. */
+    public Index index() {
+      return computed != null ? computed : new Index(columnIds.stream().map(id -> new IndexPart(id, null, false, false)).toList(), null);
     }
   }
+
+  /** What an index sorts by, and the condition on the rows that it holds. */
+  record Index(List<IndexPart> parts, @Nullable String where) {}
 
   /** A column, or with the id 0 an expression. */
   record IndexPart(

@@ -51,12 +51,13 @@ public sealed interface StoredObject {
      * What storage keeps for it; null for the primary key, and for a method that does not compare.
      */
     public Definition.@Nullable Index kept() {
-      if (kind != IndexKind.PLAIN) {
-        return kind == IndexKind.PRIMARY_KEY
-            ? null
-            : Definition.Index.of(new Definition.Key("", columnIds));
+      if (kind == IndexKind.PRIMARY_KEY) {
+        return null;
       }
       IndexShape shape = Parser.parseIndexShape(text);
+      if (kind != IndexKind.PLAIN && !shape.computes()) {
+        return new Definition.Key("", columnIds).index();
+      }
       List<Definition.IndexPart> parts = new ArrayList<>();
       for (IndexShape.Key key : shape.keys()) {
         int id = columnIds.get(parts.size());

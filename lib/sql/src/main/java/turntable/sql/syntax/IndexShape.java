@@ -40,6 +40,11 @@ public record IndexShape(
     return method.equals(BTREE) || method.equals("hash");
   }
 
+  /** Whether it has a condition or an expression. */
+  public boolean computes() {
+    return where != null || keys.stream().anyMatch(key -> key.column() == null);
+  }
+
   /** That of a primary key or a unique constraint. */
   public static IndexShape ofColumns(List<String> columns, List<String> included) {
     return new IndexShape(

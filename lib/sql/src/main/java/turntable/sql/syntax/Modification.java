@@ -32,9 +32,9 @@ public sealed interface Modification extends Statement.Plannable {
    */
   record NewRows(List<ColumnTarget> columns, Overriding overriding, @Nullable Query source) {}
 
-  /** {@code updates} is empty for DO NOTHING. */
+  /** The first three name a key. {@code updates} is empty for DO NOTHING. */
   record ConflictClause(
-      List<ColumnTarget> columns,
+      List<ColumnTarget> columns, List<Expression> expressions, @Nullable Expression predicate,
       @Nullable String constraint,
       List<SetClause> updates,
       @Nullable Expression where,

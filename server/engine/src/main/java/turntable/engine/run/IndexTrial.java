@@ -1,5 +1,6 @@
 package turntable.engine.run;
 
+import turntable.kernel.vector.Batch;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -114,7 +115,8 @@ public final class IndexTrial {
     public List<BatchStream> scan(int[] fields, List<Restriction> restrictions, int maxStreams) {
       note(restrictions, null);
       try (BatchStream rows = table.scan(fields, restrictions, 1).getFirst()) {
-        return List.of(Batches.stream(Stream.ofNullable(rows.next()).toList()));
+        Batch first = rows.next();
+return List.of(Batches.stream(first == null ? List.of() : List.of(first)));
       }
     }
 
@@ -126,7 +128,8 @@ public final class IndexTrial {
     }
 
     private void note(List<Restriction> restrictions, OrderedRows.@Nullable Wanted wanted) {
-      if (table.indexFor(restrictions, wanted) instanceof Definition.Index index) {
+      Definition.Index index = table.indexFor(restrictions, wanted);
+if (index != null) {
         uses.add(new IndexUse(slot, index, wanted != null));
       }
     }

@@ -79,13 +79,14 @@ final class IndexSpelling {
       }
       return values;
     }
-    if (plan instanceof Plan.Project project
-        && valuesOf(project.input()) instanceof Map<Integer, Expr> below) {
-      project
-          .assignments()
-          .forEach(each -> values.put(each.column().id(), Exprs.substitute(each.value(), below)));
-      return values;
-    }
-    return null;
-  }
+    if (!(plan instanceof Plan.Project project)) {
+  return null;
+}
+Map<Integer, Expr> below = valuesOf(project.input());
+if (below == null) {
+  return null;
+}
+project.assignments().forEach(each -> values.put(each.column().id(), Exprs.substitute(each.value(), below)));
+return values;
+}
 }

@@ -127,15 +127,11 @@ public final class Constraints {
 
   public static SqlException duplicate(WriteRun run, RowKey key) {
     String name = requireNonNull(run.layout().constraint(key.constraint())).name();
-    int[] columns = run.layout().keyColumns(key.constraint());
-    String names =
-        Arrays.stream(columns)
-            .mapToObj(i -> run.layout().definition().columns().get(i).name())
-            .collect(Collectors.joining(", "));
-    String values =
-        IntStream.range(0, columns.length)
-            .mapToObj(i -> text(run, columns[i], key.values().get(i)))
-            .collect(Collectors.joining(", "));
+    List<Definition.TableColumn> parts = run.layout().keyParts(key.constraint());
+    String names = parts.stream().map(Definition.TableColumn::name).collect(Collectors.joining(", "));
+    String values = IntStream.range(0, parts.size())
+        .mapToObj(i -> Types.codec(parts.get(i).type()).toText(key.values().get(i), run.execution().session()))
+        .collect(Collectors.joining(", "));
     return violation(
             run,
             SqlState.UNIQUE_VIOLATION,

@@ -1,5 +1,8 @@
 package turntable.engine.write;
 
+import turntable.kernel.vector.Batches;
+import turntable.table.format.Schema;
+import turntable.table.index.TableIndex;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -24,6 +27,9 @@ public final class Layout {
 
   private final TypeCodec[][] keyCodecs;
 
+  /** By constraint, what makes the values of a computed key. */
+  private final @Nullable TableIndex[] computed;
+
   public Layout(Definition.Table definition) {
     this.definition = definition;
     List<SqlType> types = new ArrayList<>();
@@ -33,6 +39,7 @@ public final class Layout {
     int constraints = definition.uniqueKeys().size() + 1;
     keyColumns = new int[constraints][];
     keyCodecs = new TypeCodec[constraints][];
+    computed = new TableIndex[constraints];
     List<Integer> ids = definition.columns().stream().map(Definition.TableColumn::id).toList();
     for (int i = 0; i < constraints; i++) {
       Definition.Key key = constraint(i);
@@ -44,6 +51,11 @@ public final class Layout {
               : Arrays.stream(keyColumns[i])
                   .mapToObj(column -> Types.codec(types.get(column)))
                   .toArray(TypeCodec[]::new);
+      if (key != null && key.computed() != null) {
+        TableIndex index = new Schema(definition).indexes().of(key);
+        computed[i] = index;
+        keyCodecs[i] = index.keyTypes().stream().map(Types::codec).toArray(TypeCodec[]::new);
+      }
     }
   }
 
@@ -68,6 +80,32 @@ public final class Layout {
     return keyColumns.length;
   }
 
+  /** A key's parts as if they were columns, with ids from one. */
+  public List<Definition.TableColumn> keyParts(int constraint) {
+    TableIndex index = computed[constraint];
+    List<Definition.TableColumn> parts = new ArrayList<>();
+    for (Definition.IndexPart part : requireNonNull(constraint(constraint)).index().parts()) {
+      Definition.TableColumn column = definition.columns().stream().filter(each -> each.id() == part.columnId()).findFirst().orElse(null);
+      parts.add(new Definition.TableColumn(parts.size() + 1, requireNonNull(column != null ? column.name() : part.expression()),
+          column != null ? column.type() : requireNonNull(index).keyTypes().get(parts.size()), false, null, Definition.Identity.NONE, null));
+    }
+    return parts;
+  }
+
+  /** The fields that {@link #keyValues} reads. */
+  public int[] fieldsRead(int constraint) {
+    TableIndex index = computed[constraint];
+return index == null ? keyColumns[constraint] : index.fieldsRead();
+  }
+
+  /** A unique key's values in rows that are laid out as a snapshot's fields. */
+  public Batch keyValues(int constraint, Batch rows) {
+    Batch read = Batches.select(rows, fieldsRead(constraint));
+    TableIndex index = computed[constraint];
+return index == null ? read : index.keys(read);
+  }
+
+  /** For a computed key, all that it reads. */
   public int[] keyColumns(int constraint) {
     return keyColumns[constraint];
   }
@@ -88,6 +126,11 @@ public final class Layout {
 
   /** Null if any part is NULL, as such a row conflicts with none. */
   public @Nullable RowKey key(int constraint, Row row) {
+    TableIndex index = computed[constraint];
+if (index != null) {
+      List<Object> values = index.keyOf(row);
+      return values == null ? null : key(constraint, values);
+    }
     int[] columns = keyColumns[constraint];
     if (columns.length == 0) {
       return key(constraint, List.of(row.id()));
@@ -114,12 +157,12 @@ public final class Layout {
     return keys;
   }
 
-  /** The row's keys that ON CONFLICT watches: the one on these columns, or with null any. */
+  /** The row's keys that ON CONFLICT watches: the one that its arbiter names, or with null any. */
   List<RowKey> arbiters(Row row, @Nullable List<Integer> columnIds) {
     List<RowKey> keys = keys(row);
     keys.removeIf(key -> {
       Definition.Key constraint = constraint(key.constraint());
-      return constraint == null || (columnIds != null && !columnIds.equals(constraint.columnIds()));
+      return constraint == null || (columnIds != null && !columnIds.equals(constraint.computed() == null ? constraint.columnIds() : List.of(~(key.constraint() - 1))));
     });
     return keys;
   }

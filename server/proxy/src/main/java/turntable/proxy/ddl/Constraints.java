@@ -1,5 +1,9 @@
 package turntable.proxy.ddl;
 
+import java.util.stream.IntStream;
+import turntable.sql.syntax.SchemaChange.KeyConstraint;
+import turntable.sql.syntax.SchemaChange.CheckConstraint;
+import turntable.sql.syntax.SchemaChange.Constraint;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -78,20 +82,20 @@ final class Constraints {
       rewrite(table, draft, Map.of());
       return;
     }
-    List<String> columns =
-        shape.keys().stream().map(part -> requireNonNull(part.column())).toList();
-    String list = columns.stream().map(Identifiers::quote).collect(Collectors.joining(", "));
-    String present =
-        columns.stream()
-            .map(column -> Identifiers.quote(column) + " IS NOT NULL")
-            .collect(Collectors.joining(" AND "));
-    if (anyRow(table, present + " GROUP BY " + list + " HAVING count(*) > 1")) {
-      throw new SqlException(
-              SqlState.UNIQUE_VIOLATION, "could not create unique index \"" + key.name() + "\"")
-          .with('D', "Key (" + list + ") is duplicated.")
-          .with('n', key.name());
-    }
+    requireDistinct(table, key.name(), shape);
     draft.save();
+  }
+
+  void requireDistinct(Item table, String name, IndexShape shape) {
+    List<String> values = shape.keys().stream().map(part -> part.value().text()).toList();
+    List<String> labels = IntStream.range(0, values.size()).mapToObj(i -> "k" + i).toList();
+    workspace.lock(table);
+    if (workspace.anyRow(table, "SELECT 1 FROM (SELECT %s FROM %s WHERE %s\n) AS keys (%s) WHERE %s IS NOT NULL GROUP BY %4$s HAVING count(*) > 1 LIMIT 1".formatted(
+        String.join(", ", values), editor.entries().sqlName(table), shape.where() == null ? "true" : shape.where().text(), String.join(", ", labels), String.join(" IS NOT NULL AND ", labels)))) {
+      throw new SqlException(SqlState.UNIQUE_VIOLATION, "could not create unique index \"" + name + "\"")
+          .with('D', "Key (" + String.join(", ", values) + ") is duplicated.")
+          .with('n', name);
+    }
   }
 
   void adopt(Item table, SchemaChange.AdoptIndex adopt) {
@@ -112,6 +116,9 @@ final class Constraints {
               "index \"" + item.name() + "\" is already associated with a constraint");
     }
     IndexShape shape = Indexes.shape(item);
+    if (shape.computes()) {
+      throw new SqlException(SqlState.WRONG_OBJECT_TYPE, shape.where() != null ? "\"" + item.name() + "\" is a partial index" : "index \"" + item.name() + "\" contains expressions");
+    }
     if (!shape.keys().stream().allMatch(IndexShape.Key::sortsByDefault)) {
       throw new SqlException(
           SqlState.WRONG_OBJECT_TYPE,

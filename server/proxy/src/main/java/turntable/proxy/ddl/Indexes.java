@@ -52,6 +52,12 @@ final class Indexes {
         of(table, editor).stream().sorted(Comparator.comparingLong(Item::id)).map(Indexes::index));
   }
 
+  /** A computed key as its entry now puts it, whose columns may have been renamed. */
+  static Definition.Key current(Definition.Key key, Item table, Editor editor) {
+    return key.computed() == null ? key : new Definition.Key(key.name(), key.columnIds(),
+        of(table, editor).stream().filter(item -> item.name().equals(key.name())).findFirst().map(item -> index(item).kept()).orElseThrow());
+  }
+
   static StoredObject.Index index(Item item) {
     return (StoredObject.Index) item.object();
   }
@@ -81,23 +87,15 @@ final class Indexes {
                       + shape.method()
                       + "\" is recorded, but speeds nothing up"));
     }
-    if (!create.unique()) {
-      editor
-          .workspace()
-          .lock(
-              table,
-              create.concurrently() ? LockMode.SHARE_UPDATE_EXCLUSIVE : LockMode.SHARE,
-              false);
-      addPlain(table, create.name(), shape);
-    } else if (shape.where() != null
-        || shape.keys().stream().anyMatch(key -> key.column() == null)) {
-      throw SqlException.unsupported("a unique index that is partial or on an expression");
-    } else {
+    if (create.unique() && !shape.computes()) {
       new Constraints(editor).addKey(table, create.name(), IndexKind.UNIQUE, shape);
+    } else {
+      add(table, create.name(), shape, create.unique());
     }
   }
 
-  void addPlain(Item table, @Nullable String stated, IndexShape shape) {
+  /** Adds any index but a unique one of whole columns. */
+  void add(Item table, @Nullable String stated, IndexShape shape, boolean unique) {
     String name =
         stated != null
             ? stated
@@ -110,13 +108,16 @@ final class Indexes {
         shape.keys().stream()
             .map(key -> key.column() == null ? 0 : Editor.column(table, key.column()).id())
             .toList();
-    editor.create(
-        Editor.relationName(table.parent(), name),
-        Entry.Kind.INDEX,
-        new StoredObject.Index(table.id(), IndexKind.PLAIN, ids, shape.text()));
+    Item made = editor.create(Editor.relationName(table.parent(), name), Entry.Kind.INDEX, new StoredObject.Index(table.id(), unique ? IndexKind.UNIQUE : IndexKind.PLAIN, ids, shape.text()));
     String computed = computation(shape, table);
     if (computed != null) {
       new Constraints(editor).anyRow(table, "NOT " + computed);
+    }
+    if (unique) {
+      new Constraints(editor).requireDistinct(table, name, shape);
+      TableDraft draft = TableDraft.of(editor, table);
+      draft.addUniqueKey(new Definition.Key(name, columnsRead(made, table).stream().map(TableColumn::id).distinct().toList(), index(made).kept()));
+      draft.save();
     }
     // This also makes a concurrent DROP TABLE that has not seen the index find the table changed.
     saveComputations(table.id());
@@ -126,9 +127,9 @@ final class Indexes {
     Item table = editor.get(index(item).tableId());
     if (index(item).kind() != IndexKind.PLAIN) {
       new Constraints(editor).drop(table, item.name());
-      return;
+    } else {
+      editor.drop(item);
     }
-    editor.drop(item);
     saveComputations(table.id());
   }
 

@@ -188,7 +188,7 @@ final class NewTables {
           .forEach(draft::addCheck);
     }
     for (Item item : copiedIndexes(like, source)) {
-      if (Indexes.index(item).kind() != IndexKind.PLAIN) {
+      if (isKeyOfColumns(item)) {
         draft.addKey(null, Indexes.index(item).kind(), Indexes.shape(item));
       }
     }
@@ -197,8 +197,8 @@ final class NewTables {
   /** Copies what can only be added to a table that exists. */
   private void copyIndexesAndComments(LikeTable like, Item source, long tableId) {
     for (Item item : copiedIndexes(like, source)) {
-      if (Indexes.index(item).kind() == IndexKind.PLAIN) {
-        new Indexes(editor).addPlain(editor.get(tableId), null, Indexes.shape(item));
+      if (!isKeyOfColumns(item)) {
+        new Indexes(editor).add(editor.get(tableId), null, Indexes.shape(item), Indexes.index(item).kind() != IndexKind.PLAIN);
       }
     }
     if (like.including().contains("comments")) {
@@ -212,6 +212,10 @@ final class NewTables {
       editor.replace(
           table, new StoredObject.Rel(rel.definition(), rel.access(), comments, rel.options()));
     }
+  }
+
+  private static boolean isKeyOfColumns(Item index) {
+    return Indexes.index(index).kind() != IndexKind.PLAIN && !Indexes.shape(index).computes();
   }
 
   private List<Item> copiedIndexes(LikeTable like, Item source) {

@@ -108,6 +108,7 @@ final class TableDraft {
 
   Item save() {
     Item table = editor.get(id);
+    uniqueKeys.replaceAll(key -> Indexes.current(key, table, editor));
     return editor.replace(
         table, table.rel().with(definition().withIndexes(Indexes.declared(table, editor))));
   }
@@ -290,6 +291,12 @@ final class TableDraft {
     return key;
   }
 
+  /** Its entry is the caller's to make. */
+  void addUniqueKey(Key key) {
+    requireFreeConstraintName(key.name());
+    uniqueKeys.add(key);
+  }
+
   SqlException secondPrimaryKey() {
     return new SqlException(
         SqlState.INVALID_TABLE_DEFINITION,
@@ -327,7 +334,7 @@ final class TableDraft {
     if (primaryKey != null && primaryKey.name().equals(from)) {
       primaryKey = new Key(to, primaryKey.columnIds());
     }
-    uniqueKeys.replaceAll(key -> key.name().equals(from) ? new Key(to, key.columnIds()) : key);
+    uniqueKeys.replaceAll(key -> key.name().equals(from) ? new Key(to, key.columnIds(), key.computed()) : key);
     checks.replaceAll(
         check -> check.name().equals(from) ? new Check(to, check.expression()) : check);
   }

@@ -54,7 +54,7 @@ final class KeyedWrites {
     Set<Integer> fixed = new HashSet<>();
     Exprs.conjuncts(condition).forEach(term -> fixed.add(columnFixedBy(term, scan, table)));
     return Stream.concat(Stream.ofNullable(table.primaryKey()), table.uniqueKeys().stream())
-        .anyMatch(key -> fixed.containsAll(key.columnIds()));
+        .anyMatch(key -> key.computed() == null && fixed.containsAll(key.columnIds()));
   }
 
   /** The id of the column that a condition equates with one value, or -1. */

@@ -27,13 +27,13 @@ final class Templates {
   private record Structure(
       List<Definition.TableColumn> columns,
       @Nullable List<Integer> primaryKey,
-      List<List<Integer>> uniqueKeys,
+      List<Definition.Index> uniqueKeys,
       List<Definition.Check> checks) {
     static Structure of(Definition.Table table) {
       return new Structure(
           table.columns(),
           table.primaryKey() == null ? null : table.primaryKey().columnIds(),
-          table.uniqueKeys().stream().map(Definition.Key::columnIds).toList(),
+          table.uniqueKeys().stream().map(Definition.Key::index).toList(),
           table.checks());
     }
 

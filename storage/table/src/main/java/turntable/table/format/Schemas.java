@@ -16,7 +16,7 @@ public final class Schemas {
   private record Likeness(
       List<Definition.TableColumn> columns,
       List<Integer> keyIds,
-      List<List<Integer>> uniqueKeys,
+      List<Definition.Index> uniqueKeys,
       List<Definition.Index> indexes) {}
 
   private final Cache<Likeness, Schema> shared =
@@ -29,7 +29,7 @@ public final class Schemas {
             new Likeness(
                 definition.columns(),
                 key == null ? List.of() : key.columnIds(),
-                definition.uniqueKeys().stream().map(Definition.Key::columnIds).toList(),
+                definition.uniqueKeys().stream().map(Definition.Key::index).toList(),
                 definition.indexes()),
             _ -> new Schema(definition))
         .sharedWith(definition);

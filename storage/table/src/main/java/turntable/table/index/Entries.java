@@ -21,9 +21,10 @@ interface Entries {
       case MemoryLayer memory -> memory.indexes().entries(memory, index, schema);
       case Run run when !run.needsStoredIndexes() -> CachedEntries.of(run, index, schema, store);
       case Run run ->
-          run.index(index.fingerprint()) instanceof Run.Index stored
-              ? new StoredEntries(store, stored.root(), true)
-              : null;
+          {
+Run.Index stored = run.index(index.fingerprint());
+yield stored == null ? null : new StoredEntries(store, stored.root(), true);
+}
     };
   }
 }

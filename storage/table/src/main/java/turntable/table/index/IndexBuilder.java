@@ -103,9 +103,8 @@ public record IndexBuilder(FileStore store, long tableId, long position, Schema 
       TableIndex index, Run merged, List<? extends Layer> inputs) {
     List<Run.Index> parts = new ArrayList<>();
     for (Layer input : inputs) {
-      if (input instanceof Run run
-          && run.index(index.fingerprint()) instanceof Run.Index part
-          && part.root() != null) {
+      Run.Index part = input instanceof Run run ? run.index(index.fingerprint()) : null;
+if (part != null && part.root() != null) {
         parts.add(part);
       }
     }

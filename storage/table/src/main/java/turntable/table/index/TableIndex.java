@@ -1,5 +1,10 @@
 package turntable.table.index;
 
+import turntable.sql.type.Types;
+import turntable.kernel.vector.Batches;
+import java.util.ArrayList;
+import java.util.Collections;
+import turntable.table.Row;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Arrays;
@@ -52,6 +57,7 @@ public final class TableIndex {
   private final int conditionField;
   private final int keyWidth;
   private final int[] fieldsRead;
+  private final List<SqlType> typesRead;
   private final List<Evaluator> values;
   private final @Nullable Evaluator condition;
   private final int slots;
@@ -77,6 +83,7 @@ public final class TableIndex {
     Stream.concat(values.stream(), Stream.ofNullable(condition))
         .forEach(value -> read.addAll(Exprs.freeColumns(value)));
     fieldsRead = read.stream().mapToInt(Column::id).toArray();
+    typesRead = read.stream().map(Column::type).toList();
     Scope scope = new Scope();
     Compiler compiler =
         new Compiler(
@@ -95,7 +102,7 @@ public final class TableIndex {
     return declared;
   }
 
-  long fingerprint() {
+  public long fingerprint() {
     return fingerprint;
   }
 
@@ -113,7 +120,7 @@ public final class TableIndex {
   }
 
   /** The primary key's fields, and then the others that entries are made from. */
-  int[] fieldsRead() {
+  public int[] fieldsRead() {
     return fieldsRead;
   }
 
@@ -144,15 +151,8 @@ public final class TableIndex {
 
   /** Makes the entries of live rows, whose columns are {@link #fieldsRead}. */
   void entries(Batch rows, Sink sink) {
-    Vector[] keys = new Vector[parts.size()];
     BitSet excluded = new BitSet(0);
-    try (Run run =
-        new Run(
-            new Run.Inputs(
-                _ -> new MemorySource(List.of()), List.of(), Immutable.ENVIRONMENT, RESOURCES),
-            slots)) {
-      compute(Rows.of(rows), run, keys, excluded);
-    }
+    Vector[] keys = compute(rows, excluded);
     EntryBytes entry = new EntryBytes();
     for (int row = excluded.nextClearBit(0), kept = 0;
         row < rows.size();
@@ -167,7 +167,61 @@ public final class TableIndex {
     }
   }
 
-  /** Fills in the keys of the rows that meet the condition, and notes the other rows. */
+  public List<SqlType> keyTypes() {
+    return parts.stream().map(KeyPart::type).toList();
+  }
+
+  /** The keys of rows whose columns are {@link #fieldsRead}. A row that it does not hold has NULLs. */
+  public Batch keys(Batch rows) {
+    BitSet excluded = new BitSet(0);
+    Vector[] keys = compute(rows, excluded);
+    if (excluded.cardinality() == rows.size()) {
+      Arrays.setAll(keys, i -> Vectors.constant(parts.get(i).type(), null, rows.size()));
+    } else if (!excluded.isEmpty()) {
+      int[] places = new int[rows.size()];
+      for (int row = 0, kept = 0; row < places.length; row++) {
+        places[row] = excluded.get(row) ? -1 : kept++;
+      }
+      Arrays.setAll(keys, i -> Vectors.gatherOrNull(keys[i], places, places.length));
+    }
+    return new Batch(keys, rows.size());
+  }
+
+  /** Null if the index does not hold the row, or a part of its key is NULL. */
+  public @Nullable List<Object> keyOf(Row row) {
+    @Nullable Object[] key = new Object[parts.size()];
+    if (computes) {
+      @Nullable Object[] read = new Object[fieldsRead.length];
+      for (int i = 0; i < read.length; i++) {
+        read[i] = fieldsRead[i] < row.values().length ? row.values()[fieldsRead[i]] : (Object) row.id();
+      }
+      key = Batches.row(keys(Batches.of(typesRead, Collections.singletonList(read))), 0);
+    }
+    List<Object> values = new ArrayList<>(key.length);
+    for (int i = 0; i < key.length; i++) {
+      Object value = computes ? key[i] : row.values()[parts.get(i).field()];
+      if (value == null) {
+        return null;
+      }
+      values.add(value);
+    }
+    return values;
+  }
+
+  public boolean hasKey(Row row, List<Object> values) {
+    List<Object> key = keyOf(row);
+    return key != null && IntStream.range(0, key.size()).allMatch(i -> Types.codec(parts.get(i).type()).compare(key.get(i), values.get(i)) == 0);
+  }
+
+  /** The keys of the rows that meet the condition. It notes the other rows. */
+  private Vector[] compute(Batch rows, BitSet excluded) {
+    Vector[] keys = new Vector[parts.size()];
+    try (Run run = new Run(new Run.Inputs(_ -> new MemorySource(List.of()), List.of(), Immutable.ENVIRONMENT, RESOURCES), slots)) {
+      compute(Rows.of(rows), run, keys, excluded);
+    }
+    return keys;
+  }
+
   private void compute(Rows rows, Run run, Vector[] keys, BitSet excluded) {
     Rows kept = rows;
     if (condition != null) {

@@ -36,7 +36,7 @@ public final class TableIndexes {
   private static final Logger LOG = LoggerFactory.getLogger(TableIndexes.class);
 
   private final List<TableIndex> all = new ArrayList<>();
-  private final Map<List<Integer>, TableIndex> byUniqueKey = new HashMap<>();
+  private final Map<Object, TableIndex> byUniqueKey = new HashMap<>();
   private final List<Expr> computed = new ArrayList<>();
   private final List<Schema.Field> fields;
   private final IndexOffer offer;
@@ -46,7 +46,7 @@ public final class TableIndexes {
     this.fields = fields;
     List<Column> primaryKey = Arrays.stream(keyFields).mapToObj(this::column).toList();
     for (Definition.Key key : table.uniqueKeys()) {
-      byUniqueKey.put(key.columnIds(), add(Definition.Index.of(key), true, table, primaryKey));
+      byUniqueKey.put(identity(key), add(key.index(), true, table, primaryKey));
     }
     for (Definition.Index index : table.indexes()) {
       try {
@@ -197,8 +197,13 @@ public final class TableIndexes {
     return all.stream().anyMatch(index -> index.fingerprint() == fingerprint);
   }
 
-  TableIndex of(Definition.Key uniqueKey) {
-    return requireNonNull(byUniqueKey.get(uniqueKey.columnIds()));
+  public TableIndex of(Definition.Key uniqueKey) {
+    return requireNonNull(byUniqueKey.get(identity(uniqueKey)));
+  }
+
+  /** Tables that share these indexes name their keys differently. */
+  private static Object identity(Definition.Key key) {
+    return key.computed() != null ? key.computed() : key.columnIds();
   }
 
   /** Those that a run should store, and does not. */

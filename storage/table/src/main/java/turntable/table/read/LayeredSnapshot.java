@@ -103,13 +103,13 @@ public final class LayeredSnapshot implements Snapshot {
 
   @Override
   public @Nullable Row findUnique(Definition.Key constraint, List<Object> values) {
-    if (constraint.columnIds().equals(schema.layout().keyIds())) {
+    if (constraint.computed() == null && constraint.columnIds().equals(schema.layout().keyIds())) {
       return find(values);
     }
     for (Object[] key :
         base.read(contents -> candidates(staged.over(contents), constraint, values))) {
       Row row = find(List.of(key));
-      if (row != null && has(row, constraint, values)) {
+      if (row != null && schema.indexes().of(constraint).hasKey(row, values)) {
         return row;
       }
     }
@@ -128,18 +128,6 @@ public final class LayeredSnapshot implements Snapshot {
               : new UniqueProbe(store, schema, constraint, values).candidates((Run) layer));
     }
     return keys;
-  }
-
-  private boolean has(Row row, Definition.Key constraint, List<Object> values) {
-    int[] fields = schema.indexesOf(constraint.columnIds());
-    for (int i = 0; i < fields.length; i++) {
-      Object value = row.values()[fields[i]];
-      if (value == null
-          || Types.codec(schema.field(fields[i]).type()).compare(value, values.get(i)) != 0) {
-        return false;
-      }
-    }
-    return true;
   }
 
   @Override
@@ -166,17 +154,14 @@ public final class LayeredSnapshot implements Snapshot {
   public Definition.@Nullable Index indexFor(
       List<Restriction> restrictions, OrderedRows.@Nullable Wanted wanted) {
     if (wanted != null) {
-      return scanInOrder(new int[0], restrictions, wanted) instanceof OrderedRead read
-          ? read.index().declared()
-          : null;
-    }
-    return byIndex(restrictions, KeyRanges.of(KeyRange.covering(schema, restrictions)))
-            instanceof AccessPaths.Found found
-        ? found.index().declared()
-        : null;
-  }
+      OrderedRead read = scanInOrder(new int[0], restrictions, wanted);
+return read == null ? null : read.index().declared();
+}
+AccessPaths.Found found = byIndex(restrictions, KeyRanges.of(KeyRange.covering(schema, restrictions)));
+return found == null ? null : found.index().declared();
+}
 
-  private AccessPaths.@Nullable Found byIndex(
+private AccessPaths.@Nullable Found byIndex(
       List<Restriction> restrictions, @Nullable KeyRanges ranges) {
     return schema.indexes().isEmpty()
             || ranges == null

@@ -1,5 +1,6 @@
 package turntable.table.read;
 
+import turntable.table.index.TableIndex;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.HashCommon;
@@ -33,7 +34,7 @@ import turntable.table.write.RunWriter;
 final class UniqueProbe {
   private static final long ROW_MASK = RunWriter.FILE_ROWS - 1;
 
-  private record IndexKey(FileName file, List<Integer> columnIds) {}
+  private record IndexKey(FileName file, long fingerprint) {}
 
   /** Sorted. Each entry is a hash whose low bits are replaced by the number of its row. */
   private record Hashes(long[] entries) implements Weighed {
@@ -44,7 +45,7 @@ final class UniqueProbe {
   }
 
   private final FileStore store;
-  private final List<Integer> columnIds;
+  private final TableIndex index;
 
   private final TypeCodec[] codecs;
   private final Projection projection;
@@ -54,18 +55,11 @@ final class UniqueProbe {
   UniqueProbe(FileStore store, Schema schema, Definition.Key constraint, List<Object> values) {
     this.store = store;
     this.values = values;
-    columnIds = constraint.columnIds();
-    int[] fields = schema.indexesOf(columnIds);
-    codecs =
-        Arrays.stream(fields)
-            .mapToObj(field -> Types.codec(schema.field(field).type()))
-            .toArray(TypeCodec[]::new);
-    projection = new Projection(schema, fields);
-    pruner =
-        new Pruner(
-            schema,
-            IntStream.range(0, fields.length)
-                .<Restriction>mapToObj(
+    index = schema.indexes().of(constraint);
+    codecs = index.keyTypes().stream().map(Types::codec).toArray(TypeCodec[]::new);
+    projection = new Projection(schema, index.fieldsRead());
+    int[] fields = schema.indexesOf(constraint.computed() == null ? constraint.columnIds() : List.of());
+    pruner = new Pruner(schema, IntStream.range(0, fields.length).<Restriction>mapToObj(
                     i -> new Restriction.OneOf(fields[i], List.of(values.get(i))))
                 .toList());
   }
@@ -85,7 +79,7 @@ final class UniqueProbe {
     long[] entries =
         store
             .cache()
-            .get(new IndexKey(file.name(), columnIds), Hashes.class, () -> index(file))
+            .get(new IndexKey(file.name(), index.fingerprint()), Hashes.class, () -> index(file))
             .entries();
     long wanted = hash(values.toArray());
     int pageRows = file.index().pageRows();
@@ -104,7 +98,7 @@ final class UniqueProbe {
     long[] entries = new long[file.index().rows()];
     int pages = file.index().pages();
     for (int page = 0, done = 0; page < pages; page++) {
-      Batch rows = projection.output(requireNonNull(reader.read(page, null, pages)));
+      Batch rows = index.keys(projection.output(requireNonNull(reader.read(page, null, pages))));
       for (int row = 0; row < rows.size(); row++, done++) {
         entries[done] = hash(Batches.row(rows, row)) | done;
       }

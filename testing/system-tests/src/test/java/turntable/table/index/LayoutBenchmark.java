@@ -185,7 +185,7 @@ public final class LayoutBenchmark {
         name,
         (System.nanoTime() - start) / 1e3 / times,
         (double) requests.get() / times,
-        bytesRead.get() / times >> 10);
+        (bytesRead.get() / times) >> 10);
   }
 
   private FileStore store(long cacheBytes) {

@@ -24,40 +24,30 @@ import turntable.table.Snapshot;
  * are sorted as if they were the primary key of a table of their own, whose files nothing commits.
  */
 final class UniqueKeys implements AutoCloseable {
-  /** {@code fields} are the key's columns, then the row id and the stamp. */
-  private record Sorter(int[] fields, ChangeWriter writer) {}
+  private record Sorter(int constraint, ChangeWriter writer) {}
 
+  private final Layout layout;
   private final List<Sorter> sorters = new ArrayList<>();
   private final BiFunction<SqlException, ChangeWriter, SqlException> blame;
 
   /** {@code blame} adds to a writer's error which row it is about. */
   UniqueKeys(WriteRun run, BiFunction<SqlException, ChangeWriter, SqlException> blame) {
     this.blame = blame;
-    Layout layout = run.layout();
+    layout = run.layout();
     Snapshot target = run.view().own();
     Definition.Table table = target.definition();
     for (int i = 0; i < table.uniqueKeys().size(); i++) {
-      int[] columns = layout.keyColumns(i + 1);
-      Definition.Table keys =
-          new Definition.Table(
-              IntStream.of(columns).mapToObj(table.columns()::get).toList(),
-              table.uniqueKeys().get(i),
-              List.of(),
-              List.of(),
-              table.nextColumnId());
-      sorters.add(
-          new Sorter(
-              IntStream.concat(
-                      IntStream.of(columns), IntStream.of(layout.columns(), layout.columns() + 1))
-                  .toArray(),
-              run.services().tables().writer(target.tableId(), run.position(), keys)));
+      List<Definition.TableColumn> parts = layout.keyParts(i + 1);
+      Definition.Key key = new Definition.Key(table.uniqueKeys().get(i).name(), parts.stream().map(Definition.TableColumn::id).toList());
+      Definition.Table keys = new Definition.Table(parts, key, List.of(), List.of(), parts.size() + 1);
+      sorters.add(new Sorter(i + 1, run.services().tables().writer(target.tableId(), run.position(), keys)));
     }
   }
 
   /** Takes rows laid out as a snapshot's fields. */
   void add(Batch rows) {
     for (Sorter sorter : sorters) {
-      Batch keys = Batches.select(rows, sorter.fields());
+      Batch keys = Batches.beside(layout.keyValues(sorter.constraint(), rows), Batches.select(rows, new int[] {layout.columns(), layout.columns() + 1}));
       int[] whole = IntStream.range(0, keys.size()).filter(row -> hasNoNull(keys, row)).toArray();
       try {
         sorter
@@ -78,7 +68,7 @@ final class UniqueKeys implements AutoCloseable {
     int columns = table.definition().columns().size();
     int[] wanted =
         sorters.stream()
-            .flatMapToInt(sorter -> IntStream.of(sorter.fields()))
+            .flatMapToInt(sorter -> IntStream.of(layout.fieldsRead(sorter.constraint())))
             .filter(field -> field < columns)
             .distinct()
             .toArray();
