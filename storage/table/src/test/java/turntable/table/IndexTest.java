@@ -1,5 +1,9 @@
 package turntable.table;
 
+import java.util.Map;
+import java.util.ArrayList;
+import java.util.TreeMap;
+import java.util.Random;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -108,6 +112,31 @@ class IndexTest {
     assertThat(ordered.next()).isNull();
     assertThat(ordered.gaveUp()).isTrue();
     assertFinds(held, 777, 0);
+  }
+
+  @Test
+  void eachVersionOfTheTailHasJustItsOwnEntries() {
+    Random random = new Random(7);
+    List<Snapshot> versions = new ArrayList<>(List.of(fixture.latest(node)));
+    List<Map<Long, Long>> models = new ArrayList<>(List.of(Map.of()));
+    for (int step = 0; step < 400; step++) {
+      int from = random.nextInt(8) == 0 ? random.nextInt(versions.size()) : versions.size() - 1;
+      Map<Long, Long> model = new TreeMap<>(models.get(from));
+      List<Row> rows = new ArrayList<>();
+      for (int count = 1 + random.nextInt(step % 10 == 0 ? 600 : 3); count > 0; count--) {
+        long id = random.nextInt(3000);
+        long value = random.nextInt(500);
+        rows.add(new Row(id, step, value < 50, new Object[] {id, code(id), value}));
+        model.compute(id, (_, _) -> value < 50 ? null : value);
+      }
+      versions.add(versions.get(from).with(new Change.Rows(rows)));
+      models.add(model);
+      int read = random.nextBoolean() ? versions.size() - 1 : random.nextInt(versions.size());
+      long sought = 50 + random.nextInt(450);
+      // No filter follows, so an entry that was left behind would show as a row too many.
+      assertThat(Fixture.scan(versions.get(read), 1, new Restriction.OneOf(2, List.of(sought))).stream().map(List::getFirst))
+          .containsExactlyElementsOf(models.get(read).entrySet().stream().filter(row -> row.getValue() == sought).map(Map.Entry::getKey).toList());
+    }
   }
 
   @Test

@@ -1,5 +1,6 @@
 package turntable.table.index;
 
+import turntable.kernel.vector.BatchStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -26,6 +27,7 @@ import turntable.table.read.Projection;
 public final class OrderedRead implements OrderedRows {
   private static final int GROWTH = 4;
   private static final int MAX_LOT_ROWS = 4096;
+  private static final long MAX_LOT_BYTES = 16 << 20;
 
   /** So many entries beyond the wanted ones are read without asking what else would cost. */
   private static final int FREE_ENTRIES = 64;
@@ -189,7 +191,18 @@ public final class OrderedRead implements OrderedRows {
   private @Nullable Batch rowsOf(List<byte[]> lot) {
     List<Object[]> keys = new ArrayList<>(lot.size());
     lot.forEach(entry -> keys.add(EntryBytes.primaryKey(entry, projection.order().width())));
-    List<Batch> batches = Batches.drain(rows.fetch(keys, projection, 1).getFirst());
+    List<Batch> batches = new ArrayList<>();
+    try (BatchStream stream = rows.fetch(keys, projection, 1).getFirst()) {
+      long bytes = 0;
+      for (Batch batch = stream.next(); batch != null; batch = stream.next()) {
+        bytes += Batches.bytes(batch);
+        if (bytes > MAX_LOT_BYTES) {
+          gaveUp = true;
+          return null;
+        }
+        batches.add(batch);
+      }
+    }
     if (batches.isEmpty()) {
       return new Batch(new Vector[0], 0);
     }

@@ -1,102 +1,81 @@
 package turntable.table.index;
 
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableSet;
-import java.util.concurrent.ConcurrentSkipListSet;
-import turntable.kernel.vector.Batches;
 import turntable.table.format.RowLayout;
-import turntable.table.format.Schema;
-import turntable.table.layer.Chunk;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.ArrayList;
 import turntable.table.layer.MemoryLayer;
-import turntable.table.layer.RowTree;
+import turntable.kernel.vector.Batches;
+import turntable.table.format.Schema;
 import turntable.table.read.Projection;
-
+import turntable.table.layer.Chunk;
+import turntable.table.layer.RowTree;
 /**
- * The entries of a layer in memory. All the versions that grew from one layer share them, and a
- * reader first adds the rows that its version has and the last reader's lacked. So a write costs an
- * index nothing, and a version may see entries of others, which its rows then fail to match.
+ * The entries of a layer in memory, for all the versions that grew from it. A reader makes its
+ * version's from the last reader's, by the rows in which the two differ. So a write costs an index
+ * nothing, and a queue's finished rows leave nothing behind.
  */
 public final class TailIndexes {
-  /** Counting is a walk, so a range with more entries than this is taken to have them all. */
-  private static final int MAX_COUNTED = 2048;
+  /** Readers at a few versions take turns, and should not undo each other's work. */
+  private static final int KEPT_VERSIONS = 4;
 
-  /** About what an entry takes besides its bytes. */
-  private static final int ENTRY_BYTES = 64;
+  /** About what an entry and its node take. */
+  private static final int ENTRY_BYTES = 96;
 
-  private volatile Map<Long, Sorted> byFingerprint = Map.of();
+  private record Version(RowTree rows, EntryTree entries) {}
 
+  /** By fingerprint, the versions last made, newest first. Replaced whole, under the monitor. */
+  private volatile Map<Long, List<Version>> known = Map.of();
+
+  @SuppressWarnings("ReferenceEquality") // Trees never change.
   Entries entries(MemoryLayer layer, TableIndex index, Schema schema) {
-    Sorted sorted = byFingerprint.get(index.fingerprint());
-    if (sorted == null) {
-      sorted = start(index.fingerprint());
+    List<Version> versions = known.getOrDefault(index.fingerprint(), List.of());
+    for (Version version : versions) {
+      if (version.rows == layer.tree()) {
+        return version.entries;
+      }
     }
-    sorted.catchUp(layer, index, schema);
-    return sorted;
+    Version from = versions.isEmpty() ? new Version(new RowTree(), EntryTree.EMPTY) : versions.getFirst();
+    RowTree.Difference difference = layer.tree().from(from.rows);
+EntryTree entries = from.entries;
+    for (byte[] entry : entriesOf(difference.theirs(), layer, index, schema)) {
+      entries = entries.without(entry);
+    }
+    for (byte[] entry : entriesOf(difference.ours(), layer, index, schema)) {
+      entries = entries.with(entry);
+    }
+    keep(index.fingerprint(), new Version(layer.tree(), entries));
+    return entries;
   }
 
-  private synchronized Sorted start(long fingerprint) {
-    Map<Long, Sorted> more = new HashMap<>(byFingerprint);
-    Sorted sorted = more.computeIfAbsent(fingerprint, _ -> new Sorted());
-    byFingerprint = more;
-    return sorted;
+  private static List<byte[]> entriesOf(List<byte[]> written, MemoryLayer layer, TableIndex index, Schema schema) {
+List<byte[]> rows = written.stream().filter(row -> !RowLayout.isDelete(row)).toList();
+    List<byte[]> entries = new ArrayList<>(rows.size());
+    for (int start = 0; start < rows.size(); start += Batches.ROWS) {
+      Projection projection = new Projection(schema, index.fieldsRead());
+      Chunk chunk = layer.decode(rows.subList(start, Math.min(rows.size(), start + Batches.ROWS)), projection);
+      index.entries(projection.output(chunk), (_, entry, _) -> entries.add(entry.copy()));
+    }
+    return entries;
+  }
+
+  private synchronized void keep(long fingerprint, Version version) {
+    List<Version> versions = new ArrayList<>(known.getOrDefault(fingerprint, List.of()));
+    versions.addFirst(version);
+    if (versions.size() > KEPT_VERSIONS) {
+      versions.removeLast();
+    }
+    Map<Long, List<Version>> all = new HashMap<>(known);
+    all.put(fingerprint, versions);
+    known = all;
   }
 
   public long weight() {
-    long bytes = 0;
-    for (Sorted sorted : byFingerprint.values()) {
-      bytes += sorted.bytes;
+    long entries = 0;
+    for (List<Version> versions : known.values()) {
+      entries += versions.getFirst().entries.count(EntryRange.ALL);
     }
-    return bytes;
-  }
-
-  private static final class Sorted implements Entries {
-    private final NavigableSet<byte[]> entries = new ConcurrentSkipListSet<>(EntryBytes.ORDER);
-
-    // Written under the monitor. Every row of the tree has its entry.
-    private volatile RowTree covered = new RowTree();
-    private volatile long bytes;
-
-    @SuppressWarnings("ReferenceEquality") // Trees never change.
-    void catchUp(MemoryLayer layer, TableIndex index, Schema schema) {
-      RowTree known = covered;
-      if (known == layer.tree()) {
-        return;
-      }
-      List<byte[]> rows = layer.tree().rowsNotIn(known);
-      rows.removeIf(RowLayout::isDelete);
-      Projection projection = new Projection(schema, index.fieldsRead());
-      long[] added = {0};
-      for (int start = 0; start < rows.size(); start += Batches.ROWS) {
-        Chunk chunk =
-            layer.decode(
-                rows.subList(start, Math.min(rows.size(), start + Batches.ROWS)), projection);
-        index.entries(
-            projection.output(chunk),
-            (_, entry, _) ->
-                added[0] += entries.add(entry.copy()) ? ENTRY_BYTES + entry.size() : 0);
-      }
-      synchronized (this) {
-        covered = layer.tree();
-        bytes += added[0];
-      }
-    }
-
-    @Override
-    public EntryCursor read(EntryRange range, boolean backward) {
-      NavigableSet<byte[]> part = entries.subSet(range.low(), true, range.high(), false);
-      return EntryCursor.of(backward ? part.descendingIterator() : part.iterator());
-    }
-
-    @Override
-    public long count(EntryRange range) {
-      EntryCursor cursor = read(range, false);
-      int count = 0;
-      while (count < MAX_COUNTED && cursor.next() != null) {
-        count++;
-      }
-      return count < MAX_COUNTED ? count : entries.size();
-    }
+    return ENTRY_BYTES * entries;
   }
 }

@@ -130,28 +130,25 @@ public final class RowTree {
     return child.entries.length > MAX_ENTRIES ? changed.splitChild(index) : changed;
   }
 
-  /** The rows that another version lacks, in time that follows how much the two differ. */
-  public List<byte[]> rowsNotIn(RowTree other) {
-    List<Object> ours = List.of(root);
-    List<Object> theirs = List.of(other.root);
-    for (int ourHeight = root.height(), theirHeight = other.root.height();
-        ourHeight >= 0;
-        ourHeight--) {
-      for (; theirHeight >= ourHeight; theirHeight--) {
-        theirs = entriesOf(theirs);
-      }
-      ours = entriesOf(ours);
-      if (theirHeight == ourHeight - 1) {
-        // Nodes and arrays are equal only to themselves.
-        Set<Object> shared = new ObjectOpenHashSet<>(theirs);
-        shared.retainAll(new ObjectOpenHashSet<>(ours));
-        ours.removeIf(shared::contains);
-        theirs = theirs.stream().filter(entry -> !shared.contains(entry)).toList();
-      }
+  /** The rows that each of two versions has and the other lacks. */
+  public record Difference(List<byte[]> ours, List<byte[]> theirs) {}
+
+  /** It passes over the nodes that the two share, so its time follows how much they differ. */
+  public Difference from(RowTree other) {
+    List<Object> ours = new ArrayList<>(List.of(root));
+    List<Object> theirs = new ArrayList<>(List.of(other.root));
+    int ourHeight = root.height();
+    int theirHeight = other.root.height();
+    for (int height = Math.max(ourHeight, theirHeight); height >= 0; height--) {
+      ours = height <= ourHeight ? entriesOf(ours) : ours;
+      theirs = height <= theirHeight ? entriesOf(theirs) : theirs;
+      // Nodes and arrays are equal only to themselves.
+      Set<Object> shared = new ObjectOpenHashSet<>(theirs);
+      shared.retainAll(new ObjectOpenHashSet<>(ours));
+      ours.removeIf(shared::contains);
+      theirs.removeIf(shared::contains);
     }
-    List<byte[]> rows = new ArrayList<>(ours.size());
-    ours.forEach(row -> rows.add((byte[]) row));
-    return rows;
+    return new Difference(ours.stream().map(byte[].class::cast).toList(), theirs.stream().map(byte[].class::cast).toList());
   }
 
   private static List<Object> entriesOf(List<Object> nodes) {

@@ -1,5 +1,6 @@
 package turntable.table.read;
 
+import turntable.kernel.vector.Batches;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,9 @@ import turntable.table.layer.Cursor;
 final class SnapshotScan implements BatchStream {
   /** Many short ranges give many short chunks, which are joined up to this size. */
   private static final int MIN_BATCH_ROWS = 512;
+
+  /** Wide rows count as one more for each this many bytes, which keeps such a batch to 4 MiB. */
+  private static final int BYTES_PER_ROW = 8 << 10;
 
   private final Base base;
   private final Contents staged;
@@ -47,7 +51,7 @@ final class SnapshotScan implements BatchStream {
                   : advance(contents));
       if (chunk != null) {
         chunks.add(chunk);
-        rows += chunk.size();
+        rows += chunk.size() + (ranges.isOneRange() ? 0 : (int) (Batches.bytes(chunk.rows()) / BYTES_PER_ROW));
       }
     }
     return chunks.isEmpty()
