@@ -32,7 +32,10 @@ ALTER TABLE twin DROP COLUMN id;
 INSERT INTO twin VALUES ('abc', 1, '{"n": "x"}');
 -- Indexes keep their whole shape.
 CREATE INDEX ON notes (lower(body) text_pattern_ops, n DESC, id NULLS FIRST) INCLUDE (at) WHERE n > 2;
+-- Only Turntable has a notice here: that the index speeds nothing up.
+SET client_min_messages = warning;
 CREATE INDEX ON notes USING gin (extra jsonb_path_ops);
+RESET client_min_messages;
 CREATE INDEX ON notes ((n + 1), (n * 2));
 CREATE INDEX dated ON notes (date_trunc('day', at AT TIME ZONE 'UTC')) WHERE at > '2024-01-01';
 DROP INDEX dated;
