@@ -79,7 +79,7 @@ public final class ControllerNode implements AutoCloseable {
     every(
         IndexChore.PAUSE,
         "building indexes",
-        new IndexChore(transport, catalog, entries, records)::run);
+        new IndexChore(transport, catalog, entries)::run);
     every(Duration.ofSeconds(30), "saving shapes", archive::saveIfChanged);
     storage = new StorageChores(transport, catalog, store);
     every(StorageChores.FLUSH_PAUSE, "flushing tails", storage::flush);

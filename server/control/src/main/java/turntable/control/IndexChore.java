@@ -37,7 +37,7 @@ final class IndexChore {
   private final Transport transport;
   private final Catalog catalog;
   private final EntryCache entries;
-  private final RecordWriter writer;
+  
 
   /** For each table that has or had an index, the definition that was last seen to. */
   private final Map<Long, Long> seen = new HashMap<>();
@@ -47,17 +47,18 @@ final class IndexChore {
 
   private long definitionsAt = -1;
 
-  IndexChore(Transport transport, Catalog catalog, EntryCache entries, RecordWriter writer) {
+  IndexChore(Transport transport, Catalog catalog, EntryCache entries) {
     this.transport = transport;
     this.catalog = catalog;
     this.entries = entries;
-    this.writer = writer;
+    
   }
 
   void run() {
     long position = entries.refresh();
     long now = entries.definitionsAt();
-    if (now != definitionsAt && noteChanges()) {
+    if (now != definitionsAt) {
+ noteChanges();
       definitionsAt = now;
     }
     Map<Long, TableHead> heads = entries.heads(List.copyOf(due.keySet()));
@@ -106,47 +107,19 @@ final class IndexChore {
     }
   }
 
-  /** False if it must be done again. */
-  private boolean noteChanges() {
+  private void noteChanges() {
     Map<Long, Entry> objects = entries.objects();
-    Map<Long, List<StoredObject.Index>> byTable =
-        objects.values().stream()
-            .filter(entry -> entry.kind() == Entry.Kind.INDEX && entry.definedAt() > definitionsAt)
-            .map(entry -> (StoredObject.Index) StoredObject.fromBytes(entry.definition()))
-            .filter(index -> index.kind() != StoredObject.IndexKind.PRIMARY_KEY)
-            .collect(Collectors.groupingBy(StoredObject.Index::tableId));
+    objects.values().stream()
+        .filter(entry -> entry.kind() == Entry.Kind.INDEX && entry.definedAt() > definitionsAt)
+        .map(entry -> (StoredObject.Index) StoredObject.fromBytes(entry.definition()))
+        .filter(index -> index.kind() != StoredObject.IndexKind.PRIMARY_KEY)
+        .forEach(index -> seen.putIfAbsent(index.tableId(), 0L));
     seen.keySet().retainAll(objects.keySet());
-    byTable.keySet().forEach(id -> seen.putIfAbsent(id, 0L));
-    boolean whole = true;
     for (Map.Entry<Long, Long> known : seen.entrySet()) {
-      Entry table = requireNonNull(objects.get(known.getKey()));
-      if (table.definedAt() != known.getValue()) {
-        whole &= declare(table, byTable.getOrDefault(table.id(), List.of()));
-        known.setValue(whole ? table.definedAt() : 0);
-        due.putIfAbsent(table.id(), Optional.empty());
+      long definedAt = requireNonNull(objects.get(known.getKey())).definedAt();
+      if (known.setValue(definedAt) != definedAt) {
+        due.putIfAbsent(known.getKey(), Optional.empty());
       }
     }
-    return whole;
-  }
-
-  /**
-   * Definitions of format version 1 list no indexes, and gain them here. Any later change to a
-   * table lists them all. False if the table has changed meanwhile.
-   */
-  private boolean declare(Entry table, List<StoredObject.Index> indexes) {
-    StoredObject.Rel stored = (StoredObject.Rel) StoredObject.fromBytes(table.definition());
-    Definition.Table definition = (Definition.Table) stored.definition();
-    List<Definition.Index> declared =
-        definition.indexes().isEmpty() ? StoredObject.Index.declared(indexes.stream()) : List.of();
-    return declared.isEmpty()
-        || writer.commit(
-            new EntryChange.Replace(
-                new Entry(
-                    table.name(),
-                    table.id(),
-                    table.kind(),
-                    table.definedAt(),
-                    stored.with(definition.withIndexes(declared)).toBytes()),
-                table.definedAt()));
   }
 }

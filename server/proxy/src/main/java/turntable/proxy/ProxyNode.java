@@ -121,6 +121,7 @@ public final class ProxyNode implements AutoCloseable {
             timer);
     catalog.join(settings.self(), dispatcher::oldestOpenPosition);
     FirstEntries.ensure(services, Deadline.after(MAX_START_WAIT));
+    DeclaredIndexes.ensure(services, MAX_START_WAIT);
     TemporarySchema.discardOrphans(services);
     listener = new Listener(loops, tls, services.memory(), new Login(services)::serve);
     try {

@@ -1,5 +1,6 @@
 package turntable.proxy.ddl;
 
+import turntable.metadata.Entries;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
@@ -31,7 +32,7 @@ import turntable.sql.type.TypeKind;
  * Their expressions are computed for each new row, since their errors keep that row out. Storage
  * builds an index once it is committed.
  */
-final class Indexes {
+public final class Indexes {
   private final Editor editor;
 
   Indexes(Editor editor) {
@@ -39,17 +40,19 @@ final class Indexes {
   }
 
   static List<Item> of(Item table, Editor editor) {
-    return editor
-        .entries()
+    return of(table, editor.entries());
+  }
+
+  private static List<Item> of(Item table, Entries entries) {
+    return entries
         .dependents(table.id())
         .filter(item -> item.kind() == Entry.Kind.INDEX)
         .toList();
   }
 
   /** What storage is to keep for the table's entries. */
-  static List<Definition.Index> declared(Item table, Editor editor) {
-    return StoredObject.Index.declared(
-        of(table, editor).stream().sorted(Comparator.comparingLong(Item::id)).map(Indexes::index));
+  public static List<Definition.Index> declared(Item table, Entries entries) {
+    return StoredObject.Index.declared(of(table, entries).stream().sorted(Comparator.comparingLong(Item::id)).map(Indexes::index));
   }
 
   /** A computed key as its entry now puts it, whose columns may have been renamed. */

@@ -110,7 +110,7 @@ final class TableDraft {
     Item table = editor.get(id);
     uniqueKeys.replaceAll(key -> Indexes.current(key, table, editor));
     return editor.replace(
-        table, table.rel().with(definition().withIndexes(Indexes.declared(table, editor))));
+        table, table.rel().with(definition().withIndexes(Indexes.declared(table, editor.entries()))));
   }
 
   @Nullable TableColumn findColumn(String column) {
