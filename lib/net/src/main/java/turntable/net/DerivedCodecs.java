@@ -131,7 +131,8 @@ final class DerivedCodecs {
         continue;
       }
       Codec<Object> codec = derive(component.getGenericType(), variables);
-      components.add(nullable
+      components.add(
+          nullable
               ? optional(codec)
               : required(codec, type.getSimpleName() + "." + component.getName()));
     }

@@ -5,7 +5,10 @@ import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
 
-/** Marks a list, or a nullable component, that a stored record gained in this format version. Older bytes read as empty, or null. */
+/**
+ * Marks a list, or a nullable component, that a stored record gained in this format version. Older
+ * bytes read as empty, or null.
+ */
 @Retention(RetentionPolicy.RUNTIME)
 @Target(ElementType.RECORD_COMPONENT)
 public @interface Since {

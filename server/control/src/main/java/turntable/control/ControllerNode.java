@@ -76,10 +76,7 @@ public final class ControllerNode implements AutoCloseable {
             this::survey);
     every(Duration.ofMillis(100), "migration", migrator::runIfAsked);
     every(Duration.ofMinutes(10), "pruning records", () -> prune(records));
-    every(
-        IndexChore.PAUSE,
-        "building indexes",
-        new IndexChore(transport, catalog, entries)::run);
+    every(IndexChore.PAUSE, "building indexes", new IndexChore(transport, catalog, entries)::run);
     every(Duration.ofSeconds(30), "saving shapes", archive::saveIfChanged);
     storage = new StorageChores(transport, catalog, store);
     every(StorageChores.FLUSH_PAUSE, "flushing tails", storage::flush);

@@ -7,18 +7,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Entry;
-import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.TableHead;
-import turntable.controlapi.RecordWriter;
 import turntable.engineapi.EngineProtocol;
 import turntable.net.RpcException;
 import turntable.net.Transport;
-import turntable.sql.schema.Definition;
 import turntable.sql.schema.StoredObject;
 
 /**
@@ -37,7 +33,6 @@ final class IndexChore {
   private final Transport transport;
   private final Catalog catalog;
   private final EntryCache entries;
-  
 
   /** For each table that has or had an index, the definition that was last seen to. */
   private final Map<Long, Long> seen = new HashMap<>();
@@ -51,14 +46,13 @@ final class IndexChore {
     this.transport = transport;
     this.catalog = catalog;
     this.entries = entries;
-    
   }
 
   void run() {
     long position = entries.refresh();
     long now = entries.definitionsAt();
     if (now != definitionsAt) {
- noteChanges();
+      noteChanges();
       definitionsAt = now;
     }
     Map<Long, TableHead> heads = entries.heads(List.copyOf(due.keySet()));

@@ -178,7 +178,8 @@ public final class Entries {
     List<String> names =
         Stream.concat(Stream.ofNullable(table.primaryKey()), table.uniqueKeys().stream())
             .filter(key ->
-                key.columnIds().size() == parent.columnIds().size()
+                key.computed() == null
+                    && key.columnIds().size() == parent.columnIds().size()
                     && key.columnIds().containsAll(parent.columnIds()))
             .map(Definition.Key::name)
             .toList();

@@ -1,20 +1,21 @@
 package turntable.proxy;
 
-import org.jspecify.annotations.Nullable;
-import turntable.catalog.api.EntryChange;
-import turntable.sql.schema.Definition;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
-import turntable.net.Deadline;
-import turntable.sql.SqlException;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Entry;
+import turntable.catalog.api.EntryChange;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
-import turntable.proxy.session.Services;
-import turntable.catalog.api.Entry;
-import turntable.proxy.dispatch.Transaction;
-import turntable.proxy.dispatch.StalePlanException;
+import turntable.net.Deadline;
 import turntable.proxy.ddl.Indexes;
+import turntable.proxy.dispatch.StalePlanException;
+import turntable.proxy.dispatch.Transaction;
+import turntable.proxy.session.Services;
+import turntable.sql.SqlException;
+import turntable.sql.schema.Definition;
+
 /**
  * Adds the list of indexes to definitions of format version 1, which lack it. A proxy does this
  * before it takes clients, so that no transaction sees a definition change. Proxies may race to do
@@ -30,7 +31,12 @@ final class DeclaredIndexes {
     Deadline deadline = Deadline.after(wait);
     while (true) {
       Entries entries = services.mirror().confirmed(deadline);
-      List<EntryChange> changes = entries.ofKind(Entry.Kind.TABLE).flatMap(table -> Stream.ofNullable(change(table, entries))).limit(TABLES_PER_COMMIT).toList();
+      List<EntryChange> changes =
+          entries
+              .ofKind(Entry.Kind.TABLE)
+              .flatMap(table -> Stream.ofNullable(change(table, entries)))
+              .limit(TABLES_PER_COMMIT)
+              .toList();
       if (changes.isEmpty()) {
         return;
       }
@@ -51,9 +57,18 @@ final class DeclaredIndexes {
   }
 
   private static @Nullable EntryChange change(Item table, Entries entries) {
-    List<Definition.Index> declared = table.table().indexes().isEmpty() ? Indexes.declared(table, entries) : List.of();
+    List<Definition.Index> declared =
+        table.table().indexes().isEmpty() ? Indexes.declared(table, entries) : List.of();
     Entry old = table.entry();
-    return declared.isEmpty() ? null : new EntryChange.Replace(
-        new Entry(old.name(), old.id(), old.kind(), old.definedAt(), table.rel().with(table.table().withIndexes(declared)).toBytes()), old.definedAt());
+    return declared.isEmpty()
+        ? null
+        : new EntryChange.Replace(
+            new Entry(
+                old.name(),
+                old.id(),
+                old.kind(),
+                old.definedAt(),
+                table.rel().with(table.table().withIndexes(declared)).toBytes()),
+            old.definedAt());
   }
 }

@@ -1,15 +1,15 @@
 package turntable.table;
 
-import java.util.Map;
-import java.util.ArrayList;
-import java.util.TreeMap;
-import java.util.Random;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -134,8 +134,15 @@ class IndexTest {
       int read = random.nextBoolean() ? versions.size() - 1 : random.nextInt(versions.size());
       long sought = 50 + random.nextInt(450);
       // No filter follows, so an entry that was left behind would show as a row too many.
-      assertThat(Fixture.scan(versions.get(read), 1, new Restriction.OneOf(2, List.of(sought))).stream().map(List::getFirst))
-          .containsExactlyElementsOf(models.get(read).entrySet().stream().filter(row -> row.getValue() == sought).map(Map.Entry::getKey).toList());
+      assertThat(
+              Fixture.scan(versions.get(read), 1, new Restriction.OneOf(2, List.of(sought)))
+                  .stream()
+                  .map(List::getFirst))
+          .containsExactlyElementsOf(
+              models.get(read).entrySet().stream()
+                  .filter(row -> row.getValue() == sought)
+                  .map(Map.Entry::getKey)
+                  .toList());
     }
   }
 

@@ -175,9 +175,9 @@ final class IndexMatcher {
         Field field = new Field(0, Types.codec(column.type()));
         BiPredicate<Run, Restriction> holds = holdsFor(condition, column, field);
         proofs.add(run -> {
-  Restriction allowed = asked.resolve(run, field);
-  return allowed != null && holds.test(run, allowed);
-});
+          Restriction allowed = asked.resolve(run, field);
+          return allowed != null && holds.test(run, allowed);
+        });
       }
     }
     return proofs;
@@ -191,11 +191,10 @@ final class IndexMatcher {
     // Only these bounds allow no more than their terms do.
     if (new ScanTerms(own).isBound(condition, column)) {
       Bound declared = requireNonNull(bound(new Expr.Reference(column), List.of(condition)));
-      return (run, allowed) ->
-          {
-  Restriction all = declared.resolve(run, field);
-  return all != null && field.covers(all, allowed);
-};
+      return (run, allowed) -> {
+        Restriction all = declared.resolve(run, field);
+        return all != null && field.covers(all, allowed);
+      };
     }
     if (GroupPlanner.exactColumn(new Expr.Reference(column)).isEmpty()) {
       return (_, _) -> false;

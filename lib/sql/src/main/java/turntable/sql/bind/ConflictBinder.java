@@ -1,8 +1,6 @@
 package turntable.sql.bind;
 
-import turntable.sql.plan.Expr;
 import java.util.HashSet;
-import turntable.sql.plan.Exprs;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -12,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.plan.Column;
+import turntable.sql.plan.Expr;
+import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Program;
 import turntable.sql.plan.Source;
@@ -73,7 +73,8 @@ final class ConflictBinder {
         Stream.concat(Stream.ofNullable(table.primaryKey()), table.uniqueKeys().stream());
     String name = clause.constraint();
     if (name != null) {
-      Optional<Definition.Key> named = keys.filter(key -> key.name().equals(name) && key.computed() == null).findFirst();
+      Optional<Definition.Key> named =
+          keys.filter(key -> key.name().equals(name) && key.computed() == null).findFirst();
       if (named.isPresent()) {
         return named.get().columnIds();
       }
@@ -96,7 +97,10 @@ final class ConflictBinder {
         clause.columns().stream()
             .map(column -> target.columns().get(target.indexOf(column)).id())
             .collect(Collectors.toSet());
-    return keys.filter(key -> key.computed() == null && clause.expressions().isEmpty() && Set.copyOf(key.columnIds()).equals(ids))
+    return keys.filter(key ->
+            key.computed() == null
+                && clause.expressions().isEmpty()
+                && Set.copyOf(key.columnIds()).equals(ids))
         .findFirst()
         .map(Definition.Key::columnIds)
         .or(() -> computedArbiter(clause, ids, target))
@@ -107,15 +111,22 @@ final class ConflictBinder {
   }
 
   /** The first computed key with just these parts, whose condition the clause's repeats. */
-  private static Optional<List<Integer>> computedArbiter(Modification.ConflictClause clause, Set<Integer> ids, WriteTarget target) {
+  private static Optional<List<Integer>> computedArbiter(
+      Modification.ConflictClause clause, Set<Integer> ids, WriteTarget target) {
     Set<Expr> expressions = new HashSet<>();
-    clause.expressions().forEach(key -> expressions.add(RowExpression.overPlaces(key, false, target.relation())));
-    List<Expr> given = clause.predicate() == null ? List.of() : Exprs.conjuncts(RowExpression.overPlaces(clause.predicate(), true, target.relation()));
+    clause
+        .expressions()
+        .forEach(key -> expressions.add(RowExpression.overPlaces(key, false, target.relation())));
+    List<Expr> given =
+        clause.predicate() == null
+            ? List.of()
+            : Exprs.conjuncts(
+                RowExpression.overPlaces(clause.predicate(), true, target.relation()));
     Definition.Table table = target.table();
     for (int place = 0; place < table.uniqueKeys().size(); place++) {
       Definition.Index index = table.uniqueKeys().get(place).computed();
-if (index != null) {
-String where = index.where();
+      if (index != null) {
+        String where = index.where();
         Set<Integer> itsIds = new HashSet<>();
         Set<Expr> itsExpressions = new HashSet<>();
         for (Definition.IndexPart part : index.parts()) {
@@ -125,7 +136,11 @@ String where = index.where();
             itsExpressions.add(RowExpression.overPlaces(part.expression(), false, table));
           }
         }
-        if (itsIds.equals(ids) && itsExpressions.equals(expressions) && (where == null || given.containsAll(Exprs.conjuncts(RowExpression.overPlaces(where, true, table))))) {
+        if (itsIds.equals(ids)
+            && itsExpressions.equals(expressions)
+            && (where == null
+                || given.containsAll(
+                    Exprs.conjuncts(RowExpression.overPlaces(where, true, table))))) {
           return Optional.of(List.of(~place));
         }
       }

@@ -37,7 +37,8 @@ public record RowExpression(
   }
 
   static Expr overPlaces(Expression written, boolean condition, Relation table) {
-    Scope scope = Scope.root(new Binding(Namespace.EMPTY, List.of())).overRowOf(table).in(Clause.CHECK);
+    Scope scope =
+        Scope.root(new Binding(Namespace.EMPTY, List.of())).overRowOf(table).in(Clause.CHECK);
     List<Expr> row = Field.values(scope.ranges().getFirst().fields());
     return Exprs.rewrite(
         condition ? scope.condition(written) : scope.typed(written),

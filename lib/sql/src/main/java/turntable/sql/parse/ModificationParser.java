@@ -98,10 +98,18 @@ final class ModificationParser {
     String constraint = !inferred && in.accept("on", "constraint") ? in.name() : null;
     in.expect("do");
     if (in.accept("nothing")) {
-      return new ConflictClause(columns, expressions, predicate, constraint, List.of(), null, position);
+      return new ConflictClause(
+          columns, expressions, predicate, constraint, List.of(), null, position);
     }
     in.expect("update");
-    return new ConflictClause(columns, expressions, predicate, constraint, setClauses(in), QueryParser.clause(in, "where"), position);
+    return new ConflictClause(
+        columns,
+        expressions,
+        predicate,
+        constraint,
+        setClauses(in),
+        QueryParser.clause(in, "where"),
+        position);
   }
 
   private static Update update(Tokens in, @Nullable With with) {

@@ -116,9 +116,9 @@ public sealed interface Program<Q> {
   /**
    * What to do with an inserted row whose key is taken.
    *
-   * @param arbiter the ids of the key's columns, or null for any key. A computed key is given by the
-   *     complement of its place among the unique keys. Its name would keep similar
-   *     tables from sharing the plan.
+   * @param arbiter the ids of the key's columns, or null for any key. A computed key is given by
+   *     the complement of its place among the unique keys. Its name would keep similar tables from
+   *     sharing the plan.
    * @param update over CONFLICTS, with the columns of {@code changes}; null for DO NOTHING
    */
   record OnConflict<Q>(@Nullable List<Integer> arbiter, @Nullable Q update) {}

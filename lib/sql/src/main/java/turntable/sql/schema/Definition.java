@@ -182,7 +182,10 @@ public sealed interface Definition {
 
     /** What storage keeps for it. Keys that have the same are the same but for their names. */
     public Index index() {
-      return computed != null ? computed : new Index(columnIds.stream().map(id -> new IndexPart(id, null, false, false)).toList(), null);
+      return computed != null
+          ? computed
+          : new Index(
+              columnIds.stream().map(id -> new IndexPart(id, null, false, false)).toList(), null);
     }
   }
 

@@ -34,7 +34,9 @@ public sealed interface Modification extends Statement.Plannable {
 
   /** The first three name a key. {@code updates} is empty for DO NOTHING. */
   record ConflictClause(
-      List<ColumnTarget> columns, List<Expression> expressions, @Nullable Expression predicate,
+      List<ColumnTarget> columns,
+      List<Expression> expressions,
+      @Nullable Expression predicate,
       @Nullable String constraint,
       List<SetClause> updates,
       @Nullable Expression where,

@@ -1,12 +1,10 @@
 package turntable.engine.run;
 
-import turntable.kernel.vector.Batch;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.EngineProtocol.IndexUse;
@@ -15,6 +13,7 @@ import turntable.kernel.IndexOffer;
 import turntable.kernel.MemorySource;
 import turntable.kernel.OrderedRows;
 import turntable.kernel.Restriction;
+import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.BatchStream;
 import turntable.kernel.vector.Batches;
 import turntable.net.Deadline;
@@ -116,7 +115,7 @@ public final class IndexTrial {
       note(restrictions, null);
       try (BatchStream rows = table.scan(fields, restrictions, 1).getFirst()) {
         Batch first = rows.next();
-return List.of(Batches.stream(first == null ? List.of() : List.of(first)));
+        return List.of(Batches.stream(first == null ? List.of() : List.of(first)));
       }
     }
 
@@ -129,7 +128,7 @@ return List.of(Batches.stream(first == null ? List.of() : List.of(first)));
 
     private void note(List<Restriction> restrictions, OrderedRows.@Nullable Wanted wanted) {
       Definition.Index index = table.indexFor(restrictions, wanted);
-if (index != null) {
+      if (index != null) {
         uses.add(new IndexUse(slot, index, wanted != null));
       }
     }

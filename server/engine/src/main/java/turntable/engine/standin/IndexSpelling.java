@@ -80,13 +80,15 @@ final class IndexSpelling {
       return values;
     }
     if (!(plan instanceof Plan.Project project)) {
-  return null;
-}
-Map<Integer, Expr> below = valuesOf(project.input());
-if (below == null) {
-  return null;
-}
-project.assignments().forEach(each -> values.put(each.column().id(), Exprs.substitute(each.value(), below)));
-return values;
-}
+      return null;
+    }
+    Map<Integer, Expr> below = valuesOf(project.input());
+    if (below == null) {
+      return null;
+    }
+    project
+        .assignments()
+        .forEach(each -> values.put(each.column().id(), Exprs.substitute(each.value(), below)));
+    return values;
+  }
 }

@@ -3,7 +3,6 @@ package turntable.engine.write;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -128,10 +127,14 @@ public final class Constraints {
   public static SqlException duplicate(WriteRun run, RowKey key) {
     String name = requireNonNull(run.layout().constraint(key.constraint())).name();
     List<Definition.TableColumn> parts = run.layout().keyParts(key.constraint());
-    String names = parts.stream().map(Definition.TableColumn::name).collect(Collectors.joining(", "));
-    String values = IntStream.range(0, parts.size())
-        .mapToObj(i -> Types.codec(parts.get(i).type()).toText(key.values().get(i), run.execution().session()))
-        .collect(Collectors.joining(", "));
+    String names =
+        parts.stream().map(Definition.TableColumn::name).collect(Collectors.joining(", "));
+    String values =
+        IntStream.range(0, parts.size())
+            .mapToObj(i ->
+                Types.codec(parts.get(i).type())
+                    .toText(key.values().get(i), run.execution().session()))
+            .collect(Collectors.joining(", "));
     return violation(
             run,
             SqlState.UNIQUE_VIOLATION,

@@ -1,8 +1,5 @@
 package turntable.engine.write;
 
-import turntable.kernel.vector.Batches;
-import turntable.table.format.Schema;
-import turntable.table.index.TableIndex;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -11,11 +8,14 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.write.lock.RowKey;
 import turntable.kernel.vector.Batch;
+import turntable.kernel.vector.Batches;
 import turntable.sql.schema.Definition;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeCodec;
 import turntable.sql.type.Types;
 import turntable.table.Row;
+import turntable.table.format.Schema;
+import turntable.table.index.TableIndex;
 
 /** Where a table's keys are in its rows. */
 public final class Layout {
@@ -85,9 +85,20 @@ public final class Layout {
     TableIndex index = computed[constraint];
     List<Definition.TableColumn> parts = new ArrayList<>();
     for (Definition.IndexPart part : requireNonNull(constraint(constraint)).index().parts()) {
-      Definition.TableColumn column = definition.columns().stream().filter(each -> each.id() == part.columnId()).findFirst().orElse(null);
-      parts.add(new Definition.TableColumn(parts.size() + 1, requireNonNull(column != null ? column.name() : part.expression()),
-          column != null ? column.type() : requireNonNull(index).keyTypes().get(parts.size()), false, null, Definition.Identity.NONE, null));
+      Definition.TableColumn column =
+          definition.columns().stream()
+              .filter(each -> each.id() == part.columnId())
+              .findFirst()
+              .orElse(null);
+      parts.add(
+          new Definition.TableColumn(
+              parts.size() + 1,
+              requireNonNull(column != null ? column.name() : part.expression()),
+              column != null ? column.type() : requireNonNull(index).keyTypes().get(parts.size()),
+              false,
+              null,
+              Definition.Identity.NONE,
+              null));
     }
     return parts;
   }
@@ -95,14 +106,14 @@ public final class Layout {
   /** The fields that {@link #keyValues} reads. */
   public int[] fieldsRead(int constraint) {
     TableIndex index = computed[constraint];
-return index == null ? keyColumns[constraint] : index.fieldsRead();
+    return index == null ? keyColumns[constraint] : index.fieldsRead();
   }
 
   /** A unique key's values in rows that are laid out as a snapshot's fields. */
   public Batch keyValues(int constraint, Batch rows) {
     Batch read = Batches.select(rows, fieldsRead(constraint));
     TableIndex index = computed[constraint];
-return index == null ? read : index.keys(read);
+    return index == null ? read : index.keys(read);
   }
 
   /** For a computed key, all that it reads. */
@@ -127,7 +138,7 @@ return index == null ? read : index.keys(read);
   /** Null if any part is NULL, as such a row conflicts with none. */
   public @Nullable RowKey key(int constraint, Row row) {
     TableIndex index = computed[constraint];
-if (index != null) {
+    if (index != null) {
       List<Object> values = index.keyOf(row);
       return values == null ? null : key(constraint, values);
     }
@@ -162,7 +173,12 @@ if (index != null) {
     List<RowKey> keys = keys(row);
     keys.removeIf(key -> {
       Definition.Key constraint = constraint(key.constraint());
-      return constraint == null || (columnIds != null && !columnIds.equals(constraint.computed() == null ? constraint.columnIds() : List.of(~(key.constraint() - 1))));
+      return constraint == null
+          || (columnIds != null
+              && !columnIds.equals(
+                  constraint.computed() == null
+                      ? constraint.columnIds()
+                      : List.of(~(key.constraint() - 1))));
     });
     return keys;
   }

@@ -1,17 +1,11 @@
 package turntable.proxy.ddl;
 
-import java.util.stream.IntStream;
-import turntable.sql.syntax.SchemaChange.KeyConstraint;
-import turntable.sql.syntax.SchemaChange.CheckConstraint;
-import turntable.sql.syntax.SchemaChange.Constraint;
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.metadata.Item;
 import turntable.sql.SqlException;
@@ -28,6 +22,9 @@ import turntable.sql.schema.StoredObject.IndexKind;
 import turntable.sql.syntax.IndexShape;
 import turntable.sql.syntax.SchemaChange;
 import turntable.sql.syntax.SchemaChange.*;
+import turntable.sql.syntax.SchemaChange.CheckConstraint;
+import turntable.sql.syntax.SchemaChange.Constraint;
+import turntable.sql.syntax.SchemaChange.KeyConstraint;
 
 /**
  * Adds constraints to a table that may hold rows, and takes them away. Rows are checked under the
@@ -90,9 +87,17 @@ final class Constraints {
     List<String> values = shape.keys().stream().map(part -> part.value().text()).toList();
     List<String> labels = IntStream.range(0, values.size()).mapToObj(i -> "k" + i).toList();
     workspace.lock(table);
-    if (workspace.anyRow(table, "SELECT 1 FROM (SELECT %s FROM %s WHERE %s\n) AS keys (%s) WHERE %s IS NOT NULL GROUP BY %4$s HAVING count(*) > 1 LIMIT 1".formatted(
-        String.join(", ", values), editor.entries().sqlName(table), shape.where() == null ? "true" : shape.where().text(), String.join(", ", labels), String.join(" IS NOT NULL AND ", labels)))) {
-      throw new SqlException(SqlState.UNIQUE_VIOLATION, "could not create unique index \"" + name + "\"")
+    if (workspace.anyRow(
+        table,
+        "SELECT 1 FROM (SELECT %s FROM %s WHERE %s\n) AS keys (%s) WHERE %s IS NOT NULL GROUP BY %4$s HAVING count(*) > 1 LIMIT 1"
+            .formatted(
+                String.join(", ", values),
+                editor.entries().sqlName(table),
+                shape.where() == null ? "true" : shape.where().text(),
+                String.join(", ", labels),
+                String.join(" IS NOT NULL AND ", labels)))) {
+      throw new SqlException(
+              SqlState.UNIQUE_VIOLATION, "could not create unique index \"" + name + "\"")
           .with('D', "Key (" + String.join(", ", values) + ") is duplicated.")
           .with('n', name);
     }
@@ -117,7 +122,11 @@ final class Constraints {
     }
     IndexShape shape = Indexes.shape(item);
     if (shape.computes()) {
-      throw new SqlException(SqlState.WRONG_OBJECT_TYPE, shape.where() != null ? "\"" + item.name() + "\" is a partial index" : "index \"" + item.name() + "\" contains expressions");
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE,
+          shape.where() != null
+              ? "\"" + item.name() + "\" is a partial index"
+              : "index \"" + item.name() + "\" contains expressions");
     }
     if (!shape.keys().stream().allMatch(IndexShape.Key::sortsByDefault)) {
       throw new SqlException(

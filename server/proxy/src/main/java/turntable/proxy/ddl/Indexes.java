@@ -1,6 +1,5 @@
 package turntable.proxy.ddl;
 
-import turntable.metadata.Entries;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
@@ -9,7 +8,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
-import turntable.engineapi.LockMode;
+import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -44,21 +43,27 @@ public final class Indexes {
   }
 
   private static List<Item> of(Item table, Entries entries) {
-    return entries
-        .dependents(table.id())
-        .filter(item -> item.kind() == Entry.Kind.INDEX)
-        .toList();
+    return entries.dependents(table.id()).filter(item -> item.kind() == Entry.Kind.INDEX).toList();
   }
 
   /** What storage is to keep for the table's entries. */
   public static List<Definition.Index> declared(Item table, Entries entries) {
-    return StoredObject.Index.declared(of(table, entries).stream().sorted(Comparator.comparingLong(Item::id)).map(Indexes::index));
+    return StoredObject.Index.declared(
+        of(table, entries).stream().sorted(Comparator.comparingLong(Item::id)).map(Indexes::index));
   }
 
   /** A computed key as its entry now puts it, whose columns may have been renamed. */
   static Definition.Key current(Definition.Key key, Item table, Editor editor) {
-    return key.computed() == null ? key : new Definition.Key(key.name(), key.columnIds(),
-        of(table, editor).stream().filter(item -> item.name().equals(key.name())).findFirst().map(item -> index(item).kept()).orElseThrow());
+    return key.computed() == null
+        ? key
+        : new Definition.Key(
+            key.name(),
+            key.columnIds(),
+            of(table, editor).stream()
+                .filter(item -> item.name().equals(key.name()))
+                .findFirst()
+                .map(item -> index(item).kept())
+                .orElseThrow());
   }
 
   static StoredObject.Index index(Item item) {
@@ -111,7 +116,12 @@ public final class Indexes {
         shape.keys().stream()
             .map(key -> key.column() == null ? 0 : Editor.column(table, key.column()).id())
             .toList();
-    Item made = editor.create(Editor.relationName(table.parent(), name), Entry.Kind.INDEX, new StoredObject.Index(table.id(), unique ? IndexKind.UNIQUE : IndexKind.PLAIN, ids, shape.text()));
+    Item made =
+        editor.create(
+            Editor.relationName(table.parent(), name),
+            Entry.Kind.INDEX,
+            new StoredObject.Index(
+                table.id(), unique ? IndexKind.UNIQUE : IndexKind.PLAIN, ids, shape.text()));
     String computed = computation(shape, table);
     if (computed != null) {
       new Constraints(editor).anyRow(table, "NOT " + computed);
@@ -119,7 +129,11 @@ public final class Indexes {
     if (unique) {
       new Constraints(editor).requireDistinct(table, name, shape);
       TableDraft draft = TableDraft.of(editor, table);
-      draft.addUniqueKey(new Definition.Key(name, columnsRead(made, table).stream().map(TableColumn::id).distinct().toList(), index(made).kept()));
+      draft.addUniqueKey(
+          new Definition.Key(
+              name,
+              columnsRead(made, table).stream().map(TableColumn::id).distinct().toList(),
+              index(made).kept()));
       draft.save();
     }
     // This also makes a concurrent DROP TABLE that has not seen the index find the table changed.

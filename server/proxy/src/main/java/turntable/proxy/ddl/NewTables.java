@@ -198,7 +198,12 @@ final class NewTables {
   private void copyIndexesAndComments(LikeTable like, Item source, long tableId) {
     for (Item item : copiedIndexes(like, source)) {
       if (!isKeyOfColumns(item)) {
-        new Indexes(editor).add(editor.get(tableId), null, Indexes.shape(item), Indexes.index(item).kind() != IndexKind.PLAIN);
+        new Indexes(editor)
+            .add(
+                editor.get(tableId),
+                null,
+                Indexes.shape(item),
+                Indexes.index(item).kind() != IndexKind.PLAIN);
       }
     }
     if (like.including().contains("comments")) {

@@ -110,7 +110,8 @@ final class TableDraft {
     Item table = editor.get(id);
     uniqueKeys.replaceAll(key -> Indexes.current(key, table, editor));
     return editor.replace(
-        table, table.rel().with(definition().withIndexes(Indexes.declared(table, editor.entries()))));
+        table,
+        table.rel().with(definition().withIndexes(Indexes.declared(table, editor.entries()))));
   }
 
   @Nullable TableColumn findColumn(String column) {
@@ -334,7 +335,8 @@ final class TableDraft {
     if (primaryKey != null && primaryKey.name().equals(from)) {
       primaryKey = new Key(to, primaryKey.columnIds());
     }
-    uniqueKeys.replaceAll(key -> key.name().equals(from) ? new Key(to, key.columnIds(), key.computed()) : key);
+    uniqueKeys.replaceAll(
+        key -> key.name().equals(from) ? new Key(to, key.columnIds(), key.computed()) : key);
     checks.replaceAll(
         check -> check.name().equals(from) ? new Check(to, check.expression()) : check);
   }

@@ -20,11 +20,10 @@ interface Entries {
     return switch (LayerReader.requireKey(layer, schema)) {
       case MemoryLayer memory -> memory.indexes().entries(memory, index, schema);
       case Run run when !run.needsStoredIndexes() -> CachedEntries.of(run, index, schema, store);
-      case Run run ->
-          {
-Run.Index stored = run.index(index.fingerprint());
-yield stored == null ? null : new StoredEntries(store, stored.root(), true);
-}
+      case Run run -> {
+        Run.Index stored = run.index(index.fingerprint());
+        yield stored == null ? null : new StoredEntries(store, stored.root(), true);
+      }
     };
   }
 }

@@ -104,7 +104,7 @@ public record IndexBuilder(FileStore store, long tableId, long position, Schema 
     List<Run.Index> parts = new ArrayList<>();
     for (Layer input : inputs) {
       Run.Index part = input instanceof Run run ? run.index(index.fingerprint()) : null;
-if (part != null && part.root() != null) {
+      if (part != null && part.root() != null) {
         parts.add(part);
       }
     }

@@ -1,6 +1,5 @@
 package turntable.table.index;
 
-import turntable.kernel.vector.BatchStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -13,6 +12,7 @@ import turntable.blob.BlobException;
 import turntable.kernel.OrderedRows;
 import turntable.kernel.Restriction;
 import turntable.kernel.vector.Batch;
+import turntable.kernel.vector.BatchStream;
 import turntable.kernel.vector.Batches;
 import turntable.kernel.vector.Vector;
 import turntable.table.format.Schema;

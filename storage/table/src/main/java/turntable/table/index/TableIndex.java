@@ -1,14 +1,11 @@
 package turntable.table.index;
 
-import turntable.sql.type.Types;
-import turntable.kernel.vector.Batches;
-import java.util.ArrayList;
-import java.util.Collections;
-import turntable.table.Row;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -24,6 +21,7 @@ import turntable.kernel.eval.Scope;
 import turntable.kernel.runtime.Rows;
 import turntable.kernel.runtime.Run;
 import turntable.kernel.vector.Batch;
+import turntable.kernel.vector.Batches;
 import turntable.kernel.vector.Vector;
 import turntable.kernel.vector.Vectors;
 import turntable.sql.SqlException;
@@ -34,6 +32,8 @@ import turntable.sql.plan.Exprs;
 import turntable.sql.schema.Definition;
 import turntable.sql.type.Environment;
 import turntable.sql.type.SqlType;
+import turntable.sql.type.Types;
+import turntable.table.Row;
 import turntable.table.cache.FileStore;
 import turntable.table.format.Schema;
 import turntable.table.layer.Layer;
@@ -171,7 +171,9 @@ public final class TableIndex {
     return parts.stream().map(KeyPart::type).toList();
   }
 
-  /** The keys of rows whose columns are {@link #fieldsRead}. A row that it does not hold has NULLs. */
+  /**
+   * The keys of rows whose columns are {@link #fieldsRead}. A row that it does not hold has NULLs.
+   */
   public Batch keys(Batch rows) {
     BitSet excluded = new BitSet(0);
     Vector[] keys = compute(rows, excluded);
@@ -193,7 +195,8 @@ public final class TableIndex {
     if (computes) {
       @Nullable Object[] read = new Object[fieldsRead.length];
       for (int i = 0; i < read.length; i++) {
-        read[i] = fieldsRead[i] < row.values().length ? row.values()[fieldsRead[i]] : (Object) row.id();
+        read[i] =
+            fieldsRead[i] < row.values().length ? row.values()[fieldsRead[i]] : (Object) row.id();
       }
       key = Batches.row(keys(Batches.of(typesRead, Collections.singletonList(read))), 0);
     }
@@ -210,13 +213,20 @@ public final class TableIndex {
 
   public boolean hasKey(Row row, List<Object> values) {
     List<Object> key = keyOf(row);
-    return key != null && IntStream.range(0, key.size()).allMatch(i -> Types.codec(parts.get(i).type()).compare(key.get(i), values.get(i)) == 0);
+    return key != null
+        && IntStream.range(0, key.size())
+            .allMatch(
+                i -> Types.codec(parts.get(i).type()).compare(key.get(i), values.get(i)) == 0);
   }
 
   /** The keys of the rows that meet the condition. It notes the other rows. */
   private Vector[] compute(Batch rows, BitSet excluded) {
     Vector[] keys = new Vector[parts.size()];
-    try (Run run = new Run(new Run.Inputs(_ -> new MemorySource(List.of()), List.of(), Immutable.ENVIRONMENT, RESOURCES), slots)) {
+    try (Run run =
+        new Run(
+            new Run.Inputs(
+                _ -> new MemorySource(List.of()), List.of(), Immutable.ENVIRONMENT, RESOURCES),
+            slots)) {
       compute(Rows.of(rows), run, keys, excluded);
     }
     return keys;

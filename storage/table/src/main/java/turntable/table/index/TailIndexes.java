@@ -1,16 +1,17 @@
 package turntable.table.index;
 
-import java.util.List;
-import turntable.table.format.RowLayout;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.ArrayList;
-import turntable.table.layer.MemoryLayer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import turntable.kernel.vector.Batches;
+import turntable.table.format.RowLayout;
 import turntable.table.format.Schema;
-import turntable.table.read.Projection;
 import turntable.table.layer.Chunk;
+import turntable.table.layer.MemoryLayer;
 import turntable.table.layer.RowTree;
+import turntable.table.read.Projection;
+
 /**
  * The entries of a layer in memory, for all the versions that grew from it. A reader makes its
  * version's from the last reader's, by the rows in which the two differ. So a write costs an index
@@ -36,9 +37,10 @@ public final class TailIndexes {
         return version.entries;
       }
     }
-    Version from = versions.isEmpty() ? new Version(new RowTree(), EntryTree.EMPTY) : versions.getFirst();
+    Version from =
+        versions.isEmpty() ? new Version(new RowTree(), EntryTree.EMPTY) : versions.getFirst();
     RowTree.Difference difference = layer.tree().from(from.rows);
-EntryTree entries = from.entries;
+    EntryTree entries = from.entries;
     for (byte[] entry : entriesOf(difference.theirs(), layer, index, schema)) {
       entries = entries.without(entry);
     }
@@ -49,12 +51,15 @@ EntryTree entries = from.entries;
     return entries;
   }
 
-  private static List<byte[]> entriesOf(List<byte[]> written, MemoryLayer layer, TableIndex index, Schema schema) {
-List<byte[]> rows = written.stream().filter(row -> !RowLayout.isDelete(row)).toList();
+  private static List<byte[]> entriesOf(
+      List<byte[]> written, MemoryLayer layer, TableIndex index, Schema schema) {
+    List<byte[]> rows = written.stream().filter(row -> !RowLayout.isDelete(row)).toList();
     List<byte[]> entries = new ArrayList<>(rows.size());
     for (int start = 0; start < rows.size(); start += Batches.ROWS) {
       Projection projection = new Projection(schema, index.fieldsRead());
-      Chunk chunk = layer.decode(rows.subList(start, Math.min(rows.size(), start + Batches.ROWS)), projection);
+      Chunk chunk =
+          layer.decode(
+              rows.subList(start, Math.min(rows.size(), start + Batches.ROWS)), projection);
       index.entries(projection.output(chunk), (_, entry, _) -> entries.add(entry.copy()));
     }
     return entries;

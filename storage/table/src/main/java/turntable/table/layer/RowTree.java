@@ -148,7 +148,9 @@ public final class RowTree {
       ours.removeIf(shared::contains);
       theirs.removeIf(shared::contains);
     }
-    return new Difference(ours.stream().map(byte[].class::cast).toList(), theirs.stream().map(byte[].class::cast).toList());
+    return new Difference(
+        ours.stream().map(byte[].class::cast).toList(),
+        theirs.stream().map(byte[].class::cast).toList());
   }
 
   private static List<Object> entriesOf(List<Object> nodes) {

@@ -8,7 +8,6 @@ import turntable.kernel.OrderedRows;
 import turntable.kernel.Restriction;
 import turntable.kernel.vector.BatchStream;
 import turntable.sql.schema.Definition;
-import turntable.sql.type.Types;
 import turntable.table.Change;
 import turntable.table.Row;
 import turntable.table.Snapshot;
@@ -155,13 +154,14 @@ public final class LayeredSnapshot implements Snapshot {
       List<Restriction> restrictions, OrderedRows.@Nullable Wanted wanted) {
     if (wanted != null) {
       OrderedRead read = scanInOrder(new int[0], restrictions, wanted);
-return read == null ? null : read.index().declared();
-}
-AccessPaths.Found found = byIndex(restrictions, KeyRanges.of(KeyRange.covering(schema, restrictions)));
-return found == null ? null : found.index().declared();
-}
+      return read == null ? null : read.index().declared();
+    }
+    AccessPaths.Found found =
+        byIndex(restrictions, KeyRanges.of(KeyRange.covering(schema, restrictions)));
+    return found == null ? null : found.index().declared();
+  }
 
-private AccessPaths.@Nullable Found byIndex(
+  private AccessPaths.@Nullable Found byIndex(
       List<Restriction> restrictions, @Nullable KeyRanges ranges) {
     return schema.indexes().isEmpty()
             || ranges == null

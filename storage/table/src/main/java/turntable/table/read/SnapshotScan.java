@@ -1,11 +1,11 @@
 package turntable.table.read;
 
-import turntable.kernel.vector.Batches;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.BatchStream;
+import turntable.kernel.vector.Batches;
 import turntable.table.layer.Chunk;
 import turntable.table.layer.ChunkBuilder;
 import turntable.table.layer.Contents;
@@ -51,7 +51,9 @@ final class SnapshotScan implements BatchStream {
                   : advance(contents));
       if (chunk != null) {
         chunks.add(chunk);
-        rows += chunk.size() + (ranges.isOneRange() ? 0 : (int) (Batches.bytes(chunk.rows()) / BYTES_PER_ROW));
+        rows +=
+            chunk.size()
+                + (ranges.isOneRange() ? 0 : (int) (Batches.bytes(chunk.rows()) / BYTES_PER_ROW));
       }
     }
     return chunks.isEmpty()

@@ -1,6 +1,5 @@
 package turntable.table.read;
 
-import turntable.table.index.TableIndex;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.HashCommon;
@@ -23,6 +22,7 @@ import turntable.table.format.FileName;
 import turntable.table.format.KeyOrder;
 import turntable.table.format.Schema;
 import turntable.table.format.Segment;
+import turntable.table.index.TableIndex;
 import turntable.table.layer.Chunk;
 import turntable.table.layer.Run;
 import turntable.table.write.RunWriter;
@@ -58,8 +58,13 @@ final class UniqueProbe {
     index = schema.indexes().of(constraint);
     codecs = index.keyTypes().stream().map(Types::codec).toArray(TypeCodec[]::new);
     projection = new Projection(schema, index.fieldsRead());
-    int[] fields = schema.indexesOf(constraint.computed() == null ? constraint.columnIds() : List.of());
-    pruner = new Pruner(schema, IntStream.range(0, fields.length).<Restriction>mapToObj(
+    int[] fields =
+        schema.indexesOf(constraint.computed() == null ? constraint.columnIds() : List.of());
+    pruner =
+        new Pruner(
+            schema,
+            IntStream.range(0, fields.length)
+                .<Restriction>mapToObj(
                     i -> new Restriction.OneOf(fields[i], List.of(values.get(i))))
                 .toList());
   }

@@ -1,17 +1,20 @@
 package turntable.system.indexes;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.sql.SQLException;
-import turntable.system.TextRows;
-import turntable.system.EmbeddedCluster;
-import java.sql.Statement;
-import java.sql.Connection;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import turntable.system.EmbeddedCluster;
 import turntable.system.Postgres;
+import turntable.system.TextRows;
+
 /** Unique indexes that are partial or on expressions refuse just what PostgreSQL's do. */
 class ComputedKeysTest {
-  private static final String SCRIPT = """
+  private static final String SCRIPT =
+      """
       CREATE TABLE u (id int PRIMARY KEY, email text, owner int, state text, n int DEFAULT 1)
       INSERT INTO u SELECT g, 'User' || g, g % 10, CASE WHEN g <= 10 THEN 'active' ELSE 'old' END FROM generate_series(1, 5000) g
       CREATE UNIQUE INDEX too_wide ON u (owner) WHERE state = 'old'
@@ -49,6 +52,7 @@ class ComputedKeysTest {
       INSERT INTO u VALUES (7001, 'y', 2, 'old') ON CONFLICT (email) DO NOTHING
       INSERT INTO u VALUES (7001, 'y', 2, 'old') ON CONFLICT (upper(email)) DO NOTHING
       ALTER TABLE u ADD UNIQUE USING INDEX one_active
+      CREATE TABLE child (email text REFERENCES u (email))
       ALTER TABLE u RENAME email TO address
       ALTER INDEX by_email RENAME TO by_address
       INSERT INTO u VALUES (7002, 'bulk10001', 1, 'old')
@@ -72,8 +76,14 @@ class ComputedKeysTest {
   @ParameterizedTest
   @ValueSource(strings = {"a", "b"})
   void answersAsPostgresDoes(String engine) throws Exception {
-    try (Postgres postgres = new Postgres(); Connection oracle = postgres.connect(); Connection session = EmbeddedCluster.shared().connect()) {
-      for (String sql : ("CREATE SCHEMA computed_%1$s\nSET search_path = computed_%1$s\n".formatted(engine) + SCRIPT).lines().toList()) {
+    try (Postgres postgres = new Postgres();
+        Connection oracle = postgres.connect();
+        Connection session = EmbeddedCluster.shared().connect()) {
+      for (String sql :
+          ("CREATE SCHEMA computed_%1$s\nSET search_path = computed_%1$s\n".formatted(engine)
+                  + SCRIPT)
+              .lines()
+              .toList()) {
         if (sql.equals("@engine")) {
           assertThat(outcome(session, "ALTER TABLE u SET ENGINE " + engine)).isEqualTo(0);
         } else {
@@ -85,7 +95,9 @@ class ComputedKeysTest {
 
   private static Object outcome(Connection connection, String sql) {
     try (Statement statement = connection.createStatement()) {
-      return sql.startsWith("SELECT") || sql.contains("RETURNING") ? TextRows.of(connection, sql) : statement.executeUpdate(sql);
+      return sql.startsWith("SELECT") || sql.contains("RETURNING")
+          ? TextRows.of(connection, sql)
+          : statement.executeUpdate(sql);
     } catch (SQLException e) {
       return e.getSQLState();
     }

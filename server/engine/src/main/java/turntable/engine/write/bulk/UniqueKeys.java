@@ -38,16 +38,25 @@ final class UniqueKeys implements AutoCloseable {
     Definition.Table table = target.definition();
     for (int i = 0; i < table.uniqueKeys().size(); i++) {
       List<Definition.TableColumn> parts = layout.keyParts(i + 1);
-      Definition.Key key = new Definition.Key(table.uniqueKeys().get(i).name(), parts.stream().map(Definition.TableColumn::id).toList());
-      Definition.Table keys = new Definition.Table(parts, key, List.of(), List.of(), parts.size() + 1);
-      sorters.add(new Sorter(i + 1, run.services().tables().writer(target.tableId(), run.position(), keys)));
+      Definition.Key key =
+          new Definition.Key(
+              table.uniqueKeys().get(i).name(),
+              parts.stream().map(Definition.TableColumn::id).toList());
+      Definition.Table keys =
+          new Definition.Table(parts, key, List.of(), List.of(), parts.size() + 1);
+      sorters.add(
+          new Sorter(
+              i + 1, run.services().tables().writer(target.tableId(), run.position(), keys)));
     }
   }
 
   /** Takes rows laid out as a snapshot's fields. */
   void add(Batch rows) {
     for (Sorter sorter : sorters) {
-      Batch keys = Batches.beside(layout.keyValues(sorter.constraint(), rows), Batches.select(rows, new int[] {layout.columns(), layout.columns() + 1}));
+      Batch keys =
+          Batches.beside(
+              layout.keyValues(sorter.constraint(), rows),
+              Batches.select(rows, new int[] {layout.columns(), layout.columns() + 1}));
       int[] whole = IntStream.range(0, keys.size()).filter(row -> hasNoNull(keys, row)).toArray();
       try {
         sorter
