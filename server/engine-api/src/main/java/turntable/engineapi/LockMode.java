@@ -27,6 +27,12 @@ public enum LockMode {
   /** FOR UPDATE, on a key that the holder has added or removed. */
   CHANGE_KEY,
 
+  /** On a row that the holder will add to when it commits. Any number share it. */
+  INCREMENT,
+
+  /** On a row whose increments are being added to it. It agrees with INCREMENT. */
+  APPLY,
+
   /**
    * An insert's look at a key. It waits for a change there, not for a mere lock, and blocks no one.
    */
@@ -46,11 +52,13 @@ public enum LockMode {
       case EXCLUSIVE -> range(ROW_SHARE, ACCESS_EXCLUSIVE);
       case ACCESS_EXCLUSIVE -> range(ACCESS_SHARE, ACCESS_EXCLUSIVE);
       case FOR_KEY_SHARE -> bits(FOR_UPDATE, CHANGE_KEY);
-      case FOR_SHARE -> range(FOR_NO_KEY_UPDATE, CHANGE_KEY);
-      case FOR_NO_KEY_UPDATE -> range(FOR_SHARE, CHANGE_KEY);
-      case FOR_UPDATE -> range(FOR_KEY_SHARE, CHANGE_KEY);
+      case FOR_SHARE -> range(FOR_NO_KEY_UPDATE, APPLY);
+      case FOR_NO_KEY_UPDATE -> range(FOR_SHARE, APPLY);
+      case FOR_UPDATE -> range(FOR_KEY_SHARE, APPLY);
       case CHANGE -> range(FOR_SHARE, LOOK);
       case CHANGE_KEY -> range(FOR_KEY_SHARE, LOOK);
+      case INCREMENT -> range(FOR_SHARE, CHANGE_KEY) | LOOK.bit();
+      case APPLY -> range(FOR_SHARE, CHANGE_KEY) | bits(APPLY, LOOK);
       case LOOK -> 0;
     };
   }

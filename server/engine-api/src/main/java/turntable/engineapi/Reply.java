@@ -106,6 +106,9 @@ public sealed interface Reply {
     /** To a request for a table with NOWAIT: another is in the way. */
     WOULD_WAIT,
 
+    /** To a write that may only be staged as an increment: it cannot be. */
+    NOT_MERGED,
+
     /**
      * To a write: a transaction that had locked the table committed after the read point. The write
      * keeps its lock on the table, so that this does not happen again.

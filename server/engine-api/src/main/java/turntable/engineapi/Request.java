@@ -42,6 +42,7 @@ public record Request(
                   + " in epoch "
                   + write.target().head().route().epoch();
           case Recall _ -> "recall an answer";
+          case Settle _ -> "settle increments";
           case LockTable _ -> "lock a table";
           case Reclaim _ -> "reclaim locks";
           case Fold fold -> "fold " + fold.parts().size() + " parts";
@@ -79,8 +80,23 @@ public record Request(
       @Nullable CommitId commitId,
       @Nullable Draft draft,
       EngineProtocol.@Nullable Supply supply,
+      @Nullable Merge merge,
       @Nullable Early early,
       List<KeyWatch> watches)
+      implements Work {}
+
+  /**
+   * Lets an update that only adds to one row be staged as an increment.
+   *
+   * @param columns the indexes of those that it adds to
+   * @param orNothing whether the transaction has other increments waiting in the table, after which
+   *     no rows may be staged
+   */
+  public record Merge(List<Integer> columns, boolean orNothing) {}
+
+  /** Adds a transaction's increments to their rows before it commits, and stages those. */
+  public record Settle(
+      Target target, Definition.Table definition, int step, List<StagedPart> increments)
       implements Work {}
 
   /**
@@ -150,6 +166,7 @@ public record Request(
    *
    * @param before the table's committed definition
    * @param after its definition once the transaction commits
+   * @param increments to be added to their rows, which are locked in {@code step}
    * @param tenure that the transaction's locks are held under
    */
   public record Seal(
@@ -157,7 +174,9 @@ public record Request(
       Definition.Table before,
       Definition.Table after,
       long tenure,
-      List<StagedPart> parts)
+      List<StagedPart> parts,
+      int step,
+      List<StagedPart> increments)
       implements Work {}
 
   /**

@@ -39,6 +39,9 @@ public record StagedPart(
     /** It writes too many keys to list. */
     BULK,
 
+    /** It will add to one row, as its expectations say. A later part or the seal does that. */
+    INCREMENT,
+
     /** It changes nothing. */
     LOCKS,
 
@@ -84,7 +87,7 @@ public record StagedPart(
         baseVersion,
         basePosition,
         kind == Kind.BULK ? change : NO_BYTES,
-        NO_BYTES,
+        kind == Kind.INCREMENT ? expectations : NO_BYTES,
         rowDelta,
         operation,
         shape,

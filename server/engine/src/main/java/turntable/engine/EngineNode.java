@@ -1,6 +1,7 @@
 package turntable.engine;
 
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -117,6 +118,7 @@ public final class EngineNode implements AutoCloseable {
         EngineProtocol.FINISH,
         finish -> {
           transactions.expectFinish(finish.transaction());
+          Arrays.stream(finish.others()).forEach(transactions::expectFinish);
           return CompletableFuture.supplyAsync(
               () -> silently(transactions::finish).apply(finish), EagerThreads::start);
         });
@@ -160,6 +162,7 @@ public final class EngineNode implements AutoCloseable {
       case Request.Write write ->
           write.draft() != null || write.supply() != null || startsHeavily(write.call());
       case Request.Seal seal -> isLarge(seal.parts());
+      case Request.Settle settle -> isLarge(settle.increments());
       case Request.Recall _, Request.LockTable _, Request.Reclaim _, Request.Fold _ -> true;
     };
   }
@@ -176,7 +179,9 @@ public final class EngineNode implements AutoCloseable {
     for (StagedPart part : parts) {
       bytes += part.change().length;
       if (bytes > LIGHT_BYTES
-          || (part.kind() != StagedPart.Kind.ROWS && part.kind() != StagedPart.Kind.LOCKS)) {
+          || (part.kind() != StagedPart.Kind.ROWS
+              && part.kind() != StagedPart.Kind.LOCKS
+              && part.kind() != StagedPart.Kind.INCREMENT)) {
         return true;
       }
     }
@@ -223,6 +228,7 @@ public final class EngineNode implements AutoCloseable {
       case Request.Reclaim reclaim ->
           CompletableFuture.completedFuture(writer.reclaim(job, reclaim));
       case Request.Fold fold -> CompletableFuture.completedFuture(writer.fold(job, fold));
+      case Request.Settle settle -> CompletableFuture.completedFuture(writer.settle(job, settle));
       case Request.Seal seal -> CompletableFuture.completedFuture(writer.seal(job, seal));
     };
   }

@@ -93,6 +93,7 @@ public final class FaultyEngineB implements BiFunction<String, Transport, Transp
                   write.commitId(),
                   write.draft(),
                   write.supply(),
+                  write.merge(),
                   write.early(),
                   write.watches()));
       default -> message;

@@ -26,6 +26,12 @@ public sealed interface StoredObject {
     public static final String ROW_SECURITY = "row security";
     public static final String FORCED_ROW_SECURITY = "forced row security";
 
+    public static final String MERGE_INCREMENTS = "merge_increments";
+
+    public boolean mergesIncrements() {
+      return options.contains(MERGE_INCREMENTS + "=on");
+    }
+
     public List<String> storageOptions() {
       return options.stream().filter(option -> option.contains("=")).toList();
     }

@@ -36,6 +36,19 @@ public final class Constraints {
     checkConditions(run, rows, 0);
   }
 
+  /** Whether rows that have no new nulls pass every check. */
+  static boolean hold(WriteRun run, List<Proposal> proposals) {
+    PlannedQuery violations = run.program().violations();
+    return violations == null
+        || firstName(
+                run.execution()
+                    .open(
+                        violations,
+                        Source.Role.CHANGED,
+                        proposals.stream().map(Proposal::changed).toList()))
+            == null;
+  }
+
   /** The batch is laid out as the CHANGED slot, and follows {@code before} rows of the write. */
   public static void check(WriteRun run, Batch rows, long before) {
     List<Definition.TableColumn> columns = run.layout().definition().columns();

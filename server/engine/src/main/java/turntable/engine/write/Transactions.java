@@ -118,6 +118,16 @@ public final class Transactions {
    * it.
    */
   public void finish(EngineProtocol.Finish finish) {
+    finishOne(
+        finish.others().length == 0
+            ? finish
+            : new EngineProtocol.Finish(finish.transaction(), finish.position(), finish.made()));
+    for (long other : finish.others()) {
+      finishOne(new EngineProtocol.Finish(other, finish.position(), finish.made()));
+    }
+  }
+
+  private void finishOne(EngineProtocol.Finish finish) {
     OpenTransaction transaction = open.get(finish.transaction());
     if (transaction == null) {
       return;

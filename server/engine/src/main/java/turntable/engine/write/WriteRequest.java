@@ -198,6 +198,19 @@ final class WriteRequest {
   }
 
   private CompletableFuture<Reply> apply(List<@Nullable Object[]> proposals) {
+    Request.Merge merge = run.request().merge();
+    if (merge != null && locking != null) {
+      StagedPart increment =
+          proposals.size() == 1
+              ? Merging.stage(run, locking, merge, run.toProposals(proposals).getFirst())
+              : null;
+      if (increment != null) {
+        return now(new Reply.Written(1, Reply.Rows.NONE, increment));
+      }
+      if (merge.orNothing()) {
+        throw new AgainException(Reply.Why.NOT_MERGED);
+      }
+    }
     LockedRows rows = new LockedRows(run, locking);
     List<@Nullable Object[]> changed;
     Reply.Rows returned;

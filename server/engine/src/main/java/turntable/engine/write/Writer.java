@@ -1,5 +1,6 @@
 package turntable.engine.write;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -197,7 +198,7 @@ public final class Writer {
           request.held().tenure(), request.held().since(), request.version());
     }
     Regrant regrant = new Regrant(writer, holder, request.parts());
-    if (!regrant.grant(waits.of(job, writer.tableId()))) {
+    if (!regrant.grant(waits.of(job, writer.tableId()), false)) {
       return new Reply.Again(Reply.Why.LOCK_LOST);
     }
     // A lone write frees its locks before it commits.
@@ -234,9 +235,8 @@ public final class Writer {
   }
 
   public Reply seal(Job job, Request.Seal request) {
-    Sealing sealing = new Sealing(services, request);
     if (request.target().head().definedAt() == 0) {
-      return sealing.sealNew();
+      return new Sealing(services, request).sealNew();
     }
     TableWriter writer = transactions.writers().of(request.target(), request.before());
     OpenTransaction transaction = transactions.of(job.owner(), job.caller());
@@ -244,9 +244,44 @@ public final class Writer {
       return new Reply.Again(Reply.Why.TENURE_ENDED);
     }
     try {
-      return sealing.seal(transaction, writer);
+      return new Sealing(services, withIncrementsApplied(job, request, writer))
+          .seal(transaction, writer);
     } catch (RuntimeException failure) {
       writer.gate().leave(job.owner());
+      throw failure;
+    }
+  }
+
+  private Request.Seal withIncrementsApplied(Job job, Request.Seal request, TableWriter writer) {
+    if (request.increments().isEmpty()) {
+      return request;
+    }
+    Locking locking = locking(job, request.step(), LockMode.ROW_EXCLUSIVE, writer);
+    List<StagedPart> parts = new ArrayList<>(request.parts());
+    parts.add(Merging.apply(locking, request.increments(), services.ids().next()).part());
+    if (writer.locks().tenureOf(locking.holder()) != request.tenure()) {
+      throw new AgainException(Reply.Why.TENURE_ENDED);
+    }
+    return new Request.Seal(
+        request.target(),
+        request.before(),
+        request.after(),
+        request.tenure(),
+        parts,
+        request.step(),
+        List.of());
+  }
+
+  public Reply settle(Job job, Request.Settle request) {
+    Locking locking =
+        locking(
+            job, request.step(), LockMode.ROW_EXCLUSIVE, request.target(), request.definition());
+    try {
+      Merging.Applied applied = Merging.apply(locking, request.increments(), services.ids().next());
+      return new Reply.Written(
+          0, Reply.Rows.NONE, locking.keep(applied.part(), applied.keys(), false, false));
+    } catch (RuntimeException failure) {
+      locking.releaseStep();
       throw failure;
     }
   }

@@ -176,7 +176,7 @@ final class Alterations {
         .options()
         .forEach(option -> options.removeIf(old -> old.startsWith(option.name() + "=")));
     if (change.set()) {
-      options.addAll(NewTables.storageOptions(change.options()));
+      options.addAll(NewTables.storageOptions(change.options(), editor));
     }
     editor.replace(
         table, new StoredObject.Rel(rel.definition(), rel.access(), rel.comments(), options));

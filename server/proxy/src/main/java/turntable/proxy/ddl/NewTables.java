@@ -104,7 +104,7 @@ final class NewTables {
   }
 
   private Item finish(TableDraft draft, TableHeader header) {
-    Item table = draft.create(storageOptions(header.storage()));
+    Item table = draft.create(storageOptions(header.storage(), editor));
     if (header.onCommit() != OnCommit.PRESERVE_ROWS && !editor.isTemporary(table)) {
       throw new SqlException(
           SqlState.INVALID_TABLE_DEFINITION, "ON COMMIT can only be used on temporary tables");
@@ -227,7 +227,7 @@ final class NewTables {
     return like.including().contains("indexes") ? Indexes.of(source, editor) : List.of();
   }
 
-  static List<String> storageOptions(List<Statement.Option> stated) {
+  static List<String> storageOptions(List<Statement.Option> stated, Editor editor) {
     if (stated.stream().anyMatch(option -> option.name().equals("oids") && Options.flag(option))) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED, "tables declared WITH OIDS are not supported");
@@ -235,6 +235,10 @@ final class NewTables {
     return stated.stream()
         .filter(option -> !option.name().equals("oids"))
         .map(option -> {
+          if (option.name().equals(StoredObject.Rel.MERGE_INCREMENTS)) {
+            editor.rights().requireAdministrator("set a table to merge increments");
+            return option.name() + (Options.flag(option) ? "=on" : "=off");
+          }
           if (!STORAGE_OPTIONS.contains(option.name())
               && !option.name().startsWith("autovacuum_")
               && !option.name().startsWith("toast.")) {

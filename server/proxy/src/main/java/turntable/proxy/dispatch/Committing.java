@@ -1,21 +1,15 @@
 package turntable.proxy.dispatch;
 
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Commit;
 import turntable.catalog.api.CommitId;
 import turntable.catalog.api.LockTrace;
-import turntable.catalog.api.Member;
 import turntable.catalog.api.Outcome;
 import turntable.catalog.api.Part;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Reply;
-import turntable.engineapi.Request;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 
@@ -29,7 +23,7 @@ final class Committing {
   private final LockOwner owner;
   private final StagedWork work;
   private final RetryBudget budget;
-  private final List<StagedTable> tables;
+  private final List<Sealer.Table> tables;
   private final List<StagedTable> locked;
 
   Committing(Links links, LockOwner owner, StagedWork work, RetryBudget budget) {
@@ -38,7 +32,10 @@ final class Committing {
     this.work = work;
     this.budget = budget;
 
-    this.tables = work.written();
+    this.tables =
+        work.written().stream()
+            .map(table -> new Sealer.Table(List.of(table), work.definitionAtCommit(table)))
+            .toList();
     this.locked = work.locked();
   }
 
@@ -48,26 +45,27 @@ final class Committing {
 
   /** Returns the commit's position, having told the writers. */
   long commit() {
+    long shared = links.groups().commit(links, owner, work, budget);
+    if (shared != 0) {
+      return shared;
+    }
     if (links.positions().fresh() == 0
         || !locked.stream().allMatch(table -> table.locks().areAt(links.writerOf(table)))) {
       refresh();
     }
     while (true) {
-      List<Reply.Sealed> seals = seal();
+      int unsealed = owner.step();
+      List<Reply.Sealed> seals =
+          new Sealer(links, owner, budget).seal(tables, work.changes().isEmpty());
       long position = links.positions().fresh();
       if (seals != null && position != 0) {
-        List<Part> parts = seals.stream().map(Reply.Sealed::part).toList();
+        List<Part> parts = Sealer.partsOf(seals);
         Outcome outcome =
             submit(
                 new Commit(
                     new CommitId(position, links.newId()), parts, List.copyOf(work.changes())));
         if (outcome instanceof Outcome.Committed committed) {
-          Map<Long, EngineProtocol.Made> made = new HashMap<>();
-          for (int i = 0; i < parts.size(); i++) {
-            made.put(
-                parts.get(i).tableId(),
-                new EngineProtocol.Made(committed.versions()[i], seals.get(i).id()));
-          }
+          Map<Long, EngineProtocol.Made> made = Sealer.made(seals, committed);
           owner.committed(
               committed.position(),
               made,
@@ -75,6 +73,10 @@ final class Committing {
           return committed.position();
         }
         requireWorthRetrying((Outcome.Rejected) outcome);
+      }
+      if (!work.incremented().isEmpty()) {
+        // The next attempt must lock the rows in order again.
+        owner.releaseAfter(unsealed);
       }
       budget.backOff("the transaction could not be committed in time");
       refresh();
@@ -116,38 +118,6 @@ final class Committing {
         }
       }
     }
-  }
-
-  /** Null if some writer could not be had. */
-  private @Nullable List<Reply.Sealed> seal() {
-    List<Reply.Sealed> seals = new ArrayList<>(tables.size());
-    Map<StagedTable, Exchange> asked = new LinkedHashMap<>(0);
-    for (StagedTable table : tables) {
-      Reply.Sealed ahead = table.takeSeal();
-      if (ahead != null && work.changes().isEmpty()) {
-        seals.add(ahead);
-      } else if (links.writerOf(table) instanceof Member node) {
-        long tenure = table.hasLocks() ? table.locks().tenure() : 0;
-        Request.Seal request =
-            new Request.Seal(
-                table.target(),
-                table.definition(),
-                work.definitionAtCommit(table),
-                tenure,
-                List.copyOf(table.parts()));
-        asked.put(table, owner.send(node, links.newId(), request, budget));
-      }
-    }
-    asked.forEach((table, exchange) -> {
-      exchange.discountTimeSoFar();
-      Reply reply = LockOwner.answer(exchange, new Cancellation(), budget);
-      if (reply instanceof Reply.Sealed sealed) {
-        seals.add(sealed);
-      } else if (reply instanceof Reply.Again(Reply.Why why) && why == Reply.Why.TENURE_ENDED) {
-        table.locks().doubt();
-      }
-    });
-    return seals.size() == tables.size() ? seals : null;
   }
 
   private void refresh() {

@@ -55,7 +55,8 @@ public final class FleetDispatcher implements Dispatcher {
             new OpenWork(transport),
             new Shipments(),
             new Positions(catalog),
-            new RecentTargets());
+            new RecentTargets(),
+            new GroupCommits());
   }
 
   @Override

@@ -26,13 +26,12 @@ final class KeyedWrites {
 
   private KeyedWrites() {}
 
-  /** A volatile call is left out, as such a write may have to be run twice. */
+  /** One with a volatile call, such as an insert with a serial column, counts too. */
   static boolean isKeyed(BoundStatement bound) {
     if (!(bound.program() instanceof Program.Write<Plan> write)
         || write.claim() != null
         || write.enclosed()
         || write.command() == Program.Command.MERGE
-        || bound.volatility() == ScalarFunction.Volatility.VOLATILE
         || bound.sources().stream()
             .anyMatch(source ->
                 source.role() == Source.Role.TABLE || source.role() == Source.Role.SUPPLIED)

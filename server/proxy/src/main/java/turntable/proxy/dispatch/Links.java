@@ -28,7 +28,8 @@ record Links(
     OpenWork open,
     Shipments shipments,
     Positions positions,
-    RecentTargets written) {
+    RecentTargets written,
+    GroupCommits groups) {
 
   @Nullable Member writerOf(StagedTable table) {
     return nodes.writer(table.target().head().route().engine(), table.id());
@@ -71,11 +72,15 @@ record Links(
   Outcome resolve(CommitId id, RetryBudget budget) {
     Outcome outcome = catalog.resolve(id, budget.deadlineToResolve()).join();
     if (outcome instanceof Outcome.Unknown) {
-      throw new SqlException(
-              SqlState.TRANSACTION_RESOLUTION_UNKNOWN, "the outcome of the commit is unknown")
-          .with('H', "Check whether it took effect before you send it again.");
+      throw outcomeUnknown();
     }
     return outcome;
+  }
+
+  static SqlException outcomeUnknown() {
+    return new SqlException(
+            SqlState.TRANSACTION_RESOLUTION_UNKNOWN, "the outcome of the commit is unknown")
+        .with('H', "Check whether it took effect before you send it again.");
   }
 
   void flip(long[] tableIds, Engine to, boolean force, RetryBudget budget) {

@@ -1,6 +1,7 @@
 package turntable.proxy.dispatch;
 
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import turntable.catalog.api.Member;
@@ -118,6 +119,19 @@ final class LockOwner {
       terms.log("its transaction committed at position " + position);
     }
     finish(new EngineProtocol.Finish(id, position, made), !sealedEverywhere);
+  }
+
+  /** Ends this and the transactions that shared its commit, with one message to each node. */
+  void finishWith(List<LockOwner> others, long position, Map<Long, EngineProtocol.Made> made) {
+    others.forEach(other -> contacted.addAll(other.contacted));
+    finish(
+        new EngineProtocol.Finish(
+            id, position, made, others.stream().mapToLong(other -> other.id).toArray()),
+        false);
+    for (LockOwner other : others) {
+      other.contacted.clear();
+      other.abort();
+    }
   }
 
   void inDoubt() {

@@ -21,6 +21,15 @@ public interface Runner {
     return null;
   }
 
+  /**
+   * Call it before a statement's read point, or with null before a schema change. It adds
+   * increments to their rows if the statement might tell that they had not been, and returns
+   * whether it did.
+   */
+  default boolean prepareFor(@Nullable Statement statement, Cancellation cancellation) {
+    return false;
+  }
+
   /** Runs a statement whose names agree with {@code point}, which is from {@link #readPoint}. */
   Result run(Statement statement, Invocation invocation, ReadPoint point);
 }

@@ -131,6 +131,25 @@ final class StagedTable {
     }
   }
 
+  boolean hasIncrements() {
+    return !parts.isEmpty() && parts.getLast().kind() == StagedPart.Kind.INCREMENT;
+  }
+
+  /**
+   * The increments that have yet to be added to their rows. The part after any others has done
+   * that.
+   */
+  List<StagedPart> increments() {
+    return parts.reversed().stream()
+        .takeWhile(part -> part.kind() == StagedPart.Kind.INCREMENT)
+        .toList()
+        .reversed();
+  }
+
+  List<StagedPart> partsButIncrements() {
+    return parts.stream().filter(part -> part.kind() != StagedPart.Kind.INCREMENT).toList();
+  }
+
   boolean hasLocks() {
     return locks != null;
   }
@@ -200,6 +219,7 @@ final class StagedTable {
   /** Not one that empties the table, or locks it in a way that writes do not. */
   private static boolean canFold(StagedPart part) {
     return part.kind() != StagedPart.Kind.REPLACE
+        && part.kind() != StagedPart.Kind.INCREMENT
         && (part.grant() == null
             || part.grant().table() == LockMode.ROW_EXCLUSIVE
             || part.grant().table() == LockMode.ROW_SHARE);

@@ -68,6 +68,10 @@ final class StagedTransaction implements Transaction {
 
   @Override
   public Result run(Statement statement, Invocation invocation, ReadPoint point) {
+    if (!tellingOfIncrements(statement).isEmpty()) {
+      // It was given its read point before an earlier statement ran.
+      throw new StalePlanException();
+    }
     Relation target = statement.target();
     Result result;
     if (target == null) {
@@ -99,6 +103,59 @@ final class StagedTransaction implements Transaction {
   }
 
   @Override
+  public boolean prepareFor(@Nullable Statement statement, Cancellation cancellation) {
+    List<StagedTable> tables =
+        statement == null ? work.incremented() : tellingOfIncrements(statement);
+    settle(tables, cancellation);
+    return !tables.isEmpty();
+  }
+
+  /**
+   * All the tables with increments, or none. A statement that reads anything may rely on their
+   * rows' locks as a mutex, so they must then be held alone.
+   */
+  private List<StagedTable> tellingOfIncrements(Statement statement) {
+    List<StagedTable> tables = work.incremented();
+    boolean apart =
+        tables.isEmpty()
+            || statement.increment() != null
+            || (statement.readsOnlyItsRows()
+                && tables.stream().noneMatch(table -> table.id() == statement.tableIds()[0]));
+    return apart ? List.of() : tables;
+  }
+
+  private void settle(List<StagedTable> tables, Cancellation cancellation) {
+    for (StagedTable table : tables) {
+      try (RetryBudget budget = RetryBudget.resume()) {
+        while (!trySettle(table, cancellation, budget)) {
+          budget.backOff("the table's writer is not available");
+          readPoint(new long[0]);
+        }
+      } catch (LockLostException lost) {
+        throw lost.error();
+      }
+    }
+  }
+
+  private boolean trySettle(StagedTable table, Cancellation cancellation, RetryBudget budget) {
+    Member node = links.writerOf(table);
+    if (node == null) {
+      return false;
+    }
+    owner.accept(cancellation.terms());
+    int step = owner.nextStep();
+    Request.Settle request =
+        new Request.Settle(table.target(), table.definition(), step, table.increments());
+    if (LockOwner.answer(owner.send(node, links.newId(), request, budget), cancellation, budget)
+        instanceof Reply.Written written) {
+      work.add(
+          step, table.target(), table.lastDefinition(), requireNonNull(written.staged()), node);
+      return true;
+    }
+    return false;
+  }
+
+  @Override
   public long rewrite(Statement insert, Invocation invocation, ReadPoint point) {
     if (!work.hasAlone(requireNonNull(insert.target()).id())) {
       throw new IllegalStateException("the table is not locked");
@@ -125,6 +182,10 @@ final class StagedTransaction implements Transaction {
             .sealedAhead(done.sealed());
       }
       return done.result();
+    } catch (NotMergedException _) {
+      rollbackTo(before);
+      settle(work.incremented(), invocation.cancellation());
+      throw new StalePlanException();
     } catch (TooManyLocksException _) {
       return writeUnderTableLock(statement, invocation, point);
     } catch (RuntimeException failure) {

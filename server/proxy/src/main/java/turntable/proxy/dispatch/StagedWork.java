@@ -3,6 +3,7 @@ package turntable.proxy.dispatch;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -55,6 +56,7 @@ final class StagedWork {
   private final Charge memory =
       MemoryAccount.ofHeap().open("the rows that the transaction has written");
   private long bytes;
+  private boolean hadIncrements;
   private @Nullable NamedLocks guard;
 
   void guardWith(NamedLocks locks) {
@@ -96,6 +98,18 @@ final class StagedWork {
 
   List<StagedTable> locked() {
     return tables.values().stream().filter(StagedTable::hasLocks).toList();
+  }
+
+  /**
+   * The tables with increments that have yet to be added, in the order in which that must be done.
+   */
+  List<StagedTable> incremented() {
+    return !hadIncrements
+        ? List.of()
+        : tables.values().stream()
+            .filter(StagedTable::hasIncrements)
+            .sorted(Comparator.comparingLong(StagedTable::id))
+            .toList();
   }
 
   boolean watchesLocks() {
@@ -141,6 +155,7 @@ final class StagedWork {
       Member writer) {
     add(step, target, definition, part);
     StagedTable table = requireNonNull(tables.get(target.head().id()));
+    hadIncrements |= part.kind() == StagedPart.Kind.INCREMENT;
     Grant grant = part.grant();
     if (grant != null) {
       table.noteGrant(grant, writer, target);

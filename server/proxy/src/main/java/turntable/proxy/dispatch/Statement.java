@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.engineapi.PlanHash;
 import turntable.engineapi.Slots;
 import turntable.engineapi.StatementText;
+import turntable.sql.function.ScalarFunction;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Program;
@@ -29,6 +30,7 @@ public final class Statement {
   private final Map<ZoneId, Object> notes = new ConcurrentHashMap<>(1);
   private final EarlyOdds earlyOdds = new EarlyOdds();
   private volatile @Nullable Boolean keyed;
+  private volatile @Nullable IncrementShape increment;
   private volatile @Nullable PlanHash planHash;
   private volatile byte @Nullable [] slots;
 
@@ -123,13 +125,30 @@ public final class Statement {
     planHash = other.planHash();
   }
 
-  /** See {@link KeyedWrites}. */
+  /**
+   * Whether it is a keyed write that may be run twice, as one without a read point may have to be.
+   */
   public boolean isKeyedWrite() {
+    return bound.volatility() != ScalarFunction.Volatility.VOLATILE && readsOnlyItsRows();
+  }
+
+  /** See {@link KeyedWrites}. */
+  boolean readsOnlyItsRows() {
     Boolean known = keyed;
     if (known == null) {
       keyed = known = tableIds.length == 1 && KeyedWrites.isKeyed(bound);
     }
     return known;
+  }
+
+  /** For a write to a table that merges increments. Call it before the statement is shared. */
+  public void mergeIfIncrement() {
+    increment = isKeyedWrite() ? IncrementShape.of(bound) : null;
+  }
+
+  /** Null unless it may be staged as an increment. */
+  @Nullable IncrementShape increment() {
+    return increment;
   }
 
   EarlyOdds earlyOdds() {

@@ -125,6 +125,7 @@ final class Writing {
     long id = links.newId();
     CommitId commitId =
         lone ? new CommitId(Math.max(target.position(), links.positions().fresh()), id) : null;
+    Request.Merge merge = merge();
     int step = owner.nextStep();
     Request.Write write =
         new Request.Write(
@@ -135,6 +136,7 @@ final class Writing {
             commitId,
             draft,
             supplies == null || draft != null ? null : supplies.first(),
+            merge,
             early == null ? null : new Request.Early(early.assumed().definitionsAt()),
             invocation.watched().watches());
     if (supplies != null) {
@@ -170,6 +172,12 @@ final class Writing {
       case Reply.Again(Reply.Why why) when why == Reply.Why.NOT_CACHED && !resend -> resend = true;
       case Reply.Again(Reply.Why why) when why == Reply.Why.TOO_MANY_LOCKS && supplies == null ->
           throw new TooManyLocksException();
+      case Reply.Again(Reply.Why why) when why == Reply.Why.NOT_MERGED ->
+          throw new NotMergedException();
+      // The error may not hold of the row with the earlier increments.
+      case Reply.Failed failed
+          when merge != null && merge.orNothing() && !endsAnyAttempt(failed.state()) ->
+          throw new NotMergedException();
       case Reply.Again _ -> {
         retry("the table's writer could not commit in time");
       }
@@ -223,6 +231,22 @@ final class Writing {
     return new Request.Target(
         new TableHead(head.id(), part.baseVersion(), head.definedAt(), head.route(), head.rows()),
         part.basePosition());
+  }
+
+  private Request.@Nullable Merge merge() {
+    IncrementShape shape = statement.increment();
+    StagedTable staged = scope.work() == null ? null : scope.work().table(table.id());
+    boolean pending = staged != null && staged.hasIncrements();
+    if (shape != null
+        && mode == Request.Mode.READ_COMMITTED
+        && invocation.watched().watches().isEmpty()
+        && shape.suits(invocation.parameters())) {
+      return new Request.Merge(shape.columns(), pending);
+    }
+    if (pending) {
+      throw new NotMergedException();
+    }
+    return null;
   }
 
   private static boolean leavesLocks(Reply reply) {

@@ -23,6 +23,7 @@ import turntable.sql.plan.Program;
 import turntable.sql.plan.SessionValues;
 import turntable.sql.plan.Source;
 import turntable.sql.schema.Definition;
+import turntable.sql.schema.Relation;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Types;
 
@@ -80,6 +81,11 @@ public final class CachedPlan {
           case StatementText.InsertInto insert ->
               Statement.insertInto(insert.table(), insert.query(), names.searchPath(), bound);
         };
+    Relation target = statement.target();
+    Item table = target == null ? null : names.entries().byId(target.id());
+    if (table != null && table.rel().mergesIncrements()) {
+      statement.mergeIfIncrement();
+    }
     this.constantErrors = constantErrors;
     scope = names.scope();
     lookups = names.lookups();

@@ -132,7 +132,9 @@ final class Planning {
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
       CachedPlan plan = current(statement);
       Runner runner = transaction.runner(plan.writes(), last);
+      boolean settled = runner.prepareFor(plan.statement(), session.cancellationOrNone());
       if (earlier != null
+          && !settled
           && earlier.confirmed().plan().equals(plan)
           && earlier.confirmed().runner().equals(runner)
           && session.connection().taken() <= earlier.messages()) {
@@ -172,8 +174,9 @@ final class Planning {
       return null;
     }
     Entries entries = transaction.entries();
-    EarlyWrite early =
-        transaction.runner(plan.writes(), last).early(plan.statement(), entries.definitionsAt());
+    Runner runner = transaction.runner(plan.writes(), last);
+    runner.prepareFor(plan.statement(), session.cancellationOrNone());
+    EarlyWrite early = runner.early(plan.statement(), entries.definitionsAt());
     if (early == null || !plan.agreesWith(entries) || !plan.agreesWith(early.assumed())) {
       return null;
     }

@@ -129,7 +129,7 @@ final class SchemaCommands {
   }
 
   private Editor editor(List<SqlType> types, Call call) {
-    transaction.confirmLocks();
+    transaction.confirmLocks(session.cancellationOrNone());
     transaction.confirmedEntries();
     return new Editor(new SessionWorkspace(session, planning, queries, types, call.parameters()));
   }

@@ -315,6 +315,12 @@ final class Session {
     }
   }
 
+  /** For work that a Parse message may cause too. */
+  Cancellation cancellationOrNone() {
+    Cancellation current = running;
+    return current != null ? current : new Cancellation(settings.values().terms());
+  }
+
   Cancellation cancellation() {
     return requireNonNull(running);
   }

@@ -12,6 +12,7 @@ import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.ReadPoint;
 import turntable.metadata.Entries;
+import turntable.proxy.dispatch.Cancellation;
 import turntable.proxy.dispatch.RetryBudget;
 import turntable.proxy.dispatch.Runner;
 import turntable.proxy.dispatch.Transaction;
@@ -322,8 +323,9 @@ final class TransactionState {
   }
 
   /** For a statement that takes no read point of its own. Throws if a lock has been lost. */
-  void confirmLocks() {
+  void confirmLocks(Cancellation cancellation) {
     if (work != null && work.holdsLocks()) {
+      work.prepareFor(null, cancellation);
       work.readPoint(new long[0]);
     }
   }

@@ -28,6 +28,7 @@ public final class Holder {
   /** The parts of the steps that have ended well. Only their locks pass to the next writer. */
   final List<StagedPart> kept = new ArrayList<>(0);
 
+  final List<Headroom.Reserved> reserved = new ArrayList<>(0);
   final List<CompletableFuture<Void>> waits = new ArrayList<>(0);
 
   final Charge memory = MemoryAccount.ofHeap().open("the rows that the transaction has locked");

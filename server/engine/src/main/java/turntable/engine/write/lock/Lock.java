@@ -76,7 +76,9 @@ final class Lock {
 
   /** How long a newcomer would wait, as far as the queue has been seen to move. */
   long expectedWaitNanos() {
-    return key == null ? 0 : waiters.size() * turnNanos;
+    return key == null || (wantedByWaiters & LockMode.INCREMENT.bit()) != 0
+        ? 0
+        : waiters.size() * turnNanos;
   }
 
   private void noteTurn() {
@@ -118,7 +120,7 @@ final class Lock {
 
   /** The earlier requests that this one stands behind. It passes those that wait for its holder. */
   List<Holder> ahead(Holder holder, LockMode mode) {
-    if (key != null || waiters.isEmpty()) {
+    if (!takesTurns(mode) || waiters.isEmpty()) {
       return List.of();
     }
     int blockedByOwn = blockedBy(holder);
@@ -135,6 +137,11 @@ final class Lock {
       }
     }
     return ahead;
+  }
+
+  /** Increments do as well, or a busy row would never be free of them. */
+  private boolean takesTurns(LockMode mode) {
+    return key == null || mode == LockMode.INCREMENT;
   }
 
   /** The set of modes that the holder's own holds block. */
@@ -193,7 +200,7 @@ final class Lock {
   /** One who strengthens a lock goes first, as the others may be waiting for it. */
   void enqueue(Waiter waiter) {
     if (blockedBy(waiter.holder()) != 0
-        && (key != null || ahead(waiter.holder(), waiter.mode()).isEmpty())) {
+        && (!takesTurns(waiter.mode()) || ahead(waiter.holder(), waiter.mode()).isEmpty())) {
       waiters.addFirst(waiter);
     } else {
       waiters.addLast(waiter);
@@ -223,7 +230,8 @@ final class Lock {
       LockMode mode = waiter.mode();
       if (waiter.granted().isDone()) {
         queue.remove();
-      } else if ((blockedByEarlier & mode.bit()) == 0 && obstacle(waiter.holder(), mode) == null) {
+      } else if ((!takesTurns(mode) || (blockedByEarlier & mode.bit()) == 0)
+          && obstacle(waiter.holder(), mode) == null) {
         queue.remove();
         grant(waiter.holder(), mode, waiter.step());
         waiter.holder().noteKeptFor(0);
@@ -234,7 +242,7 @@ final class Lock {
         if ((wantedByWaiters & ~blockedByAdmitted) == 0) {
           break;
         }
-      } else if (key == null) {
+      } else {
         blockedByEarlier |= mode.blocked();
       }
     }

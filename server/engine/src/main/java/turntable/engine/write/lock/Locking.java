@@ -77,6 +77,20 @@ public record Locking(
     }
   }
 
+  /** Shares the row's lock, and returns how far all its increments could then move it. */
+  public Map<Integer, Headroom.Reach> reserve(Increment increment) {
+    acquire(increment.key(), LockMode.INCREMENT, true);
+    return writer.locks().reserve(holder, step, increment);
+  }
+
+  public void unreserve() {
+    writer.locks().unreserve(holder, step);
+  }
+
+  public void lockToApply(RowKey key) {
+    acquire(key, LockMode.APPLY, true);
+  }
+
   public void releaseStep() {
     writer.locks().release(holder, step, step);
   }

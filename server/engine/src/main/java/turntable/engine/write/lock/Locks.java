@@ -69,6 +69,7 @@ public final class Locks {
   private final Set<Holder> holders = new LinkedHashSet<>();
   private final Lock table = new Lock(null);
   private final Map<RowKey, Lock> keys = new HashMap<>();
+  private final Headroom headroom = new Headroom();
   private volatile List<Claim> claims = List.of();
 
   /** Tells when a test of the regions is out of date. */
@@ -138,7 +139,7 @@ public final class Locks {
       long version = claimsVersion;
       Claim claim = key == null ? null : claimOver(key, mode, holder, apart);
       // One who holds keys passes a claim that is still waiting, as it may be waiting for them.
-      if (claim != null && (claim.granted || !holder.holdsKeys)) {
+      if (claim != null && (claim.granted || !(holder.holdsKeys || mode == LockMode.APPLY))) {
         if (claim.granted && !patient && !claim.holder.leaving) {
           return false;
         }
@@ -412,6 +413,27 @@ public final class Locks {
     return true;
   }
 
+  /** Whether the holder has this key in a way that would keep increments from being added to it. */
+  public synchronized boolean keepsIncrementsOff(Holder holder, RowKey key) {
+    Lock lock = keys.get(key);
+    return holder.holdsKeys && lock != null && (lock.blockedBy(holder) & LockMode.APPLY.bit()) != 0;
+  }
+
+  public synchronized boolean isIncrementedByOthers(Holder holder, RowKey key) {
+    return headroom.isReservedByOthers(holder, key);
+  }
+
+  synchronized Map<Integer, Headroom.Reach> reserve(Holder holder, int step, Increment increment) {
+    requireOpen(holder);
+    return headroom.reserve(holder, step, increment);
+  }
+
+  /** Takes back a step's increment, and leaves it its lock on the table. */
+  synchronized void unreserve(Holder holder, int step) {
+    headroom.free(holder, step, step);
+    weaken(holder, step, Map.of());
+  }
+
   /** Notes that a step has ended well. {@code withTenure} makes its part. */
   synchronized StagedPart keep(Holder holder, LongFunction<StagedPart> withTenure) {
     StagedPart part = withTenure.apply(tenureOf(holder));
@@ -431,6 +453,7 @@ public final class Locks {
 
   /** Frees what was locked in steps {@code first} to {@code last}. */
   public synchronized void release(Holder holder, int first, int last) {
+    headroom.free(holder, first, last);
     holder.remove(first, last).forEach(use -> release(use.hold()));
     holder.forgetKept(first, last);
     withdraw(claim -> claim.holder == holder && claim.step >= first && claim.step <= last);

@@ -33,12 +33,12 @@ public final class Regrant {
    * Returns false if another has one of the locks. Waiting for it could only end in a conflict, or
    * in a deadlock that the clients' own order of locking does not have.
    */
-  public boolean grant(Waiting waiting) {
+  public boolean grant(Waiting waiting, boolean handedOver) {
     Locks locks = writer.locks();
     Set<Long> held = locks.keptParts(holder);
     for (StagedPart part : parts) {
       if (!held.contains(part.id())) {
-        if (!grant(part, waiting)) {
+        if (!grant(part, waiting) || !reserve(part, handedOver)) {
           return false;
         }
         locks.keep(holder, _ -> part);
@@ -56,6 +56,16 @@ public final class Regrant {
                 locks.acquire(holder, key.getKey(), key.getValue(), grant.step(), false, waiting))
         && (part.kind() != StagedPart.Kind.BULK
             || locks.claim(holder, new StagedRegion(writer, part), grant.step(), false, waiting));
+  }
+
+  /** After a failure, others may have been given the headroom that an increment had. */
+  private boolean reserve(StagedPart part, boolean handedOver) {
+    if (part.kind() != StagedPart.Kind.INCREMENT) {
+      return true;
+    }
+    Increment increment = Increment.of(part, writer.layout());
+    writer.locks().reserve(holder, requireNonNull(part.grant()).step(), increment);
+    return handedOver || !writer.locks().isIncrementedByOthers(holder, increment.key());
   }
 
   private Map<RowKey, LockMode> keysOf(StagedPart part) {

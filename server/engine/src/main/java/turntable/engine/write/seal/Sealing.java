@@ -71,7 +71,8 @@ public final class Sealing {
     Sealing sealing =
         new Sealing(
             run.services(),
-            new Request.Seal(run.request().target(), definition, definition, 0, parts));
+            new Request.Seal(
+                run.request().target(), definition, definition, 0, parts, 0, List.of()));
     return parts.size() == 1
         ? sealing.sealed(locking.transaction(), locking.writer(), change, last.baseVersion(), keys)
         : sealing.sealed(

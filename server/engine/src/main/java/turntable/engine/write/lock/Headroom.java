@@ -1,0 +1,73 @@
+package turntable.engine.write.lock;
+
+import static java.util.Objects.requireNonNull;
+
+import java.math.BigDecimal;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * How far the increments that transactions have yet to commit could move each row, down and up. An
+ * increment is taken only if the row would be valid at both ends, and so whichever of them commit.
+ * The monitor of the table's {@link Locks} guards it.
+ */
+public final class Headroom {
+  /** The sums of a column's negative amounts, and of its positive ones. */
+  public record Reach(BigDecimal down, BigDecimal up) {
+    private static Reach of(BigDecimal amount) {
+      return new Reach(amount.min(BigDecimal.ZERO), amount.max(BigDecimal.ZERO));
+    }
+
+    private Reach plus(Reach other) {
+      return new Reach(down.add(other.down), up.add(other.up));
+    }
+
+    private Reach minus(Reach other) {
+      return new Reach(down.subtract(other.down), up.subtract(other.up));
+    }
+  }
+
+  record Reserved(int step, Increment increment) {}
+
+  private static final class Pending {
+    final Map<Integer, Reach> byColumn = new HashMap<>(2);
+    int increments;
+  }
+
+  private final Map<RowKey, Pending> rows = new HashMap<>(0);
+
+  /** Returns the reach of the row's columns, this increment included. */
+  Map<Integer, Reach> reserve(Holder holder, int step, Increment increment) {
+    Pending row = rows.computeIfAbsent(increment.key(), _ -> new Pending());
+    row.increments++;
+    increment
+        .amounts()
+        .forEach((column, amount) -> row.byColumn.merge(column, Reach.of(amount), Reach::plus));
+    holder.reserved.add(new Reserved(step, increment));
+    return Map.copyOf(row.byColumn);
+  }
+
+  void free(Holder holder, int first, int last) {
+    holder.reserved.removeIf(each -> {
+      boolean freed = each.step() >= first && each.step() <= last;
+      if (freed) {
+        Pending row = requireNonNull(rows.get(each.increment().key()));
+        each.increment()
+            .amounts()
+            .forEach(
+                (column, amount) -> row.byColumn.merge(column, Reach.of(amount), Reach::minus));
+        if (--row.increments == 0) {
+          rows.remove(each.increment().key());
+        }
+      }
+      return freed;
+    });
+  }
+
+  boolean isReservedByOthers(Holder holder, RowKey key) {
+    Pending row = rows.get(key);
+    return row != null
+        && row.increments
+            > holder.reserved.stream().filter(each -> each.increment().key().equals(key)).count();
+  }
+}
