@@ -64,7 +64,7 @@ public final class Job {
   private volatile boolean cancelled;
   private volatile boolean abandoned;
   private volatile boolean idle;
-  private volatile long sleptNanos;
+  private final AtomicLong slept = new AtomicLong();
 
   // Guarded by this.
   private long commitPosition;
@@ -150,7 +150,7 @@ public final class Job {
         throw AgainException.overtaken();
       }
       if (idle) {
-        sleptNanos = sleptNanos + slice;
+        slept.addAndGet(slice);
       } else if (worked.addAndGet(slice) > LONG_WORK_NANOS) {
         EagerThreads.leaveForLongWork();
       }
@@ -221,7 +221,7 @@ public final class Job {
 
   /** Grows while it works or sleeps, and not while it waits for a lock or a processor. */
   public long busyNanos() {
-    return worked.get() + sleptNanos + System.nanoTime() - sliceStart;
+    return worked.get() + slept.get() + System.nanoTime() - sliceStart;
   }
 
   /**
@@ -246,10 +246,9 @@ public final class Job {
   }
 
   /** Marks the time that it spends waiting for a lock or sleeping. */
-  @SuppressWarnings("NonAtomicVolatileUpdate") // An estimate.
   public void setIdle(boolean idle) {
     if (!queueing.isWaiting()) {
-      sleptNanos += System.nanoTime() - sliceStart;
+      slept.addAndGet(System.nanoTime() - sliceStart);
     }
     this.idle = idle;
     if (idle) {

@@ -2,6 +2,7 @@ package turntable.engine.write;
 
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -137,9 +138,19 @@ public final class Transactions {
     } else {
       try {
         if (finish.position() != 0) {
+          Set<TableWriter> redefined = new HashSet<>(0);
           transaction
               .holders()
-              .forEach((writer, holder) -> takeIn(finish, transaction, writer, holder));
+              .forEach((writer, holder) -> {
+                if (holder.mayRedefine()) {
+                  redefined.add(writer);
+                } else {
+                  takeIn(finish, transaction, writer);
+                }
+              });
+          if (!redefined.isEmpty()) {
+            followCatalog(redefined);
+          }
         }
         end(transaction, finish.position());
       } catch (RuntimeException failure) {
@@ -151,17 +162,9 @@ public final class Transactions {
   }
 
   private void takeIn(
-      EngineProtocol.Finish finish,
-      OpenTransaction transaction,
-      TableWriter writer,
-      Holder holder) {
+      EngineProtocol.Finish finish, OpenTransaction transaction, TableWriter writer) {
     EngineProtocol.Made made = finish.made().get(writer.tableId());
-    if (writer.locks().retired()) {
-      return;
-    }
-    if (holder.mayRedefine()) {
-      followCatalog(Set.of(writer));
-    } else if (made != null) {
+    if (made != null && !writer.locks().retired()) {
       Version version = new Version(made.version(), finish.position());
       Change change = transaction.sealedChange(writer, made.seal());
       writer.head().settle();
@@ -197,7 +200,9 @@ public final class Transactions {
                 .readPoint(
                     followers.stream().mapToLong(TableWriter::tableId).toArray(),
                     Services.catalogDeadline()));
-    followers.forEach(writer -> writer.follow(point));
+    followers.stream()
+        .filter(writer -> !writer.locks().retired())
+        .forEach(writer -> writer.follow(point));
   }
 
   /** {@code position} is that of its commit, or 0. */

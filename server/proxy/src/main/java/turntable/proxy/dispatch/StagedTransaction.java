@@ -271,7 +271,8 @@ final class StagedTransaction implements Transaction {
       boolean nowait,
       Cancellation cancellation,
       RetryBudget budget) {
-    ReadPoint point = readPoint(new long[] {table.id()});
+    // The statement has confirmed its other locks. One that drops a schema may take thousands more.
+    ReadPoint point = links.readPoint(new long[] {table.id()}, budget);
     TableHead head = point.tables().get(table.id());
     if ((head == null ? 0 : head.definedAt()) != definedAt) {
       throw new StalePlanException();

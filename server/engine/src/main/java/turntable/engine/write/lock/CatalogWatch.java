@@ -39,7 +39,7 @@ final class CatalogWatch {
 
   /** Whether a wait of this length is one for a fault, whoever has the lock. */
   boolean blamesCatalog(long waitedNanos) {
-    return waitedNanos > LONG_WAIT.toNanos() && (reads.failed() || commits.failed());
+    return reads.failed() || (waitedNanos > LONG_WAIT.toNanos() && commits.failed());
   }
 
   /** Asks only while someone wants to know, and never makes them wait for the answer. */

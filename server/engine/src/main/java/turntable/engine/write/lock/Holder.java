@@ -58,6 +58,11 @@ public final class Holder {
     this.stalled = stalled;
   }
 
+  @SuppressWarnings("ReferenceEquality")
+  void stopWaiting(CompletableFuture<Void> event) {
+    waits.removeIf(each -> each == event);
+  }
+
   boolean isStalled() {
     return stalled;
   }

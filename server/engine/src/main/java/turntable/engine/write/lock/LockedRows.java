@@ -378,7 +378,7 @@ public final class LockedRows {
   }
 
   private static boolean isAsFound(@Nullable Row row, Slot slot) {
-    return slot.needed == LockMode.FOR_KEY_SHARE && row != null && slot.found != null
+    return (slot.needed == LockMode.FOR_KEY_SHARE && row != null && slot.found != null)
         ? row.id() == slot.found.id()
         : RowKey.stampOf(row) == RowKey.stampOf(slot.found);
   }

@@ -199,7 +199,7 @@ public final class Locks {
           });
     } finally {
       synchronized (this) {
-        holder.waits.remove(waiter.granted());
+        holder.stopWaiting(waiter.granted());
         holder.noteKeptFor(0);
         if (waiter.granted().isCompletedExceptionally()) {
           lock.dequeue(waiter);
@@ -220,7 +220,7 @@ public final class Locks {
       waiting.until(own, () -> new Waiting.Blockers(List.of(blocker), List.of()));
     } finally {
       synchronized (this) {
-        holder.waits.remove(own);
+        holder.stopWaiting(own);
       }
     }
   }

@@ -3,9 +3,9 @@ package turntable.engine.write.lock;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -52,7 +52,8 @@ class LocksTest {
                       event.join();
                     }),
             Thread::startVirtualThread);
-    return queued.orTimeout(30, TimeUnit.SECONDS).join();
+    assertThat(queued).succeedsWithin(Duration.ofSeconds(30));
+    return queued.join();
   }
 
   @Test
