@@ -216,6 +216,9 @@ public final class EngineNode implements AutoCloseable {
       }
       case Request.Write write -> {
         Execution execution = new Execution(services, job, write.call());
+        if (write.early() != null) {
+          yield writer.write(job, write, execution).thenApply(this::countedIfAnswer);
+        }
         if (write.draft() == null) {
           costs.countStatement();
         }
@@ -231,6 +234,14 @@ public final class EngineNode implements AutoCloseable {
       case Request.Settle settle -> CompletableFuture.completedFuture(writer.settle(job, settle));
       case Request.Seal seal -> CompletableFuture.completedFuture(writer.seal(job, seal));
     };
+  }
+
+  /** Any other early write is sent again, and counted then. */
+  private Reply countedIfAnswer(Reply reply) {
+    if (reply instanceof Reply.Written) {
+      costs.countStatement();
+    }
+    return reply;
   }
 
   private Reply readEarly(Execution execution) {
