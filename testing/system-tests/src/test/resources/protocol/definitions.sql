@@ -98,3 +98,9 @@ INSERT INTO wide VALUES (1, 2, 3);
 CREATE VIEW narrow AS SELECT q FROM wide w (p, q);
 ALTER TABLE wide DROP a;
 TABLE narrow;
+
+-- A JSON path's variables by name, and what tools ask about a column's type.
+SELECT jsonb_path_query_array('[1,7]', '$[*] ? (@ > $low)', vars => '{"low": 2}'), jsonb_path_exists('1', 'strict $.a', silent => true);
+CREATE TABLE typed (a varchar(7), b numeric(9,2), c timestamp(3), d int[]);
+SELECT attname, information_schema._pg_char_max_length(information_schema._pg_truetypid(a, t), information_schema._pg_truetypmod(a, t)), information_schema._pg_numeric_precision(atttypid, atttypmod), information_schema._pg_numeric_scale(atttypid, atttypmod), information_schema._pg_datetime_precision(atttypid, atttypmod) FROM pg_attribute a JOIN pg_type t ON t.oid = atttypid WHERE attrelid = 'typed'::regclass AND attnum > 0 ORDER BY 1;
+SELECT pg_describe_object('pg_class'::regclass, 'typed'::regclass, 0), pg_char_to_encoding('utf-8');

@@ -12,6 +12,7 @@ import turntable.sql.parse.Keywords;
 import turntable.sql.schema.ObjectIds;
 import turntable.sql.type.Environment;
 import turntable.sql.type.ObjectNames;
+import turntable.sql.type.RowValue;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Texts;
 import turntable.sql.type.TypeKind;
@@ -57,6 +58,9 @@ final class CatalogFunctions {
             a.array(0).stream()
                 .map(oid -> formatType((Long) requireNonNull(oid), null, a.environment()))
                 .collect(Collectors.joining(", ")));
+    // There are no domains, so a column's own type is its true one.
+    r.add("_pg_truetypid(record, record): oid", a -> field(a, "atttypid"));
+    r.add("_pg_truetypmod(record, record): int4", a -> field(a, "atttypmod"));
     r.add("pg_client_encoding or getdatabaseencoding(): name", _ -> "UTF8");
     r.put(
         "pg_options_to_table(text[]): text",
@@ -72,6 +76,14 @@ final class CatalogFunctions {
     r.put(
         "pg_get_keywords(): text",
         new Registry.Table(List.of("word"), List.of(), true, _ -> Keywords.quoted().iterator()));
+  }
+
+  private static @Nullable Object field(Arguments a, String name) {
+    RowValue attribute = (RowValue) a.get(0);
+    if (!attribute.names().contains(name)) {
+      throw Errors.invalid("the first argument is not a row of pg_attribute");
+    }
+    return attribute.get(attribute.names().indexOf(name));
   }
 
   private static long encodingNamed(String name) {

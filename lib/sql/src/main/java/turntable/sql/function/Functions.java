@@ -282,6 +282,13 @@ public final class Functions {
       case "make_time" -> named(null, "hour", "min", "sec");
       case "make_timestamp", "make_timestamptz" ->
           named(null, "year", "month", "mday", "hour", "min", "sec");
+      case "jsonb_path_exists",
+          "jsonb_path_match",
+          "jsonb_path_query_array",
+          "jsonb_path_query_first" ->
+          Stream.of(named(null, "target", "path"), named("{}", "vars"), named("false", "silent"))
+              .flatMap(List::stream)
+              .toList();
       case "jsonb_set" ->
           Stream.concat(
                   named(null, "jsonb_in", "path", "replacement").stream(),

@@ -40,6 +40,7 @@ public enum SessionFunction {
   MAX_LENGTH("_pg_char_max_length(oid, int4): int4"),
   NUMERIC_PRECISION("_pg_numeric_precision(oid, int4): int4"),
   NUMERIC_SCALE("_pg_numeric_scale(oid, int4): int4"),
+  SECOND_DIGITS("_pg_datetime_precision(oid, int4): int4"),
   TO_REGCLASS("to_regclass(text): regclass"),
   TO_REGTYPE("to_regtype(text): regtype"),
   TO_REGNAMESPACE("to_regnamespace(text): regnamespace"),

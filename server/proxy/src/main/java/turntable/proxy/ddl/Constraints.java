@@ -154,6 +154,8 @@ final class Constraints {
     ForeignKeys foreignKeys = new ForeignKeys(editor);
     Optional<Item> foreign = foreignKeys.find(table, name);
     if (foreign.isPresent()) {
+      workspace.requireNoCursorOn(
+          editor.get(foreign.get().foreignKey().parent().tableId()), "ALTER TABLE");
       foreignKeys.drop(foreign.get());
       return;
     }

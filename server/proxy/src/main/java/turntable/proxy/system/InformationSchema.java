@@ -331,7 +331,7 @@ final class InformationSchema {
     };
   }
 
-  private static @Nullable Integer secondDigits(SqlType type) {
+  static @Nullable Integer secondDigits(SqlType type) {
     int stated =
         type.kind() == TypeKind.INTERVAL
             ? IntervalModifier.of(type.typmod()).digits()

@@ -78,6 +78,7 @@ record SessionFunctions(Directory directory, Catalog catalog, long startTime)
       case MAX_LENGTH -> ofType(a, InformationSchema::maxLength);
       case NUMERIC_PRECISION -> ofType(a, InformationSchema::precision);
       case NUMERIC_SCALE -> ofType(a, InformationSchema::scale);
+      case SECOND_DIGITS -> ofType(a, InformationSchema::secondDigits);
       case TO_REGCLASS -> names.oidOrNull(TypeKind.REGCLASS, a.text(0));
       case TO_REGTYPE -> names.oidOrNull(TypeKind.REGTYPE, a.text(0));
       case TO_REGNAMESPACE -> names.oidOrNull(TypeKind.REGNAMESPACE, a.text(0));

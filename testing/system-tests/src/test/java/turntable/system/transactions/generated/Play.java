@@ -33,7 +33,7 @@ final class Play {
   /** A statement that has neither answered nor been listed by now is taken to be waiting. */
   private static final Duration UNLISTED = Duration.ofSeconds(5);
 
-  private static final Duration SEQUENCE_WAIT = Duration.ofMillis(100);
+  private static final Duration UNLISTED_WAIT = Duration.ofMillis(100);
   private static final Duration BEFORE_ASKING_TURNTABLE = Duration.ofMillis(25);
   private static final Duration BEFORE_ASKING_POSTGRES = Duration.ofMillis(2);
 
@@ -269,9 +269,12 @@ final class Play {
     return reached.contains(session);
   }
 
-  /** Turntable does not list such a wait. */
-  private boolean waitsForSequence(Session session) {
-    return referee.meetsOpenRestart(session) && !ends(session.actual(), SEQUENCE_WAIT);
+  /**
+   * Turntable does not list a wait for a sequence, nor one for an advisory lock under this schema.
+   */
+  private boolean waitsUnlisted(Session session) {
+    return (referee.meetsOpenRestart(session) || session.statement().contains("_advisory_"))
+        && !ends(session.actual(), UNLISTED_WAIT);
   }
 
   /** Returns once each statement has answered or is listed as waiting. */
@@ -279,7 +282,7 @@ final class Play {
     Deadline deadline = Deadline.after(UNLISTED);
     while (true) {
       List<Session> running =
-          busy(session -> !session.actual().isDone() && !waitsForSequence(session));
+          busy(session -> !session.actual().isDone() && !waitsUnlisted(session));
       if (running.isEmpty()) {
         return;
       } else if (deadline.passed()) {

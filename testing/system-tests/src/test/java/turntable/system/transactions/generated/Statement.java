@@ -36,7 +36,7 @@ record Statement(int session, String sql) implements Step {
   }
 
   boolean isPlainRead() {
-    return startsWith("SELECT") && !contains(" FOR ", "_seq");
+    return startsWith("SELECT") && !contains(" FOR ", "_seq", "_advisory_");
   }
 
   boolean takesSnapshot() {
