@@ -16,6 +16,10 @@ terms, all at once, and each answers on its network thread.
 These are consecutive runs on a shared 32-core machine, at a load average of 19 to 26. An earlier pair, at 32 to 38, gave p99s of
 6.1, 8.7 and 70 ms against 3.5, 3.1 and 5.0. The price is a message to every member for each round; callers that wait together share one.
 
+A network thread now asks only enough members for a majority, and the rest if those take a millisecond. Where they often do, as between zones,
+it asks all at once. At 2,500/s that took the catalog's network threads from 3.7 to 3.0 wake-ups a statement. The cluster simulation has no
+network threads, so it covers the counting of answers but not this timer.
+
 ## Why it is safe
 
 A commit that a later leader acknowledged before the round began has moved a majority into a later term. So if a majority reports

@@ -22,8 +22,7 @@ the processor's caches.
 | Zero-filling the log ahead, so that a sync changes no metadata (median sync, three pairs, outside Turntable) | 327 to 357 µs | 276 to 302 µs | No: too little |
 
 Polling is a real trade. It kept 13.7 cores busy where 5.8 did the work, to halve the median and take a fifth off the p99.
-It is on because the p99 is what counts here, and it stops by itself when a node is idle or the machine is 70% loaded.
-d4f1f54 has it off by default.
+It was on in the first release, and is off now: see below.
 
 `EagerThreads` needs the JDK's unpublished scheduler hook. Its first draft ran the thread inside `unpark`, which is unsound
 when the caller holds a monitor; queueing it on the event loop in turn could deadlock on a `ReentrantLock`, so a thread that
@@ -43,8 +42,45 @@ is [collections](collector.md), statements that must be bound, and a first touch
 At 40,000/s two proxies fell behind with two network threads each. With the load generator, which takes about 300 µs of
 processor time for each statement, 50,000/s would need about 37 cores, by an estimate from 9,000/s.
 
-## Not tried
+## One thread in each node
 
-- Sealing a transaction's part when it is staged, which would save one of a transfer's round trips. The catalog's checks
-  would keep it safe, but it must not starve a commit that lists no keys.
-- Starting a read while its read point is on the way. It would help the median read, and no write.
+Each connection to a peer belonged to one loop, so a read crossed a proxy's loops three times, and every timed wait woke the JDK's timer
+thread. 300807e gives each loop its own connections and read-point rounds, and one coarse timer. At 2,500/s a proxy's context switches
+fell from 6.8 to 2.7 a statement, and its network threads' time from 544 to 411 µs, on a busy machine.
+
+The figures below are single runs on a quiet virtual machine of 32 processors, shared with the generator: 4,000 tables, 2,000 connections, no move.
+
+### Polling
+
+At 08ff643, with G1, just after 25 s of up to 25,000/s. Loops are those of each proxy, engine and catalog member.
+
+| Waiting, at 2,500/s | Loops | Read p50 | Short p99 | Cores of all nodes |
+| --- | --- | --- | --- | --- |
+| Sleep | 3, 1, 1 | 0.60 ms | 4.9 ms | 2.8 |
+| Sleep | 6, 3, 2 | 0.53 | 4.3 | 2.5 |
+| Spin for 300 µs while a reply is owed | 3, 1, 1 (the host was short of processors) | 0.67 | 6.0 | 3.5 |
+| The same | 6, 3, 2 | 0.57 | 4.7 | 3.0 |
+| Poll while busy | 3, 1, 1 | 0.26 | 3.8 | 13.6 |
+
+I expected the brief spin to win. It gained nothing, probably because this guest kernel already polls briefly before it halts, and because it
+does not help the node that receives the request. It is in 08ff643 as `-Dturntable.spin=300`. Polling buys a quarter of a millisecond for
+eleven cores, so it is an option, and sleeping is the default.
+
+### Under load
+
+More loops were also expected to cost time at light load, through colder caches. They did not, and at 25,000/s on a cold cluster they were the
+difference between a p99 of 21 ms and one of 96 to 2,900.
+
+| At e8e2cd4 | Short p99 at 30,000/s | At 42,000/s | Served of 55,000/s |
+| --- | --- | --- | --- |
+| ZGC; a loop passes turns to the pool after 2 ms | 9 ms | 196 ms | 34,600 |
+| G1; the same | 14 | 52 | 50,400 |
+| G1; after 20 ms, and 6 loops an engine in place of 3 | 14 | 31 | 51,200 |
+
+A profiler ran in two nodes during part of the middle column. Passing turns on was meant to absorb an overload, but adds two wake-ups to each just when
+processors are short. Three more such loops were removed: a job's time slice counted its time in the queue, it changed threads at each slice though
+nothing waited, and an early read that had only queued was dropped and run again.
+
+**The limit is the machine.** At 30,000/s the proxies took 7.0 cores, the engines 5.0, the catalog 3.1 and the generator 6.0. Half of an engine's time is dashboards'
+scans and sums. A proxy's profile is flat: sending 13%, finding plans and lifting literals 9%, catalog queries 5%, encoding 4%.
+Answers to catalog queries are not cached: they depend on the session in many ways, for at most 2% of all time.
