@@ -27,6 +27,7 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import turntable.catalog.CatalogClient;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.Outcome;
@@ -295,6 +296,24 @@ class FailuresTest {
 
     assertThat(write.join()).isEqualTo("1 rows");
     unheard.open();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void headroomThatAFailureGaveToAnotherIsNotSpentTwice(boolean rivalCommitsFirst) {
+    one.must(
+        "CREATE TABLE funds (id int PRIMARY KEY, v int CHECK (v >= 0)) WITH (merge_increments)",
+        "INSERT INTO funds VALUES (1, 100)");
+    String spend = "UPDATE funds SET v = v - 60 WHERE id = 1";
+    one.must("BEGIN", spend);
+    restartEngineA();
+    two.must("BEGIN", spend);
+    if (rivalCommitsFirst) {
+      two.must("COMMIT");
+    }
+
+    assertThat(one.run("COMMIT")).isEqualTo("error 40001");
+    assertThat(two.must("COMMIT", "SELECT v FROM funds")).isEqualTo("40");
   }
 
   @Test
