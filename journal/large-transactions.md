@@ -19,5 +19,18 @@ What the trade must keep:
 
 The first version merged without asking for memory: 80 transactions at once killed an engine with a 534 MB heap.
 
-A savepoint for each batch, never released, is still slow when keys are random: each batch stays a run of its own, and every look-up visits them all.
-Keeping 24 MB of such rows in memory first was no cure, since a unique value is found there by scanning. Neither way loaded 150,000 rows in a minute.
+## Savepoints that stay
+
+With a savepoint for each batch, each batch stayed a run of its own, and every look-up visited them all. Keeping 24 MB of such rows in memory
+first was no cure, since a unique value is found there by scanning. Neither way loaded 150,000 rows in a minute.
+
+Folding across a savepoint would need the locks to be parted again at `ROLLBACK TO`. But only look-ups were slow, so the parts and their claims
+stay, and the engine merges a copy for its view after every twelfth run. On a busy machine 100,000 rows with a unique column then took 12 s, and 400,000
+took 37 s, against 21 s without savepoints.
+
+## Chunks and flips
+
+Chunks were at first applied as the query gave their rows, so a flip ran the query again. Now the rows go to files first, and only applying them starts
+over. Handing over the chunks that are done would need a running statement's locks to pass at a flip, and is not built.
+
+A chunk told its predecessors' keys by comparing with the snapshot. That is wrong once another has moved a unique value since: it could be taken twice.

@@ -39,6 +39,16 @@ parameters, 30 rounds of `repeat(t, 900000)`, and kept each answer. They would a
 Sampling the threads that held a short statement's processor for over 15 ms put nine tenths of that time in one place, a long write
 testing every row lock of its table, again after each other claim.
 
+With dozens of large writes on one table, testing each row lock against each claim was still a third of that writer's samples. A claim now passes
+a key outside its files' range without a look-up, and such look-ups fell to a fourteenth.
+
+Clients also got `08007` with no node down. The guess was a failed fetch of `RETURNING` rows, but the soak's long answers all come before their commit.
+It showed only when the machine was starved, and the likely cause is a write that had spent its allowance in queues and then began its commit,
+with 0.7 s left to learn the outcome. So no commit begins in the last 1.5 s, and a writer's late answer is kept.
+
+About 60% of the soak's heavy work is refused. A thousand clients that never pause offer some 20 s of work at a time, and no statement may wait for half of that.
+Most remaining slow short statements meet a collector's pause on an engine, whose live data is well under half of its heap.
+
 ## `--memory`
 
 The heaps came to 10,600 MB for `--memory 8000`, since each catalog member's least heap was added on top. Now the least heaps come out
