@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import turntable.engineapi.Futures;
 import turntable.proxy.session.Admission.Limits;
 import turntable.proxy.session.Admission.Ticket;
+import turntable.sql.SqlState;
 
 class AdmissionTest {
   private static final Duration LONG = Duration.ofMinutes(1);
@@ -50,5 +53,22 @@ class AdmissionTest {
     Admission admission = new Admission(new Limits(1, LONG, Duration.ofDays(1)));
     assertThat(admission.arrive().isAdmitted()).isTrue();
     assertThat(admission.arrive().await(() -> true)).isFalse();
+  }
+
+  @Test
+  void aPlaceThatIsLeftWakesTheNext() {
+    Admission admission = new Admission(new Limits(1, LONG, LONG));
+    Ticket first = admission.arrive();
+    CompletableFuture<Boolean> second =
+        CompletableFuture.supplyAsync(
+            () -> admission.arrive().await(() -> false), Thread::startVirtualThread);
+    assertThat(Futures.awaitFor(second, Duration.ofMillis(50).toNanos())).isFalse();
+    first.leave();
+    assertThat(second).succeedsWithin(LONG).isEqualTo(true);
+  }
+
+  @Test
+  void aRefusalMayBeRetried() {
+    assertThat(Admission.refusal().state()).isEqualTo(SqlState.SERIALIZATION_FAILURE);
   }
 }
