@@ -45,11 +45,12 @@ enum Collector {
         : RARE_PAUSES;
   }
 
-  List<String> options(int heapMb) {
+  /** A node that is {@code alone} on its machine has no neighbour to leave memory to. */
+  List<String> options(int heapMb, boolean alone) {
     return switch (this) {
       case CONCURRENT -> {
         // The first touch of a page would hold up a statement. HeapGrowth raises the soft limit.
-        String touched = Math.min(MOST_TOUCHED_MB, heapMb / 3) + "m";
+        String touched = (alone ? heapMb : Math.min(MOST_TOUCHED_MB, heapMb / 3)) + "m";
         yield List.of(
             "-XX:+UseZGC",
             "-Xms" + touched,

@@ -16,11 +16,17 @@ class CollectorTest {
   }
 
   @Test
+  void onlyANodeAloneOnItsMachineTouchesItsWholeHeap() {
+    assertThat(Collector.CONCURRENT.options(9_000, true)).contains("-Xms9000m");
+    assertThat(Collector.CONCURRENT.options(9_000, false)).contains("-Xms3000m");
+  }
+
+  @Test
   void aCollectorThatWasAskedForIsTheOnlyOne() {
-    assertThat(Collector.choose(4_000, 13, 32, List.of("-XX:+UseG1GC")).options(4_000))
+    assertThat(Collector.choose(4_000, 13, 32, List.of("-XX:+UseG1GC")).options(4_000, false))
         .contains("-XX:+UseG1GC")
         .doesNotContain("-XX:+UseZGC");
-    assertThat(Collector.choose(4_000, 13, 2, List.of("-XX:+UseShenandoahGC")).options(4_000))
+    assertThat(Collector.choose(4_000, 13, 2, List.of("-XX:+UseShenandoahGC")).options(4_000, false))
         .isEmpty();
   }
 }
