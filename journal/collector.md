@@ -1,5 +1,7 @@
 # The collector, and a cold engine B
 
+These are the decisions of the first release. [The tail](tail.md) has since replaced the collector and the pace of a move.
+
 **Problem.** A statement passes through four or five Java processes. If their pauses add up to a hundredth of the time, a
 pause is the p99. ZGC was the first choice for that reason, and it took a fifth of each node's processor time.
 

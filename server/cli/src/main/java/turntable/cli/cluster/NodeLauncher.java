@@ -48,7 +48,9 @@ public final class NodeLauncher {
   private static List<String> jvmOptions(NodeDescription node, int nodesHere, Collector collector) {
     return Stream.of(
             List.of("-Xmx" + node.memoryMb() + "m", "-D" + Cores.NODES_HERE + "=" + nodesHere),
-            node.engine() != null ? List.of("-XX:+UseG1GC") : collector.options(node.memoryMb(), nodesHere == 1),
+            node.engine() != null
+                ? List.of("-XX:+UseG1GC")
+                : collector.options(node.memoryMb(), nodesHere == 1),
             JVM_OPTIONS,
             node.engine() == null ? List.<String>of() : INSTALLED_ENGINE)
         .flatMap(List::stream)

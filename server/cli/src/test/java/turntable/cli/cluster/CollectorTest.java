@@ -26,7 +26,8 @@ class CollectorTest {
     assertThat(Collector.choose(4_000, 13, 32, List.of("-XX:+UseG1GC")).options(4_000, false))
         .contains("-XX:+UseG1GC")
         .doesNotContain("-XX:+UseZGC");
-    assertThat(Collector.choose(4_000, 13, 2, List.of("-XX:+UseShenandoahGC")).options(4_000, false))
+    assertThat(
+            Collector.choose(4_000, 13, 2, List.of("-XX:+UseShenandoahGC")).options(4_000, false))
         .isEmpty();
   }
 }
