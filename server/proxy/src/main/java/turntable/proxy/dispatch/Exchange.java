@@ -215,7 +215,14 @@ final class Exchange {
         last.stalledNanos() > 0
             || last.activity() == EngineProtocol.Activity.SLEEPING
             || (overdueSlices >= OVERDUE_SLICES && silentSlices >= OVERDUE_SLICES);
-    if (expelled || silentNanos() > Math.clamp(worked / 4, TimeLimits.SILENCE.toNanos(), longest)) {
+    // Others may have waited out the silence already.
+    boolean knownSilent =
+        silentSlices >= OVERDUE_SLICES
+            && worked < TimeLimits.SILENCE.toNanos()
+            && links.nodes().isSuspect(node);
+    if (expelled
+        || knownSilent
+        || silentNanos() > Math.clamp(worked / 4, TimeLimits.SILENCE.toNanos(), longest)) {
       giveUp(RpcException.Reason.TIMED_OUT, "does not answer");
     } else if (overdue && stuck) {
       giveUp(RpcException.Reason.HANDLER_FAILED, "is not getting on");

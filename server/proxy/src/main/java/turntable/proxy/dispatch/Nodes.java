@@ -41,6 +41,9 @@ final class Nodes {
 
   private static final Duration RECHECK_WAIT = Duration.ofMillis(250);
 
+  /** With the silence that made a node a laggard, these span the silence that is allowed. */
+  private static final int SILENT_CHECKS = 4;
+
   /** An outage that no statement has run into for this long counts as over. */
   private static final Duration OUTAGE_GAP = Duration.ofSeconds(1);
 
@@ -209,7 +212,29 @@ final class Nodes {
   void noteLagging(Member node) {
     if (laggards.add(node)) {
       recheck(node, laggards);
+      suspectIfStillSilent(node, health(node).lastHeard(), SILENT_CHECKS);
     }
+  }
+
+  /**
+   * Reads leave a silent node at once, so without this each proxy's next write would have to find
+   * out from the start. It counts checks, so that a proxy which was itself frozen blames no one.
+   */
+  private void suspectIfStillSilent(Member node, long heard, int checksLeft) {
+    if (!laggards.contains(node) || health(node).lastHeard() != heard) {
+      return;
+    }
+    if (checksLeft == 0) {
+      suspect(node);
+    } else {
+      CompletableFuture.delayedExecutor(
+              TimeLimits.SILENCE.toMillis() / (SILENT_CHECKS + 1), TimeUnit.MILLISECONDS)
+          .execute(() -> suspectIfStillSilent(node, heard, checksLeft - 1));
+    }
+  }
+
+  boolean isSuspect(Member node) {
+    return suspects.contains(node);
   }
 
   private void recheck(Member node, Set<Member> avoided) {
