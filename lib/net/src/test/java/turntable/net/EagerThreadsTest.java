@@ -32,6 +32,10 @@ class EagerThreadsTest {
    */
   @Test
   void aHandlerMayWaitForItsOwnNetworkThread() {
+    countDownThroughOneNode();
+  }
+
+  private static void countDownThroughOneNode() {
     ReentrantLock lock = new ReentrantLock();
     long[] visits = {0};
     try (Network node = Network.listen(new Address("127.0.0.1", 0), SECRET)) {
@@ -75,7 +79,7 @@ class EagerThreadsTest {
 
   static void main() {
     assertThat(Thread.class.getModule().isOpen("java.lang", Loop.class.getModule())).isFalse();
-    new EagerThreadsTest().aHandlerMayWaitForItsOwnNetworkThread();
+    countDownThroughOneNode();
   }
 
   @Test
