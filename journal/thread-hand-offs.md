@@ -78,8 +78,9 @@ difference between a p99 of 21 ms and one of 96 to 2,900.
 | G1; after 20 ms, and 6 loops an engine in place of 3 | 14 | 31 | 51,200 |
 
 A profiler ran in two nodes during part of the middle column. Passing turns on was meant to absorb an overload, but adds two wake-ups to each just when
-processors are short. Three more such loops were removed: a job's time slice counted its time in the queue, it changed threads at each slice though
-nothing waited, and an early read that had only queued was dropped and run again.
+processors are short. Three more costs that grew with the load were removed: a job's time slice counted its time in the queue, it changed threads at each slice though
+nothing waited, and an early read that had only queued was dropped and run again. 9346edf has the last of these, the 20 ms, 5 loops an engine and
+fewer read-point rounds. That combination was not timed here.
 
 **The limit is the machine.** At 30,000/s the proxies took 7.0 cores, the engines 5.0, the catalog 3.1 and the generator 6.0. Half of an engine's time is dashboards'
 scans and sums. A proxy's profile is flat: sending 13%, finding plans and lifting literals 9%, catalog queries 5%, encoding 4%.
