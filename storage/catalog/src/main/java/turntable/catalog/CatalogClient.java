@@ -182,6 +182,11 @@ public final class CatalogClient extends CommandCatalog implements AutoCloseable
   }
 
   @Override
+  public void setUnreachable(Member node, boolean unreachable) {
+    heartbeats.setUnreachable(node, unreachable);
+  }
+
+  @Override
   public Fleet fleet() {
     return heartbeats.fleet();
   }

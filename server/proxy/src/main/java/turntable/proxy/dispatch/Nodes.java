@@ -248,7 +248,11 @@ final class Nodes {
             .whenComplete((_, failure) -> {
               if (failure == null || !isInFleet(node)) {
                 avoided.remove(node);
+                catalog.setUnreachable(node, false);
               } else {
+                if (suspects.contains(node)) {
+                  catalog.setUnreachable(node, true);
+                }
                 CompletableFuture.delayedExecutor(RECHECK_WAIT.toMillis(), TimeUnit.MILLISECONDS)
                     .execute(() -> recheck(node, avoided));
               }

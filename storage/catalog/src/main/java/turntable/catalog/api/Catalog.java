@@ -88,6 +88,12 @@ public interface Catalog {
   Fleet fleet();
 
   /**
+   * Tells the leader whether this node is cut off from another, which then gives up its tables.
+   * With no leader, as in one process, there is no one to tell.
+   */
+  default void setUnreachable(Member node, boolean unreachable) {}
+
+  /**
    * The quickest of the last seconds' heartbeats, which shows how far apart the nodes are, or 0.
    */
   default long roundTripNanos() {

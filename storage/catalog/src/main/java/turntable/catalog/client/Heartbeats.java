@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNullElse;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,7 @@ public final class Heartbeats {
 
   private final LeaderLink link;
   private final Pulse pulse;
+  private final Set<Member> unreachable = new CopyOnWriteArraySet<>();
   private volatile @Nullable Joined joined;
   private volatile Fleet fleet = new Fleet(0, List.of());
   private volatile boolean relaying;
@@ -66,6 +69,14 @@ public final class Heartbeats {
     link.transport().serve(Protocol.PING, CompletableFuture::completedFuture);
     link.logWays();
     joined = new Joined(self, oldestOpenPosition);
+  }
+
+  public void setUnreachable(Member node, boolean cutOff) {
+    if (cutOff) {
+      unreachable.add(node);
+    } else {
+      unreachable.remove(node);
+    }
   }
 
   /** Beats often enough for a relay, however large the fleet. */
@@ -118,7 +129,8 @@ public final class Heartbeats {
                     node.self(),
                     node.oldestOpenPosition().getAsLong(),
                     pulse.travel(),
-                    pulse.stalls()),
+                    pulse.stalls(),
+                    List.copyOf(unreachable)),
             takeCarried(),
             known.version(),
             view.relay() != null || termOf(known.version()) == view.term() ? null : known);

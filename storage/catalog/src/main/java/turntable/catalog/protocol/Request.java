@@ -50,7 +50,8 @@ public sealed interface Request {
   /**
    * A sign of life from one node, with how long its last ones travelled and how late they began.
    */
-  record Beat(Member member, long oldestOpenPosition, Lag travel, Lag stalls) {}
+  record Beat(
+      Member member, long oldestOpenPosition, Lag travel, Lag stalls, List<Member> unreachable) {}
 
   /**
    * {@code carried} comes from the nodes behind a relay. {@code known} is the sender's fleet, which

@@ -66,7 +66,24 @@ final class LimpingNodes {
       }
     }
     for (Beat beat : standingOut(reports)) {
-      changed |= noteSlow(tick, beat, reports);
+      changed |=
+          noteSlow(
+              tick,
+              beat.member(),
+              reports,
+              "its heartbeats travel for "
+                  + beat.travel().usualMillis()
+                  + " ms and start "
+                  + beat.stalls().usualMillis()
+                  + " ms late");
+    }
+    for (Report report : reports) {
+      for (Member far : report.beat().unreachable()) {
+        if (isCutOffFromFew(report.beat(), far, reports)) {
+          changed |=
+              noteSlow(tick, far, reports, report.beat().member().name() + " cannot reach it");
+        }
+      }
     }
     for (Case known : cases.values()) {
       if (known.limping && tick - known.lastSlowTick > known.calmTicks) {
@@ -123,8 +140,21 @@ final class LimpingNodes {
         .toArray()[(reports.size() - 1) / 2];
   }
 
-  private boolean noteSlow(long tick, Beat beat, Collection<Report> reports) {
-    Member member = beat.member();
+  /**
+   * A proxy that cannot reach a live writer would use a stand-in, and the two would keep rejecting
+   * each other's commits. One that misses most of an engine is itself to blame.
+   */
+  private static boolean isCutOffFromFew(Beat caller, Member far, Collection<Report> reports) {
+    List<Member> peers =
+        reports.stream()
+            .map(each -> each.beat().member())
+            .filter(each -> each.role() == far.role())
+            .toList();
+    return peers.contains(far)
+        && 2 * peers.stream().filter(caller.unreachable()::contains).count() <= peers.size();
+  }
+
+  private boolean noteSlow(long tick, Member member, Collection<Report> reports, String why) {
     Case known = cases.get(member.name());
     if (known != null && known.limping) {
       known.lastSlowTick = tick;
@@ -139,11 +169,7 @@ final class LimpingNodes {
       found.calmTicks = Math.min(2 * known.calmTicks, LONGEST_CALM_TICKS);
     }
     cases.put(member.name(), found);
-    LOG.warn(
-        "{} limps, and its work goes to others: its heartbeats travel for {} ms and start {} ms late",
-        member.name(),
-        beat.travel().usualMillis(),
-        beat.stalls().usualMillis());
+    LOG.warn("{} limps, and its work goes to others: {}", member.name(), why);
     return true;
   }
 

@@ -16,6 +16,7 @@ import turntable.net.Address;
 class LimpingNodesTest {
   private final LimpingNodes limping = new LimpingNodes();
   private long tick;
+  private List<Member> missedByProxy = List.of();
 
   /** Four engine nodes, and eight proxies of which the last four are behind the fourth. */
   private static Member member(int number) {
@@ -38,11 +39,22 @@ class LimpingNodesTest {
                           member(number),
                           0,
                           slow.contains(number) ? new Lag(200, 400) : new Lag(1, 5),
-                          Lag.NONE),
+                          Lag.NONE,
+                          number == 4 ? missedByProxy : List.of()),
                       number < 8 ? "" : "n7"))
               .toList());
     }
     return limping.names();
+  }
+
+  @Test
+  void anEngineNodeThatAProxyCannotReachLimpsUnlessItReachesFew() {
+    missedByProxy = List.of(member(0), member(1), member(2));
+    assertThat(after(1, Set.of())).isEmpty();
+    missedByProxy = List.of(member(1));
+    assertThat(after(500, Set.of())).containsExactly("n1");
+    missedByProxy = List.of();
+    assertThat(after(201, Set.of())).isEmpty();
   }
 
   @Test
