@@ -11,6 +11,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -67,6 +68,7 @@ final class Sweeper implements AutoCloseable {
 
   private void ask(Address proxy, Set<Long> owners) {
     boolean abandonJobs = true;
+    boolean answered = false;
     try {
       long[] asked = owners.stream().mapToLong(Long::longValue).toArray();
       EngineProtocol.StillOpen answer =
@@ -79,6 +81,7 @@ final class Sweeper implements AutoCloseable {
         transactions.noteStalled(open, stalled.contains(open));
       }
       silent.remove(proxy);
+      answered = true;
     } catch (RpcException failure) {
       LOG.debug("Proxy {} does not answer: {}", proxy, failure.getMessage());
       Deadline patience =
@@ -99,7 +102,8 @@ final class Sweeper implements AutoCloseable {
     if (abandonJobs) {
       jobs.abandonAllOf(owners);
     }
-    owners.forEach(owner -> Thread.startVirtualThread(() -> transactions.abandon(owner)));
+    Consumer<Long> free = answered ? transactions::disown : transactions::abandon;
+    owners.forEach(owner -> Thread.startVirtualThread(() -> free.accept(owner)));
   }
 
   @Override

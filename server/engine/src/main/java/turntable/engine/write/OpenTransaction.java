@@ -23,6 +23,7 @@ public final class OpenTransaction {
 
   private boolean ended;
   private boolean finished;
+  private int disowned;
 
   OpenTransaction(long id, Address caller) {
     this.id = id;
@@ -82,5 +83,10 @@ public final class OpenTransaction {
   /** Whether its proxy has said that it is over. */
   synchronized boolean finished() {
     return finished;
+  }
+
+  /** Notes that its proxy says that it is over, and returns how often it has. */
+  synchronized int disown() {
+    return ++disowned;
   }
 }

@@ -29,6 +29,9 @@ import turntable.table.Change;
 public final class Transactions {
   private static final Logger LOG = LoggerFactory.getLogger(Transactions.class);
 
+  /** A finish that has arrived may wait some seconds for the catalog. */
+  private static final int SWEEPS_FOR_A_FINISH = 25;
+
   private final Services services;
   private final TableWriters writers;
   private final Map<Long, OpenTransaction> open = new ConcurrentHashMap<>();
@@ -172,6 +175,20 @@ public final class Transactions {
         writer.changes().committed(version, change);
       }
       writer.head().catchUp(version);
+    }
+  }
+
+  /**
+   * For a transaction that its proxy no longer has. Its finish is most likely on its way, and
+   * taking its locks away would end the tenure for all, so it gets until the proxy is next asked.
+   */
+  public void disown(long owner) {
+    OpenTransaction transaction = open.get(owner);
+    if (transaction != null) {
+      boolean finishing = transaction.holders().values().stream().anyMatch(Holder::isLeaving);
+      if (transaction.disown() > (finishing ? SWEEPS_FOR_A_FINISH : 1)) {
+        abandon(owner);
+      }
     }
   }
 

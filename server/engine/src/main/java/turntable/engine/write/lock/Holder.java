@@ -76,6 +76,10 @@ public final class Holder {
     activeSince = System.nanoTime() - nanos;
   }
 
+  public boolean isLeaving() {
+    return leaving;
+  }
+
   public boolean mayRedefine() {
     return mayRedefine;
   }
