@@ -39,7 +39,7 @@ record Sealer(Links links, LockOwner owner, RetryBudget budget) {
    */
   @Nullable List<Reply.Sealed> seal(List<Table> tables, boolean takeAhead) {
     List<Reply.Sealed> seals = new ArrayList<>(tables.size());
-    Map<Table, Exchange> asked = new LinkedHashMap<>(0);
+    Map<Table, @Nullable Exchange> asked = new LinkedHashMap<>(0);
     List<Table> incremented = new ArrayList<>(0);
     for (Table table : tables) {
       Reply.Sealed ahead =
@@ -48,8 +48,8 @@ record Sealer(Links links, LockOwner owner, RetryBudget budget) {
         seals.add(ahead);
       } else if (table.hasIncrements()) {
         incremented.add(table);
-      } else if (ask(table) instanceof Exchange exchange) {
-        asked.put(table, exchange);
+      } else {
+        asked.put(table, ask(table));
       }
     }
     asked.forEach((table, exchange) -> take(table, exchange, seals));
@@ -59,9 +59,7 @@ record Sealer(Links links, LockOwner owner, RetryBudget budget) {
     for (int i = 0;
         i < incremented.size() && seals.size() == tables.size() - incremented.size() + i;
         i++) {
-      if (ask(incremented.get(i)) instanceof Exchange exchange) {
-        take(incremented.get(i), exchange, seals);
-      }
+      take(incremented.get(i), ask(incremented.get(i)), seals);
     }
     return seals.size() == tables.size() ? seals : null;
   }
@@ -84,7 +82,10 @@ record Sealer(Links links, LockOwner owner, RetryBudget budget) {
     return owner.send(node, links.newId(), request, budget);
   }
 
-  private void take(Table table, Exchange exchange, List<Reply.Sealed> seals) {
+  private void take(Table table, @Nullable Exchange exchange, List<Reply.Sealed> seals) {
+    if (exchange == null) {
+      return;
+    }
     exchange.discountTimeSoFar();
     Reply reply = LockOwner.answer(exchange, new Cancellation(), budget);
     if (reply instanceof Reply.Sealed sealed) {
