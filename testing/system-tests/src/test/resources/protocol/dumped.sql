@@ -38,3 +38,8 @@ ALTER TABLE tags RENAME label TO title;
 ALTER TABLE tags RENAME TO labels;
 ALTER TABLE labels ADD gone int;
 ALTER TABLE labels ADD kept int, DROP gone;
+CREATE TABLE books.payers (id int PRIMARY KEY, region text, code text, referrer int REFERENCES books.payers ON DELETE SET NULL, UNIQUE (region, code));
+CREATE TABLE books.mandates (payer int REFERENCES books.payers ON UPDATE CASCADE DEFERRABLE INITIALLY DEFERRED, region text, code text);
+INSERT INTO books.payers VALUES (1, 'eu', 'a', 2), (2, 'us', 'b', NULL);
+INSERT INTO books.mandates VALUES (1, 'eu', 'a'), (2, 'gone', 'x');
+ALTER TABLE books.mandates ADD FOREIGN KEY (code, region) REFERENCES books.payers (code, region) MATCH FULL NOT VALID;

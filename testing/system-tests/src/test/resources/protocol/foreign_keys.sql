@@ -186,3 +186,12 @@ TABLE n2;
 REVOKE ALL ON n1, n2 FROM keyholder;
 REVOKE ALL ON SCHEMA foreign_keys FROM keyholder;
 DROP ROLE keyholder;
+
+-- A write that sets no column of a key, beside ones that do.
+CREATE TABLE rank (id int PRIMARY KEY);
+CREATE TABLE ranked (id int PRIMARY KEY, rank int REFERENCES rank, points int);
+INSERT INTO rank VALUES (1),(2);
+INSERT INTO ranked VALUES (1,1,0);
+BEGIN; UPDATE ranked SET points = points + 1 WHERE id = 1; UPDATE ranked SET rank = rank + 1 WHERE id = 1; COMMIT;
+UPDATE ranked SET rank = rank + 1 WHERE id = 1;
+TABLE ranked;
