@@ -86,7 +86,6 @@ public sealed interface Statement
   /** UNLISTEN, which pools send to reset a connection. No session can listen. */
   record Unlisten() implements SessionCommand {}
 
-  /** SET CONSTRAINTS ALL, which test frameworks send. No constraint can be deferred. */
   /** No names means ALL. */
   record SetConstraints(List<QualifiedName> names, boolean deferred) implements SessionCommand {}
 

@@ -1,5 +1,7 @@
 package turntable.proxy.session;
 
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,13 +15,14 @@ import turntable.engineapi.Values;
  */
 record KeyChange(long keyId, boolean ofParent, byte[] report) {
   List<List<@Nullable Object>> rows() {
-    return Values.decodeRows(report).stream().map(Arrays::asList).toList();
+    List<List<@Nullable Object>> rows = new ArrayList<>();
+    Values.decodeRows(report).forEach(row -> rows.add(Arrays.asList(row)));
+    return rows;
   }
 
   KeyChange with(List<List<@Nullable Object>> rows) {
-    return new KeyChange(
-        keyId,
-        ofParent,
-        Values.encodeRows(rows.stream().map(List::toArray).iterator(), Integer.MAX_VALUE));
+    ByteArrayOutputStream all = new ByteArrayOutputStream();
+    rows.forEach(row -> all.writeBytes(Values.encode(row)));
+    return new KeyChange(keyId, ofParent, all.toByteArray());
   }
 }

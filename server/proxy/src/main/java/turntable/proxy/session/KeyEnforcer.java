@@ -3,6 +3,7 @@ package turntable.proxy.session;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -195,7 +196,9 @@ final class KeyEnforcer {
     }
     Link link = Link.of(key, transaction.entries());
     int width = link.parent().columns().size();
-    Keys old = keys(link, change, rows.stream().map(row -> row.subList(0, width)).toList());
+    List<List<@Nullable Object>> gone = new ArrayList<>();
+    rows.forEach(row -> gone.add(row.subList(0, width)));
+    Keys old = keys(link, change, gone);
     Action action = deleted ? link.key().rules().onDelete() : link.key().rules().onUpdate();
     switch (action) {
       case NO_ACTION -> checkOrDefer(key, change.with(old.values()));

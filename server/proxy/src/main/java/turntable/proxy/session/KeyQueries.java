@@ -1,9 +1,9 @@
 package turntable.proxy.session;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.metadata.Link;
 import turntable.proxy.session.KeyList.Sql;
@@ -81,7 +81,7 @@ record KeyQueries(Link link, KeyList keys) {
     values.addAll(to);
     return new Sql(
         update(KeyList.each(link.child().quoted(""), " = $", types.size() + 1, "", ", ")),
-        Stream.concat(types.stream(), types.stream()).toList(),
+        Collections.nCopies(2, types).stream().flatMap(List::stream).toList(),
         values);
   }
 

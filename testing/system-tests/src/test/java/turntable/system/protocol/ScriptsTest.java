@@ -94,7 +94,7 @@ final class ScriptsTest {
             "SELECT * FROM books.a_count ORDER BY account",
             "SELECT * FROM books.a_few, books.all_tags",
             "SELECT conname, pg_get_constraintdef(oid) FROM pg_constraint WHERE contype = 'f' AND connamespace = 'books'::regnamespace ORDER BY 1",
-"SELECT nextval('books.invoice')",
+            "SELECT nextval('books.invoice')",
             "INSERT INTO books.labels (title) VALUES ('two') RETURNING *",
             "INSERT INTO books.accounts (name) VALUES ('next') RETURNING id, kind",
             "INSERT INTO books.\"Entries\" (account_id) VALUES (1) RETURNING id")) {
