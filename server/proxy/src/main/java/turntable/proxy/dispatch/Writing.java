@@ -287,7 +287,8 @@ final class Writing {
    */
   private Reply recall(Outcome.Committed committed, Exchange givenUp) {
     while (true) {
-      if (givenUp.lateAnswer(Duration.ZERO) instanceof Reply.Written late) {
+      Reply.Written late = givenUp.lateAnswer(Duration.ZERO);
+      if (late != null) {
         return late;
       }
       Reply reply = readBack(committed);
@@ -300,7 +301,8 @@ final class Writing {
       }
     }
     Duration left = Duration.ofNanos(budget.deadline().remainingNanos());
-    if (givenUp.lateAnswer(left.plus(TimeLimits.RELEASE)) instanceof Reply.Written late) {
+    Reply.Written late = givenUp.lateAnswer(left.plus(TimeLimits.RELEASE));
+    if (late != null) {
       return late;
     }
     invocation.draws().lost();

@@ -75,7 +75,8 @@ final class StatementContext implements Environment {
 
   @Override
   public void checkCancelled() {
-    if (WorkMemory.current() instanceof WorkMemory memory && memory.isHeavy()) {
+    WorkMemory memory = WorkMemory.current();
+    if (memory != null && memory.isHeavy()) {
       EagerThreads.leaveForLongWork();
     }
     session.checkCancelled();
