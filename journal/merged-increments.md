@@ -24,6 +24,11 @@ it depend on the row's sign. The engine still computes the new row in its own di
 `testing/model/increments.pml` checks this with a crash. It shows that a transaction whose locks are granted again must be alone on the
 row: the new writer may have given its headroom away.
 
+**Its limit.** A group forms only within one proxy, among transactions on the same set of tables. With 64 clients on one pair of rows and two
+proxies, a commit carried 15 transactions. But Ledgerline pairs a busy table with any other, so on 74 machines with 22 proxies its groups
+stayed small, and it still collapsed on busy rows at 50,000 statements a second. One group for all tables would lock them one round trip at a
+time. The next design should group by the busy row, at its writer.
+
 **Why not by default.** For a transaction that arrives in one piece nobody could see that the update did not block, so merging looked free
 there. It is not. Programs use an increment as a mutex for what follows, and it also fixes the order of their later locks. Adding the
 increments before any read restores the first, but two transactions that then write other rows in opposite orders can deadlock where
