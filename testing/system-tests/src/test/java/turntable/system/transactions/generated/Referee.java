@@ -241,10 +241,6 @@ final class Referee {
   }
 
   private boolean isAllowedRefusal(Session session, Answer actual) {
-    if (actual.isError(Answer.UNSUPPORTED)) {
-      tally.add("0A000: " + actual.message());
-      return true;
-    }
     boolean allowed =
         actual.isError(Answer.REFUSED)
             && (session.transaction.mayBeRefused(session.statement())
@@ -332,6 +328,7 @@ final class Referee {
       return parted("a write or a cursor met a table that was redefined after its snapshot");
     }
     if (sessions.stream().anyMatch(each -> each.transaction.mayHaveLostLocks())
+        && !statement.isPlainRead()
         && (statement.neverWaits() || othersWait(session))) {
       return parted("a lock was lost, and no wait shows who took it");
     }

@@ -38,12 +38,13 @@ final class Stage implements AutoCloseable {
     return sessions.stream().flatMap(session -> Stream.of(session.tested, session.oracle));
   }
 
-  /** A failure during a stall of the machine counts only if it comes again. */
+  /** A wait or a refusal during a stall of the machine counts only if it comes again. */
   Verdict play(Script script, Tally tally) {
     for (int attempt = 1; ; attempt++) {
       long start = System.nanoTime();
       Verdict verdict = playOnce(script, tally);
       if (!(verdict instanceof Verdict.Wrong wrong)
+          || !wrong.mayComeFromStall()
           || !stalls.since(start)
           || attempt == ATTEMPTS) {
         return verdict;
