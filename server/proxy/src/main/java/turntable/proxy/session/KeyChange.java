@@ -22,7 +22,9 @@ record KeyChange(long keyId, boolean ofParent, byte[] report) {
 
   KeyChange with(List<List<@Nullable Object>> rows) {
     ByteArrayOutputStream all = new ByteArrayOutputStream();
-    rows.forEach(row -> all.writeBytes(Values.encode(row)));
+    for (List<@Nullable Object> row : rows) {
+      all.writeBytes(Values.encode(row));
+    }
     return new KeyChange(keyId, ofParent, all.toByteArray());
   }
 }
