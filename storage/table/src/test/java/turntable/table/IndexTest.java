@@ -132,7 +132,7 @@ class IndexTest {
       versions.add(versions.get(from).with(new Change.Rows(rows)));
       models.add(model);
       int read = random.nextBoolean() ? versions.size() - 1 : random.nextInt(versions.size());
-      long sought = 50 + random.nextInt(450);
+      long sought = 50L + random.nextInt(450);
       // No filter follows, so an entry that was left behind would show as a row too many.
       assertThat(
               Fixture.scan(versions.get(read), 1, new Restriction.OneOf(2, List.of(sought)))

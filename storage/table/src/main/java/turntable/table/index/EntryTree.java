@@ -73,7 +73,7 @@ record EntryTree(@Nullable Node root) implements Entries {
 
   @Override
   public long count(EntryRange range) {
-    return rank(range.high()) - rank(range.low());
+    return (long) rank(range.high()) - rank(range.low());
   }
 
   private int rank(byte[] key) {
