@@ -26,4 +26,4 @@ A session has one statement at a time, so connections bound the queue.
 
 Six shared cores, 300 tables, 4,000 connections, one run. Offered 10,500/s and then 21,000/s for 20 s, the cluster served 16,700/s
 during the overload and 17,600/s after it, with no refusal and no statement unserved. The machine was shared and the generator ran
-late, so the waits say nothing, and M5's time to recover is not measured here.
+late, so the waits say nothing, and the time to recover is not measured here.

@@ -43,7 +43,7 @@ collections take 100 to 280 ms. Three things now happen while B has no clients:
 
 - An engine with a core to spare runs its writer on a private table at start-up. With a table flipping three times a second
   under 3,300 statements/s, the write p99 fell from 205 ms to 8 (one run each, 12 shared cores; the second had twice
-  today's rounds, and was allowed to poll).
+  the rounds that were kept, and was allowed to poll).
 - Before the first wave, proxies repeat live statements on B for about 30 s.
 - Meanwhile B loads as many of the tables as its caches hold.
 

@@ -48,8 +48,8 @@ the income now repays the loan and half buys samples. The cost is that a shape's
 ## Results
 
 
-Faults are planted by editing the text that reaches engine B. The detector's author wrote 27, in `planted.csv`. Another 26,
-in `planted-blind.csv`, were written and committed by someone who had not seen it. `DetectionTimesTest` plants one at a time,
+Faults are planted by editing the text that reaches engine B. The 27 in `planted.csv` were written with the detector in view. Another 26,
+in `planted-blind.csv`, were written and committed without sight of it. `DetectionTimesTest` plants one at a time,
 in a statement that is 0.1% of the traffic, beside 60 other shapes. The machine was shared and overloaded, so the traffic,
 paced at 2,500 statements/s, fell as low as 1,200 in the early runs.
 

@@ -37,7 +37,7 @@ machine, short p99 was 12.1 ms with no job and 11.3 ms with the job and the flip
 
 Over the whole job short p99 was 72 ms and the worst 689 ms, because other experiments used the same four cores for most of it.
 
-**Again, with jobs that compute.** `benchmarks/long-jobs.sh 2400 2000000 450` on e4a13ea, with the whole cluster on two cores of a machine that
+**Again, with jobs that compute.** `testing/benchmarks/long-jobs.sh 2400 2000000 450` on e4a13ea, with the whole cluster on two cores of a machine that
 others had loaded to between 40 and 145. Both jobs raised each row's rate to a power, to 450 places, for 40 minutes; rows left after that, and the
 write's catching up, skipped the arithmetic.
 

@@ -2,7 +2,7 @@
 
 **Problem.** At 50,000 statements/s an engine has little more than 100 µs for a dashboard and a few for a look-up.
 
-**How we knew.** `benchmarks/engine.sh` runs Ledgerline's own statements, writes included, through the binder, the rewriter, the
+**How we knew.** `testing/benchmarks/engine.sh` runs Ledgerline's own statements, writes included, through the binder, the rewriter, the
 kernel and the table format on one thread, at a tenth of the tables and of an engine's cache. Storage was 52% of the samples,
 and one statement in nine asked the blob store for a page. Earlier timings, of one hot table, had shown neither. A decoded row
 took about 130 bytes, so the cache held less than half of the data.

@@ -33,3 +33,6 @@ The difference is the jars' indexes. It did not seem worth a class loader for ea
 
 **A wrong guess.** The first test failed because a new SeaweedFS holds uploads for 15 s while it makes volumes. A user would meet the
 same, so the first upload of `up` waits longer than a statement does.
+
+**Whole runs.** Against SeaweedFS on a shared machine, `demo --tables 40000 --rows 1000000 --connections 1000 --rate 1000` checked 211,616
+statements with none wrong or failed, and two runs of `faults` kept every promise through 32 faults.

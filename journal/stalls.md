@@ -27,7 +27,7 @@ common statements on a private table in memory first. With no peer it joins at o
 | Without warming up | 0.36, 0.84 s | 2.10, 2.93 s |
 | With | 0.28, 0.51 s | 0.64, 1.65 s |
 
-These are two runs, one after the other, on 20 cores that others had loaded to between 100 and 145. Outside any fault the same runs stalled for up to
+These are two runs, one after the other, on 20 cores that other work had loaded to between 100 and 145. Outside any fault the same runs stalled for up to
 2.4 and 1.4 s, so they show the gain but not whether a quiet machine meets the goal.
 
 **A slow disk.** The leader syncs on its only thread. Syncing beside it would let the other two commit alone, but puts a second thread

@@ -73,7 +73,7 @@ weight. With 10,000 tables and 30 to 34 s of warm-up:
 | 986bde6, on that host | 5.1 / 13.4 | 7.4 / 25.8 | 7% |
 | 986bde6, on that host, polling | 5.3 / 8.6 | 10.3 / 17.5 | 14% |
 
-The last three show mostly the host. They do not show the p99 halved, the p99.9 quartered or M3 met.
+The last three show mostly the host. They do not show the p99 halved, the p99.9 quartered, or a move that leaves the p99 as it was.
 
 An ahead-of-time cache with method profiles was meant to shorten those seconds. One was recorded from engine B through a whole move of 20,000
 tables (51 MB), and given to every node. On a shared machine, B's two nodes then compiled for 9.9 processor-seconds during the move, against 11.1

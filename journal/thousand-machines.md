@@ -5,7 +5,7 @@ The 250-machine step was skipped.
 
 We expected the catalog to be the limit, and about 2,000 to 3,000/s from 30 machines. They held 6,000, and the catalog alone 85,000.
 
-## The limit for S1 and S2
+## What limited the rate
 
 At 25,000/s, the generators that owned the two or three hottest tables fell 16 to 30 s behind, and the others kept up. Their
 refusals were mostly "the table's writer could not commit in time". Transfers hold a hot row from their first update to their commit:

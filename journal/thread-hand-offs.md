@@ -62,7 +62,7 @@ At 08ff643, with G1, just after 25 s of up to 25,000/s. Loops are those of each 
 | The same | 6, 3, 2 | 0.57 | 4.7 | 3.0 |
 | Poll while busy | 3, 1, 1 | 0.26 | 3.8 | 13.6 |
 
-I expected the brief spin to win. It gained nothing, probably because this guest kernel already polls briefly before it halts, and because it
+We expected the brief spin to win. It gained nothing, probably because this guest kernel already polls briefly before it halts, and because it
 does not help the node that receives the request. It is in 08ff643 as `-Dturntable.spin=300`. Polling buys a quarter of a millisecond for
 eleven cores, so it is an option, and sleeping is the default.
 
