@@ -71,8 +71,8 @@ public record Report(
   }
 
   /**
-   * Nothing was wrong or lost, and every statement got an answer or an error that the contract
-   * allows.
+   * Nothing was wrong or lost, and every statement got an answer or an error that the promises
+   * allow.
    */
   public boolean passed() {
     return wrong == 0 && failed == 0 && unserved == 0;

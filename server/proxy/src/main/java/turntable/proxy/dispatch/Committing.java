@@ -14,8 +14,8 @@ import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 
 /**
- * Has each table's present writer seal a transaction's parts, and submits them as one entry, with a
- * trace of its locks.
+ * Submits a transaction's parts as one entry, with a trace of its locks. Each table's present
+ * writer seals any that were not sealed as they were staged, and all after a rejection.
  */
 final class Committing {
 

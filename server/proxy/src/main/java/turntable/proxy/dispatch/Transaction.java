@@ -9,8 +9,8 @@ import turntable.sql.SqlException;
 import turntable.sql.schema.Relation;
 
 /**
- * One session's staged work, committed as one log entry. It costs nothing until it writes. A failed
- * call stages nothing. It must end with {@link #commit} or {@link #rollback}.
+ * One session's staged work, committed as one log entry. It costs nothing until it writes or locks.
+ * A failed call stages nothing. It must end with {@link #commit} or {@link #rollback}.
  */
 public interface Transaction extends Runner {
   enum Isolation {

@@ -20,7 +20,7 @@ public final class Checker {
   private static final long LONGEST_WAIT_MICROS = 10_000_000;
 
   /**
-   * Beside the contract's own: a deadlock, a server that shuts down, and the driver's three for a
+   * Beside the promised ones: a deadlock, a server that shuts down, and the driver's three for a
    * lost connection.
    */
   private static final Set<String> ALLOWED_STATES =
