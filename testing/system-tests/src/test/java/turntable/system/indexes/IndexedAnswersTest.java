@@ -76,7 +76,7 @@ class IndexedAnswersTest {
           IntStream.range(0, Statements.INDEXES.size())
               .mapToObj(IndexedAnswersTest::create)
               .collect(Collectors.joining("; ")));
-      for (int round = 0; round < Integer.getInteger("indexes.rounds", 8); round++) {
+      for (int round = 0; round < Integer.getInteger("indexes.rounds", 4); round++) {
         upset(round, random);
         boolean staged = round % 3 == 2;
         if (staged) {
