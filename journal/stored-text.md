@@ -22,5 +22,5 @@ gave the same rows and types there.
 **A wrong guess.** That equal plans here mean a valid text there. JSON paths are `text` here, so the printer wrote `'$.a'::text`, which
 PostgreSQL rejects. Restoring into PostgreSQL found it. Calls whose signatures differ from PostgreSQL's are now shown as written.
 
-**Indexes.** A plain index is not built, but the errors of its expressions keep rows out in PostgreSQL. They are computed by one check
+**Indexes.** Plain indexes were [not yet built](index-layout.md), but the errors of their expressions keep rows out in PostgreSQL. They are computed by one check
 without a name, which needed no change to the writer or the format.

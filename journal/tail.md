@@ -22,8 +22,8 @@ The main job at 7ec3ae7, polling, with 40 s of warm-up and 40 GB for the cluster
 
 ZGC had been [dropped](collector.md) for its lack of huge pages. With its heap touched it is no worse than Shenandoah, and every JDK has it.
 It still costs about 12% more processor time, which shows on a full machine. On 4,000 tables with no move, the p99 at 30,000/s was 9 ms
-against G1's 14; at 42,000/s it was 196 against 31 and 52; and of 55,000/s it served 34,600 against 51,000. The main job is judged at
-2,500/s first, so ZGC is the default, and one option brings G1 back.
+against G1's 14; at 42,000/s it was 196 against 31 and 52; and of 55,000/s it served 34,600 against 51,000. The wait at
+2,500/s matters most, so ZGC is the default, and one option brings G1 back.
 
 Touching every heap would take half of the machine at `up`. So a node touches a third, and holds the collector to that until it is busy for
 a fifth of the time. Growth has a price: on a fleet, engines that grew from 4 to 9 GB stalled for up to 1.5 s on first touches. So a node
