@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` (a83e2d1) is the first working commit.
+The baseline is a83e2d1, the first working commit.
 Later figures are compared with it. The machine and the method are those of [Performance](../docs/performance.md).
 
 | | Measure | Run 1 | Run 2 | Run 3 | Run 4 |
