@@ -35,3 +35,21 @@ the rows where it matters, and keeps one rule: whoever adds to a row has it alon
 
 **Wrong guess.** A test that waited for a write without a read point never saw one. pgJDBC parses each plain statement anew, and the Parse
 took the read point. A keyed write whose Bind has arrived, and whose types are all declared, now skips that too.
+
+**Measured** with `STEP_SECONDS=3 testing/benchmarks/writes.sh` on a quiet 32-core machine, one run each, in transactions a second. The
+clusters were under a minute old and still compiling. The earlier commit polled its sockets and the later one does not, which adds to a lone
+client's latency and hides the saved round trips. So this shows where the product stands, and not what this change alone gave.
+
+| Load and clients | PostgreSQL 15 | b2e5a72 | 209fe7a | With [merged increments](merged-increments.md) |
+| --- | --- | --- | --- | --- |
+| Inserts, 200 | 43,608 | 28,102 | 28,728 | |
+| One row, 200 | 1,766 | 6,710 | 5,656 | |
+| One row, 8 | | 4,052 | 4,437 | |
+| Keyed updates, 1 | | 1,213 | 712 | |
+| Transfers, 1 | 1,115 | 615 | 421 | |
+| TPC-B, 64 | 5,526 | 1,866 | 2,476 | 1,742, and 3,338 in one piece |
+| One pair of rows, 64 | 1,156 | 600 | 423 | 3,978, and 9,239 with 200 clients |
+| The same in one piece | 1,922 | 738 | 499 | 4,247 |
+
+Without merging, TPC-B is at 0.45 of PostgreSQL and the pair at 0.37, short of the half that is needed. The pair's row is held for about as long
+as a lone transfer takes, so its limit is the wake-ups along those round trips. Merging did not help TPC-B in this run; why was not established.
