@@ -158,3 +158,28 @@ machine. For an hour of it pgbench also sent 108,645 statements of 15 kinds, rea
 - Witness checks took 6.3 s against the statements' 374 s, and 5.9 s of that in the first ten minutes.
 - That budget bought 0.4 samples a second. So among a thousand shapes, one would wait most of an hour for its *second* sample at this rate of
   traffic. A fault that both the witness tables and the first sample miss is not found within a minute.
+
+## A second blind trial
+
+`planted-blind-2.csv` holds 20 model-written faults, 16 in reads and 4 in writes, made without sight of the checks. Each
+was first run hidden from the witness tables, to see that it changed its statement's answer on the test's table. The
+list was then fixed, and run once through the steps of `DriftTest`'s blind faults.
+
+| Result | Faults |
+| --- | --- |
+| Reported by witness tables before the first answer | 17: all but the three below |
+| Reported by a sample | none |
+| Wrong answers, and no report in 120 s | "list ignores its direction" |
+| No report in 120 s, but the edit did not apply | "no grand total over no rows", "update truncates a fee" |
+
+The miss is real. For `string_agg(id::text, ',' ORDER BY day DESC)`, B joined each group's values in ascending order,
+and the client got that answer. No two rows share a `day`, so only one order is right. Neither witness tables nor
+samples reported it.
+
+The other two say nothing about the checks. Their patterns were written for the text that `EXPLAIN` shows, with literals
+in place. They matched in the first step, which ran `EXPLAIN` and a copy on engine A beforehand. In the trial B got the
+literals as parameters, in a form that the patterns do not match, so it ran the right text. The first step should have
+used the trial's own order of statements.
+
+That is 17 of 20, or 17 of the 18 that applied. No fault was changed or dropped afterwards. Since not all were caught,
+the list was not added to `DriftTest`.
