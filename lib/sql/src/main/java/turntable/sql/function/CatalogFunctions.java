@@ -1,13 +1,12 @@
 package turntable.sql.function;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 import turntable.sql.parse.Keywords;
 import turntable.sql.schema.ObjectIds;
 import turntable.sql.type.Environment;
@@ -56,7 +55,13 @@ final class CatalogFunctions {
         "oidvectortypes(oid[]): text",
         a ->
             a.array(0).stream()
-                .map(oid -> formatType((Long) requireNonNull(oid), null, a.environment()))
+                .map(oid -> {
+                  if (!(oid instanceof Long type)) {
+                    throw new SqlException(
+                        SqlState.DATATYPE_MISMATCH, "array is not a valid oidvector");
+                  }
+                  return formatType(type, null, a.environment());
+                })
                 .collect(Collectors.joining(", ")));
     // There are no domains, so a column's own type is its true one.
     r.add("_pg_truetypid(record, record): oid", a -> field(a, "atttypid"));
