@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -25,6 +26,7 @@ import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.BatchStream;
 import turntable.kernel.vector.Batches;
 import turntable.net.Address;
+import turntable.net.Deadline;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.type.SqlType;
@@ -301,7 +303,14 @@ class LargeTableTest {
             .toList();
     fixture.latest(writer);
     for (long key = 0; key < 3000 || fixture.checkpoint().version() < 2000; key++) {
-      fixture.commit(writer, new Change.Rows(List.of(Schema.row(row(key, key), false))));
+      Change change = new Change.Rows(List.of(Schema.row(row(key, key), false)));
+      // A writer that outruns the flush waits for it, as an engine's does.
+      Deadline flushed = Deadline.after(Duration.ofMinutes(1));
+      while (fixture.tryCommit(writer, change) instanceof Outcome.Rejected rejected) {
+        assertThat(rejected.reason()).isEqualTo(Outcome.Reason.TAIL_FULL);
+        assertThat(flushed.passed()).isFalse();
+        LockSupport.parkNanos(1_000_000);
+      }
     }
     done.set(true);
     readers.forEach(CompletableFuture::join);
