@@ -30,7 +30,9 @@ public final class Workload {
     INDEXED,
     /** Single-row inserts into one table; one statement in ten reads it. */
     ONE_TABLE,
-    /** Updates of one row. */
+    /** Ledgerline with an update in place of each transfer, to show what binds besides busy rows. */
+NO_TRANSFERS,
+/** Updates of one row. */
     HOT_ROW,
     /** Updates and reads of the largest table in equal shares, with both long jobs on it. */
     LONG_JOBS
@@ -51,7 +53,7 @@ public final class Workload {
 
   public Workload(Mix mix, List<Books> bySize, long seed, Share share) {
     if (share.of() > 1
-        && ((mix != Mix.LEDGERLINE && mix != Mix.INDEXED) || bySize.size() < 100 * share.of())) {
+        && (!Set.of(Mix.LEDGERLINE, Mix.INDEXED, Mix.NO_TRANSFERS).contains(mix) || bySize.size() < 100 * share.of())) {
       throw new IllegalArgumentException(
           "--share needs the ledgerline mix, and 100 tables for each share");
     }
@@ -94,7 +96,7 @@ public final class Workload {
     Books one = byPopularity.getFirst();
     Books largest = bySize.getFirst();
     return switch (mix) {
-      case LEDGERLINE, INDEXED -> ledgerline(percent);
+      case LEDGERLINE, INDEXED, NO_TRANSFERS -> ledgerline(percent);
       case ONE_TABLE ->
           percent < 10
               ? read(one)
@@ -181,7 +183,7 @@ public final class Workload {
     long id = Zipf.id(random, books.table());
     int tenth = random.nextInt(10);
     if (tenth < 2) {
-      return transfer(books, id);
+      return mix == Mix.NO_TRANSFERS ? new ShortWrite(List.of(update(books, id, amount()))) : transfer(books, id);
     }
     Books.Write inserted = tenth == 2 ? books.takeDeletable() : null;
     return new ShortWrite(
