@@ -22,7 +22,9 @@ public final class BenchOptions {
     NONE
   }
 
-  @Option(names = "--mix", description = "ledgerline, indexed, no_transfers, one_table, hot_row or long_jobs.")
+  @Option(
+      names = "--mix",
+      description = "ledgerline, indexed, no_transfers, one_table, hot_row or long_jobs.")
   Workload.Mix mix = Workload.Mix.LEDGERLINE;
 
   @Option(names = "--tables", description = "How many tables.")

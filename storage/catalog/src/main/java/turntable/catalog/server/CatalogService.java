@@ -68,7 +68,7 @@ public final class CatalogService {
       OptionalInt term = replica.servingTerm();
       term.ifPresent(fleet::tick);
       memory.tick();
-      replica.setLimping(term.isPresent() && fleet.limpsAt(replica.address()));
+      replica.setLimping(term.isPresent() && fleet.stallsAt(replica.address()));
       scheduler.schedule(this::tick, FleetTracker.TICK);
     }
   }

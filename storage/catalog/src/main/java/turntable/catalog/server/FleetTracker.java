@@ -171,8 +171,16 @@ final class FleetTracker {
     }
   }
 
-  synchronized boolean limpsAt(Address address) {
-    return published != null && published.limpsAt(address);
+  /** Whether the node there limps, and stalls even now. A verdict alone may be from an old cut. */
+  synchronized boolean stallsAt(Address address) {
+    return published != null
+        && published.limpsAt(address)
+        && alive.values().stream()
+            .map(Heard::report)
+            .filter(Objects::nonNull)
+            .map(LimpingNodes.Report::beat)
+            .anyMatch(
+                beat -> beat.member().address().equals(address) && beat.stalls().standsOutFrom(0));
   }
 
   private synchronized void ping(Heard heard) {

@@ -30,9 +30,11 @@ public final class Workload {
     INDEXED,
     /** Single-row inserts into one table; one statement in ten reads it. */
     ONE_TABLE,
-    /** Ledgerline with an update in place of each transfer, to show what binds besides busy rows. */
-NO_TRANSFERS,
-/** Updates of one row. */
+    /**
+     * Ledgerline with an update in place of each transfer, to show what binds besides busy rows.
+     */
+    NO_TRANSFERS,
+    /** Updates of one row. */
     HOT_ROW,
     /** Updates and reads of the largest table in equal shares, with both long jobs on it. */
     LONG_JOBS
@@ -53,7 +55,8 @@ NO_TRANSFERS,
 
   public Workload(Mix mix, List<Books> bySize, long seed, Share share) {
     if (share.of() > 1
-        && (!Set.of(Mix.LEDGERLINE, Mix.INDEXED, Mix.NO_TRANSFERS).contains(mix) || bySize.size() < 100 * share.of())) {
+        && (!Set.of(Mix.LEDGERLINE, Mix.INDEXED, Mix.NO_TRANSFERS).contains(mix)
+            || bySize.size() < 100 * share.of())) {
       throw new IllegalArgumentException(
           "--share needs the ledgerline mix, and 100 tables for each share");
     }
@@ -183,7 +186,9 @@ NO_TRANSFERS,
     long id = Zipf.id(random, books.table());
     int tenth = random.nextInt(10);
     if (tenth < 2) {
-      return mix == Mix.NO_TRANSFERS ? new ShortWrite(List.of(update(books, id, amount()))) : transfer(books, id);
+      return mix == Mix.NO_TRANSFERS
+          ? new ShortWrite(List.of(update(books, id, amount())))
+          : transfer(books, id);
     }
     Books.Write inserted = tenth == 2 ? books.takeDeletable() : null;
     return new ShortWrite(
