@@ -89,9 +89,9 @@ public final class RecentVersions implements Weighed {
     return Arrays.equals(checkpoint, stored);
   }
 
-  @SuppressWarnings("ReferenceEquality")
-  public // The same object is the usual case, and saves a deep comparison.
-  Schema schema(Definition.Table definition, Schemas schemas) {
+  @SuppressWarnings(
+      "ReferenceEquality") // The same object is the usual case, and saves a deep comparison.
+  public Schema schema(Definition.Table definition, Schemas schemas) {
     Schema known = schema;
     if (known == null
         || (known.definition() != definition && !known.definition().equals(definition))) {

@@ -1,7 +1,9 @@
 package turntable.table.upkeep;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
@@ -19,11 +21,12 @@ public final class Background implements AutoCloseable {
 
   private final String job;
   private final ScheduledExecutorService threads;
-  private final Set<Long> queued = ConcurrentHashMap.newKeySet();
 
-  @SuppressWarnings("ThreadPriorityCheck")
-  public // Only the latency of short statements depends on it.
-  Background(String job, int threadCount) {
+  /** The latest request for each table that is queued, under way or resting. */
+  private final Map<Long, Runnable> requests = new ConcurrentHashMap<>();
+
+  @SuppressWarnings("ThreadPriorityCheck") // Only the latency of short statements depends on it.
+  public Background(String job, int threadCount) {
     this.job = job;
     threads =
         Executors.newScheduledThreadPool(
@@ -35,20 +38,26 @@ public final class Background implements AutoCloseable {
                 .factory());
   }
 
+  /**
+   * One that comes during a run gets a run of its own: a full tail takes no commit to ask again.
+   */
   public void request(long tableId, Runnable work) {
-    if (queued.add(tableId)) {
-      schedule(() -> run(tableId, work), Duration.ZERO);
+    if (requests.put(tableId, work) == null) {
+      schedule(() -> run(tableId), Duration.ZERO);
     }
   }
 
-  private void run(long tableId, Runnable work) {
+  private void run(long tableId) {
+    Runnable work = requireNonNull(requests.get(tableId));
     try {
       work.run();
-      queued.remove(tableId);
+      if (!requests.remove(tableId, work)) {
+        schedule(() -> run(tableId), Duration.ZERO);
+      }
     } catch (RuntimeException e) {
       LOG.warn(
           "The {} of table {} failed, and will be tried again: {}", job, tableId, e.toString());
-      schedule(() -> queued.remove(tableId), REST_AFTER_FAILURE);
+      schedule(() -> requests.remove(tableId), REST_AFTER_FAILURE);
     }
   }
 
