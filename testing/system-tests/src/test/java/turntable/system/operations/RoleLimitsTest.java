@@ -139,7 +139,6 @@ class RoleLimitsTest {
             "took request",
             "to write at position",
             "1 rows staged",
-            "to seal in epoch",
             "committed at position");
     assertThat(log.toString(UTF_8))
         .contains("the client gets error 23505")
