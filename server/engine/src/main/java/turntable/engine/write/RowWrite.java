@@ -133,7 +133,9 @@ public final class RowWrite {
         : mode == LockMode.CHANGE_KEY ? LockMode.FOR_UPDATE : mode;
   }
 
-  /** FOR KEY SHARE does not mind a change that left the row's keys alone. */
+  /**
+   * FOR KEY SHARE does not mind a change that left the row's keys alone, unless it waited for it.
+   */
   private boolean sharesKeys(@Nullable Row row, Proposal proposal, LockMode mode) {
     return mode == LockMode.FOR_KEY_SHARE
         && row != null
@@ -168,7 +170,12 @@ public final class RowWrite {
           continue;
         }
         LockMode mode = modeFor(proposal);
-        LockedRows.Slot slot = rows.take(proposal.oldKey(), mode, patient);
+        LockedRows.Slot slot =
+            rows.take(proposal.oldKey(), mode, patient && mode != LockMode.FOR_KEY_SHARE);
+        boolean waited = slot == null && patient;
+        if (waited) {
+          slot = rows.take(proposal.oldKey(), mode);
+        }
         if (slot == null && command == Program.Command.LOCK_NOWAIT) {
           throw new SqlException(
               SqlState.LOCK_NOT_AVAILABLE,
@@ -178,7 +185,7 @@ public final class RowWrite {
         if (slot == null) {
           hidden.add(proposal.oldKey());
 
-        } else if (!isAsRead(row, proposal) && !sharesKeys(row, proposal, mode)) {
+        } else if (!isAsRead(row, proposal) && (waited || !sharesKeys(row, proposal, mode))) {
           run.noteConcurrentChange();
 
           if (row != null && row.id() == proposal.id()) {

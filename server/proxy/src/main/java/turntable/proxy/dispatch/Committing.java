@@ -69,7 +69,8 @@ final class Committing {
           owner.committed(
               committed.position(),
               made,
-              locked.stream().allMatch(table -> made.containsKey(table.id())));
+              locked.stream()
+                  .allMatch(table -> made.containsKey(table.id()) && !table.trace().beyondRows()));
           return committed.position();
         }
         requireWorthRetrying((Outcome.Rejected) outcome);

@@ -111,14 +111,14 @@ final class LockOwner {
   }
 
   /**
-   * With {@code sealedEverywhere}, each of its locks is known to be on a node that it has
-   * contacted.
+   * Unless it {@code wroteAllItLocked}, this waits for the locks to be freed: the commit itself
+   * does not show that they are, and the next SKIP LOCKED would pass over them.
    */
-  void committed(long position, Map<Long, EngineProtocol.Made> made, boolean sealedEverywhere) {
+  void committed(long position, Map<Long, EngineProtocol.Made> made, boolean wroteAllItLocked) {
     if (terms.traced()) {
       terms.log("its transaction committed at position " + position);
     }
-    finish(new EngineProtocol.Finish(id, position, made), !sealedEverywhere);
+    finish(new EngineProtocol.Finish(id, position, made), !wroteAllItLocked);
   }
 
   /** Ends this and the transactions that shared its commit, with one message to each node. */

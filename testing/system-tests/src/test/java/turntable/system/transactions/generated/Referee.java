@@ -241,6 +241,11 @@ final class Referee {
   }
 
   private boolean isAllowedRefusal(Session session, Answer actual) {
+    if (actual.isError(Answer.UNSUPPORTED)
+        && actual.message().contains("must not change result type")) {
+      tally.add("described before a wait, during which a column changed its type");
+      return true;
+    }
     boolean allowed =
         actual.isError(Answer.REFUSED)
             && (session.transaction.mayBeRefused(session.statement())
