@@ -182,4 +182,30 @@ literals as parameters, in a form that the patterns do not match, so it ran the 
 used the trial's own order of statements.
 
 That is 17 of 20, or 17 of the 18 that applied. No fault was changed or dropped afterwards. Since not all were caught,
-the list was not added to `DriftTest`.
+the list was not added to `DriftTest` then.
+
+## Lists with their own order
+
+The miss came from `Comparison`: unless a list was sorted by a key or by its own first argument, ties were possible, and
+the whole query went uncompared. Whether rows do tie is a fact about the data. Three ways were weighed, and the last built.
+
+- Comparing the elements as a set cannot see a wrong order.
+- Adding a tie-breaker on both sides checks a text that B never runs for a client.
+- The proxy runs A's side of a witness check itself, so it can watch each list's sorted input. `OrderedLists` stops a
+  round when different values tie, and the other rounds are compared exactly, wherever in the query the list is used.
+
+The usual rounds are made to tie, so such statements get 24 more, of three to five rows, in which the list's columns vary
+and the others do not. A first form with 16 rounds missed a list whose own column was also filtered on. Filtered fields
+now take one value a round from the statement's constants and their near misses.
+
+The old rule was also too bold: `json_object_agg(k, v ORDER BY k)` has several right answers when `k` ties. Now every
+argument must be a sort key or a constant.
+
+Samples and verified tables still skip a list that may tie, as the engines do not watch for ties. So a fault in such a
+list that only real values bring out is not found.
+
+The second list is now in `DriftTest`, with at most a tenth left to samples. It is no longer blind for the list fault.
+"no grand total over no rows" needed only a pattern that allows the parentheses of a cast parameter. "update truncates a
+fee" cannot be mended by its pattern: with a parameter B multiplies through `pg_call`, and the replacement's decimal
+arithmetic on that fails with 42804. Its row is unchanged and skipped, which leaves 19. A separate test, not blind, plants
+the same truncation with `trunc`.

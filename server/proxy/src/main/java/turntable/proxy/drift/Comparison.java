@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import turntable.engineapi.witness.Answer;
+import turntable.sql.function.AggregateFunction;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.plan.AggregateCall;
 import turntable.sql.plan.Column;
@@ -69,6 +70,15 @@ record Comparison(
   record Difference(List<String> expected, List<String> actual) {}
 
   static Comparison of(Plan query, List<Source> sources) {
+    return of(query, sources, false);
+  }
+
+  /** For expected answers that come from {@link OrderedLists#stoppingAtTies}. */
+  static Comparison ofUntiedLists(Plan query, List<Source> sources) {
+    return of(query, sources, true);
+  }
+
+  private static Comparison of(Plan query, List<Source> sources, boolean untiedLists) {
     Uniqueness uniqueness = new Uniqueness(sources);
     PlanParts parts = PlanParts.of(List.of(query));
     Plan top = query;
@@ -76,7 +86,9 @@ record Comparison(
       top = top instanceof Plan.Project project ? project.input() : ((Plan.With) top).input();
     }
     List<Plan> open =
-        parts.nodes().stream().filter(node -> picksAmongTies(node, uniqueness)).toList();
+        parts.nodes().stream()
+            .filter(node -> picksAmongTies(node, uniqueness, untiedLists))
+            .toList();
     Set<Integer> sums = floatSums(parts);
     Set<Integer> floats = new HashSet<>();
     boolean steady =
@@ -147,7 +159,19 @@ record Comparison(
     return !type.array() && (type.kind() == TypeKind.FLOAT4 || type.kind() == TypeKind.FLOAT8);
   }
 
-  private static boolean picksAmongTies(Plan node, Uniqueness uniqueness) {
+  static boolean dependsOnOrder(AggregateFunction function) {
+    return !ORDER_FREE_AGGREGATES.contains(function.name());
+  }
+
+  /** Whether rows that tie add equal values to the list. */
+  private static boolean sortsByItsArguments(AggregateCall call) {
+    List<Expr> keys = Uniqueness.values(call.order());
+    return !keys.isEmpty()
+        && call.arguments().stream()
+            .allMatch(each -> keys.contains(each) || Exprs.freeColumns(each).isEmpty());
+  }
+
+  private static boolean picksAmongTies(Plan node, Uniqueness uniqueness, boolean untiedLists) {
     return switch (node) {
       case Plan.Limit limit ->
           (limit.ties().isEmpty() || limit.offset() != null)
@@ -156,9 +180,9 @@ record Comparison(
       case Plan.Aggregate aggregate ->
           aggregate.calls().stream()
               .anyMatch(call ->
-                  !ORDER_FREE_AGGREGATES.contains(call.function().name())
-                      && !(!call.order().isEmpty()
-                          && call.order().getFirst().value().equals(call.arguments().getFirst()))
+                  dependsOnOrder(call.function())
+                      && !(untiedLists && OrderedLists.isOne(call))
+                      && !sortsByItsArguments(call)
                       && !uniqueness.identify(Uniqueness.values(call.order()), aggregate.input()));
       case Plan.Window window ->
           window.calls().stream().anyMatch(Comparison::countsRows)
@@ -177,7 +201,7 @@ record Comparison(
       case ROW_NUMBER, NTILE, LAG, LEAD, FIRST_VALUE, LAST_VALUE, NTH_VALUE -> true;
       case AGGREGATE ->
           call.frame().unit() == WindowCall.Unit.ROWS
-              || !ORDER_FREE_AGGREGATES.contains(requireNonNull(call.aggregate()).name());
+              || dependsOnOrder(requireNonNull(call.aggregate()));
     };
   }
 

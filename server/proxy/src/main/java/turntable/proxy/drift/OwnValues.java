@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -149,6 +150,11 @@ final class OwnValues {
               misses.stream());
         })
         .toList();
+  }
+
+  /** Whether one of these columns is this field. */
+  boolean isAmong(int slot, int index, Set<Integer> columnIds) {
+    return columnIds.stream().map(scanned::get).anyMatch(new Field(slot, index)::equals);
   }
 
   private @Nullable Field fieldOf(Expr expr) {

@@ -35,6 +35,7 @@ import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Plan;
+import turntable.sql.plan.Program;
 import turntable.sql.plan.Rewritten;
 
 /**
@@ -187,12 +188,13 @@ final class WitnessCheck {
     Watch.Example example = watch.example;
     BoundStatement bound = example.statement().shipped();
     Trial whole = Witnesses.of(bound, example.parameters(), example.zone(), watch.key);
-    List<Answer> all = whole.run(bound.program(), bound.sources(), example.zone()).answers();
+    Program<Plan> program = bound.program().map(OrderedLists::stoppingAtTies);
+    List<Answer> all = whole.run(program, bound.sources(), example.zone()).answers();
     Trial trial = whole.withoutStopped(all);
     List<Answer> expected =
         trial.rounds().size() == whole.rounds().size()
             ? all
-            : trial.run(bound.program(), bound.sources(), example.zone()).answers();
+            : trial.run(program, bound.sources(), example.zone()).answers();
     return nodesByBuild().stream()
         .allMatch(nodes ->
             agree(
@@ -207,7 +209,7 @@ final class WitnessCheck {
     BoundStatement bound = example.statement().shipped();
     List<Comparison> comparisons =
         bound.program().queries().stream()
-            .map(query -> Comparison.of(query, bound.sources()))
+            .map(query -> Comparison.ofUntiedLists(query, bound.sources()))
             .toList();
     int rounds = trial.rounds().size();
     for (int i = 0; i < expected.size(); i++) {

@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.StringJoiner;
 import java.util.TreeSet;
@@ -40,6 +41,7 @@ final class Witnesses {
   private static final int POINT_ROUNDS = 18;
 
   private static final int MAX_THRESHOLDS = 2;
+  private static final int LIST_ROUNDS = 24;
 
   /** By the number of scans, so that even a cross join stays small. */
   private static final List<Integer> ROWS_BY_SCANS = List.of(0, 48, 20, 10, 6, 5, 4);
@@ -58,6 +60,10 @@ final class Witnesses {
     SAME,
     /** Zeros and limits, in tiny tables, because an error hides the other rows. */
     EXTREME
+  }
+
+  private interface Dealer {
+    @Nullable Object next(int slot, int field);
   }
 
   private record Hand(Fill fill, int slot, int field) {}
@@ -145,20 +151,60 @@ final class Witnesses {
       int points = sought.isEmpty() ? 0 : POINT_ROUNDS;
       Stream.generate(() -> round(Fill.EDGES, 1)).limit(points).forEach(rounds::add);
       Stream.generate(() -> round(Fill.EXTREME, 2)).limit(EXTREME_ROUNDS).forEach(rounds::add);
+      Set<Integer> listed = OrderedLists.columns(parts);
+      for (int i = 0; i < LIST_ROUNDS && !listed.isEmpty(); i++) {
+        rounds.add(listRound(listed, Math.min(rows, 3 + i % 3), i));
+      }
     }
     return new Trial(rounds, session.timeZone().getId(), TIME);
   }
 
+  /**
+   * A list shows its order only in a group of several rows without ties. So what it reads varies,
+   * and other fields hold one value. Later rounds swap some fields' parts, to reach further sort
+   * keys and columns that could not be traced.
+   */
+  private Trial.Round listRound(Set<Integer> listed, int rows, int number) {
+    Map<Hand, Deck> chosen = new HashMap<>();
+    return round(
+        (slot, field) ->
+            chosen
+                .computeIfAbsent(
+                    new Hand(Fill.MATCHING, slot, field), hand -> listDeck(hand, listed, number))
+                .next(),
+        rows);
+  }
+
+  private Deck listDeck(Hand matching, Set<Integer> listed, int number) {
+    int slot = matching.slot();
+    int field = matching.field();
+    boolean filtered = !own.comparedWith(slot, field).isEmpty();
+    boolean read = own.isAmong(slot, field, listed);
+    boolean swapped = number >= LIST_ROUNDS / 2 && random.nextInt(3) == 0;
+    boolean varies = filtered ? read && number % 2 == 0 : read != swapped;
+    List<@Nullable Object> values = new ArrayList<>();
+    if (varies) {
+      values.addAll(values(new Hand(Fill.EDGES, slot, field)));
+    } else {
+      values.add(deal(filtered ? matching : new Hand(Fill.SAME, slot, field)));
+    }
+    return new Deck(values);
+  }
+
   private Trial.Round round(Fill fill, int rows) {
+    return round((slot, field) -> deal(new Hand(fill, slot, field)), rows);
+  }
+
+  private Trial.Round round(Dealer dealer, int rows) {
     return new Trial.Round(
         Values.encode(parameters),
         IntStream.range(0, sources.size())
             .mapToObj(
-                slot -> Values.encodeRows(rows(slot, fill, rows).iterator(), Integer.MAX_VALUE))
+                slot -> Values.encodeRows(rows(slot, dealer, rows).iterator(), Integer.MAX_VALUE))
             .toList());
   }
 
-  private Collection<@Nullable Object[]> rows(int slot, Fill fill, int count) {
+  private Collection<@Nullable Object[]> rows(int slot, Dealer dealer, int count) {
     Source source = sources.get(slot);
     Comparator<@Nullable Object[]> order = (_, _) -> 0;
     for (int field : source.key()) {
@@ -173,7 +219,7 @@ final class Witnesses {
       @Nullable Object[] row = new Object[source.types().size()];
       for (int field = 0; field < row.length; field++) {
         if (!source.key().contains(field)) {
-          row[field] = deal(new Hand(fill, slot, field));
+          row[field] = dealer.next(slot, field);
         }
       }
       // A row whose key is taken gets another, or an integer key would allow only a dozen rows.

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import turntable.demo.FaultyEngineB;
 import turntable.system.EmbeddedCluster;
 
@@ -23,6 +24,10 @@ import turntable.system.EmbeddedCluster;
 class DriftTest {
   private static final FaultyEngineB ENGINE_B = new FaultyEngineB();
   private static final AtomicInteger TABLES = new AtomicInteger();
+
+  /** Its replacement does decimal arithmetic on a product that B does not hold as a decimal. */
+  private static final String CANNOT_BE_PLANTED = "update truncates a fee";
+
   private static EmbeddedCluster cluster;
 
   private Sql sql;
@@ -89,9 +94,11 @@ class DriftTest {
   /**
    * These were written without sight of the checks. A few hang on values that only real rows have.
    */
-  @Test
-  void everyBlindFaultIsCaughtAndNineInTenBeforeAnyClientSeesThem() throws SQLException {
-    List<Fault> faults = Fault.read("planted-blind.csv").toList();
+  @ParameterizedTest
+  @ValueSource(strings = {"planted-blind.csv", "planted-blind-2.csv"})
+  void everyBlindFaultIsCaughtAndNineInTenBeforeAnyClientSeesThem(String list) throws SQLException {
+    List<Fault> faults =
+        Fault.read(list).filter(fault -> !fault.name().equals(CANNOT_BE_PLANTED)).toList();
     List<Fault> leftToSamples = new ArrayList<>();
     for (Fault fault : faults) {
       table = "payments_" + TABLES.incrementAndGet();
@@ -109,6 +116,59 @@ class DriftTest {
       sql.releaseDrift();
     }
     assertThat(leftToSamples).hasSizeLessThanOrEqualTo(faults.size() / 10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT merchant, array_agg(amount ORDER BY day DESC) FROM @ GROUP BY 1 ORDER BY 1",
+        "SELECT json_agg(status ORDER BY at DESC) FROM @ WHERE merchant = 3",
+        "SELECT jsonb_agg(qty ORDER BY big / 2 DESC) FILTER (WHERE status = 'paid') FROM @",
+        "SELECT json_object_agg(id, fee ORDER BY local DESC) FROM @",
+        "SELECT jsonb_object_agg(merchant, id ORDER BY day DESC) FROM @ WHERE merchant = 2",
+        "SELECT md5(string_agg(status, ',' ORDER BY day DESC)) FROM @",
+        "SELECT ARRAY(SELECT qty FROM @ ORDER BY day DESC)",
+        "SELECT id, (SELECT array_agg(b.id ORDER BY b.day DESC) FROM @ b WHERE b.merchant = a.merchant) FROM @ a ORDER BY id",
+        "SELECT array_agg(qty ORDER BY day DESC) FROM @ WHERE amount > 5",
+        "SELECT * FROM (WITH p AS MATERIALIZED (SELECT id, day FROM @) SELECT array_agg(id ORDER BY day DESC) FROM p) s"
+      })
+  void witnessTablesCatchAListInTheWrongOrder(String query) throws SQLException {
+    witnessTablesCatchItBeforeAnyClientSeesIt("reversed list", "'df'", "'al'", query);
+  }
+
+  @Test
+  void witnessTablesCatchAnUpdateThatTruncates() throws SQLException {
+    witnessTablesCatchItBeforeAnyClientSeesIt(
+        "truncated fee",
+        "pg_call\\('\\*[^']*', r\\d+\\.amount, :p\\d+\\)",
+        "pg_call('trunc(numeric, int4) numeric', $0, 4)",
+        "UPDATE @ SET fee = amount * 0.02175 WHERE merchant = 3");
+  }
+
+  /** B is made to break ties by a further key, in each direction, which is as right as A's way. */
+  @ParameterizedTest
+  @CsvSource({"al, merchant", "df, qty"})
+  void tiesInAListRaiseNoAlarm(String direction, String key) throws SQLException {
+    sql.run("CALL turntable.verify_table('public', '" + table + "', true)");
+    for (String list :
+        List.of(
+            "string_agg(id::text, ',' ORDER BY #)",
+            "array_agg(id ORDER BY #)",
+            "json_agg(id ORDER BY #)",
+            "json_object_agg(coalesce(#, 0), id ORDER BY coalesce(#, 0))",
+            "jsonb_object_agg(coalesce(#, 0), id ORDER BY #)")) {
+      String query = "SELECT " + list.replace("#", key) + " FROM " + table;
+      ENGINE_B.plant(
+          "'al'(, .*)\\) c0 FROM (\\S+) (r\\d+)",
+          "'al" + direction + "'$1, $3.id) c0 FROM $2 $3",
+          false);
+      String answer = sql.run(query);
+      assertThat(ENGINE_B.edits()).as(list).isPositive();
+      assertThat(sql.run(reports())).as(list).isEmpty();
+      if (direction.equals("df")) {
+        assertThat(answer).as(list).isNotEqualTo(sql.run(query + "_on_a"));
+      }
+    }
   }
 
   @Test
