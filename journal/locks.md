@@ -42,5 +42,8 @@ of finished statements pass on. A statement that is under way fails at the old w
 - `SKIP LOCKED` came up short, and running it again on a new snapshot looked like the cure. It then never finished: a worker that lost one
   race met the taken rows ten at a time, more slowly than the others took more. It now skips all rows written since its snapshot at once.
 - A transaction that ended while its locks were being handed over aborted the whole hand-over. One simulation seed in a hundred found it.
+- A new writer started from the version in its first request. After a flip that is the newest, as the old writer is fenced. Between two nodes of one
+  engine it is not: the old one could commit until it was asked, under the very tenure that it then passed on, so no check noticed. `FOR UPDATE`
+  returned an old row, in about one simulation seed of 10,000. The old writer now waits for its chain, and the new one takes a read point.
 
 `testing/model/locks.pml` checks the rules, and fails without any one of them.

@@ -37,6 +37,8 @@ public final class TableWriter {
   private volatile EngineProtocol.@Nullable Successor successor;
   private volatile long lastUsed = System.nanoTime();
 
+  private volatile int chainsLost;
+
   TableWriter(Services services, Request.Target target, Definition.Table definition) {
     this.id = services.ids().next();
     this.tableId = target.head().id();
@@ -45,7 +47,12 @@ public final class TableWriter {
     this.changes = new Changes(services.tables(), tableId, layout);
     this.epoch = target.head().route().epoch();
     this.locks = new Locks(services.ids()::next);
-    this.head = new Head(services, layout, changes, Version.of(target), locks::endTenure);
+    this.head = new Head(services, layout, changes, Version.of(target), this::noteLostLinks);
+  }
+
+  private synchronized void noteLostLinks() {
+    locks.endTenure();
+    chainsLost = chainsLost + 1;
   }
 
   long id() {
@@ -80,7 +87,13 @@ public final class TableWriter {
   EngineProtocol.@Nullable TableLocks handOver(EngineProtocol.Successor to) {
     ready.join();
     successor = to;
-    return locks.handOver(epoch, definedAt);
+    int lostBefore = chainsLost;
+    EngineProtocol.TableLocks given = locks.handOver(epoch, definedAt);
+    if (given == null || to.epoch() != epoch) {
+      return given;
+    }
+    // No flip fences the chain off, and a link that commits later would pass for the successor's.
+    return head.awaitOutcomes() && chainsLost == lostBefore ? given : null;
   }
 
   public Layout layout() {

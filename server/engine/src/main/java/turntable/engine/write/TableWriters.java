@@ -23,6 +23,7 @@ import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Request;
 import turntable.net.Address;
 import turntable.net.Deadline;
+import turntable.net.Transport;
 import turntable.sql.schema.Definition;
 
 /**
@@ -182,9 +183,24 @@ final class TableWriters {
         whole &= regrant(writer, holding);
       }
       if (whole) {
+        if (locks.epoch() == writer.epoch()) {
+          catchUp(writer);
+        }
         writer.locks().continueTenure(locks.tenure());
       }
     }
+  }
+
+  /**
+   * A peer may have committed since the target that this writer started from. No later check would
+   * find that out, as those commits are under the tenure that it inherits.
+   */
+  private void catchUp(TableWriter writer) {
+    writer.follow(
+        Transport.await(
+            services
+                .catalog()
+                .readPoint(new long[] {writer.tableId()}, Services.catalogDeadline())));
   }
 
   private boolean regrant(TableWriter writer, EngineProtocol.Holding holding) {

@@ -324,8 +324,10 @@ final class WriteRequest {
                 early == null
                     ? List.of()
                     : List.of(new EntryChange.RequireUnchanged(early.definitionsAt())),
-                (base, chain, link) ->
-                    new Part(
+                (base, chain, link) -> {
+// A hand-over waits only for the links that were made before it.
+held.writer().locks().tenureOf(held.holder());
+return new Part(
                         table.id(),
                         run.services().engine(),
                         table.route().epoch(),
@@ -339,7 +341,8 @@ final class WriteRequest {
                         effect.rowDelta(),
                         operation,
                         run.request().call().shape(),
-                        encoded)));
+                        encoded);
+}));
     return outcome.thenApply(ended -> {
       head.settleSoon();
       return switch (ended) {

@@ -259,6 +259,12 @@ public final class Head {
     settle();
   }
 
+  /** Waits for every link, even one being appended. Returns false if any may yet commit. */
+  public boolean awaitOutcomes() {
+    return appending.call(() -> List.copyOf(pending)).stream()
+        .noneMatch(link -> link.outcome().join() instanceof Outcome.Unknown);
+  }
+
   /** Makes the head at least as new as a version that is known to be committed. */
   public void catchUp(Version version) {
     inTurn(
