@@ -325,24 +325,24 @@ final class WriteRequest {
                     ? List.of()
                     : List.of(new EntryChange.RequireUnchanged(early.definitionsAt())),
                 (base, chain, link) -> {
-// A hand-over waits only for the links that were made before it.
-held.writer().locks().tenureOf(held.holder());
-return new Part(
-                        table.id(),
-                        run.services().engine(),
-                        table.route().epoch(),
-                        run.epoch(),
-                        table.definedAt(),
-                        base,
-                        chain,
-                        link,
-                        keys,
-                        Changes.oldestFilePosition(change),
-                        effect.rowDelta(),
-                        operation,
-                        run.request().call().shape(),
-                        encoded);
-}));
+                  // A hand-over waits only for the links that were made before it.
+                  held.writer().locks().tenureOf(held.holder());
+                  return new Part(
+                      table.id(),
+                      run.services().engine(),
+                      table.route().epoch(),
+                      run.epoch(),
+                      table.definedAt(),
+                      base,
+                      chain,
+                      link,
+                      keys,
+                      Changes.oldestFilePosition(change),
+                      effect.rowDelta(),
+                      operation,
+                      run.request().call().shape(),
+                      encoded);
+                }));
     return outcome.thenApply(ended -> {
       head.settleSoon();
       return switch (ended) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.ReadPoint;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.Rights;
@@ -56,6 +57,11 @@ final class SessionView implements SessionInfo {
       entries = session.transaction().confirmedEntries();
     }
     return entries;
+  }
+
+  @Override
+  public Entries entriesAt(ReadPoint point) {
+    return session.transaction().entriesAt(point);
   }
 
   @Override

@@ -2,6 +2,7 @@ package turntable.proxy.spi;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.ReadPoint;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.sql.schema.Access;
@@ -43,6 +44,9 @@ public interface SessionInfo {
 
   /** Confirmed after the statement arrived, with the transaction's own changes on top. */
   Entries entries();
+
+  /** The same, but no older than a later read point. */
+  Entries entriesAt(ReadPoint point);
 
   SessionSequences sequences();
 

@@ -22,6 +22,8 @@ import turntable.sql.type.Texts;
 
 /** The turntable schema: routes, history and the fleet. */
 record ClusterViews(Catalog catalog, Dispatcher dispatcher) {
+  private static final int MAX_RELISTINGS = 3;
+
   private record Routed(RelationInfo table, TableHead head) {}
 
   private record Blocked(RelationInfo table, EngineProtocol.LockWait blocked) {}
@@ -86,13 +88,18 @@ record ClusterViews(Catalog catalog, Dispatcher dispatcher) {
 
   /** Of PostgreSQL's statistics, only the estimate of rows exists here. */
   Contents<?> tableStatistics() {
-    return new Contents<>(Contents.PER_RELATION, this::routes)
+    return new Contents<>(Contents.PER_RELATION, seek -> routes(seek, 0))
         .named("schemaname", "relname", Routed::table)
         .key("relid", Seek.Key.ID, r -> r.table().id())
         .with("n_live_tup", r -> r.head().rows());
   }
 
   private Stream<Routed> routes(Seek seek) {
+    return routes(seek, MAX_RELISTINGS);
+  }
+
+  /** A table that has gone since it was listed may have left its name to another. */
+  private Stream<Routed> routes(Seek seek, int relistings) {
     List<RelationInfo> tables =
         seek.relations()
             .filter(RelationInfo::isStoredTable)
@@ -104,6 +111,11 @@ record ClusterViews(Catalog catalog, Dispatcher dispatcher) {
                 ? catalog.readPoint(
                     tables.stream().mapToLong(RelationInfo::id).toArray(), deadline())
                 : catalog.allTables(deadline()));
+    if (relistings > 0
+        && point.definitionsAt() > seek.directory().entries().definitionsAt()
+        && tables.stream().anyMatch(table -> point.tables().get(table.id()) == null)) {
+      return routes(seek.at(point), relistings - 1);
+    }
     return tables.stream()
         .flatMap(table ->
             Stream.ofNullable(point.tables().get(table.id())).map(head -> new Routed(table, head)));

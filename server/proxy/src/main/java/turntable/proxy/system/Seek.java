@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import turntable.catalog.api.ReadPoint;
 import turntable.kernel.Restriction;
 import turntable.sql.function.LikePrefix;
 import turntable.sql.type.SqlType;
@@ -39,6 +40,14 @@ final class Seek {
 
   Directory directory() {
     return directory;
+  }
+
+  /** The same search among the definitions of a later read point. */
+  Seek at(ReadPoint point) {
+    return new Seek(
+        new Directory(
+            directory.session(), directory.session().entriesAt(point), directory.layouts()),
+        restrictions);
   }
 
   /** Whether the scan names its relations, so that they are few. */
