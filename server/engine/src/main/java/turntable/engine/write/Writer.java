@@ -168,7 +168,7 @@ public final class Writer {
     try {
       if (!locking.lockTable(!request.nowait())
           || !keys.keySet().stream()
-              .allMatch(key -> locking.acquire(key, request.mode(), !request.nowait()))) {
+              .allMatch(key -> locking.acquireAdvisory(key, request.mode(), !request.nowait()))) {
         locking.releaseStep();
         return new Reply.Again(Reply.Why.WOULD_WAIT);
       }

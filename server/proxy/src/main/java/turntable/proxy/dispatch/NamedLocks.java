@@ -29,6 +29,8 @@ public final class NamedLocks {
   /** Null while none is held. */
   private @Nullable StagedTable held;
 
+  private boolean takenSinceCommit;
+
   /** {@code onLoss} is told before a lost lock fails a statement. */
   NamedLocks(Links links, Runnable onLoss) {
     this.links = links;
@@ -121,6 +123,7 @@ public final class NamedLocks {
     if (held == null) {
       held = new StagedTable(target, definition);
     }
+    takenSinceCommit = true;
     held.add(step, definition, part, false);
     held.noteGrant(requireNonNull(part.grant()), writer, target);
   }
@@ -162,6 +165,18 @@ public final class NamedLocks {
       }
       throw failure;
     }
+  }
+
+  /**
+   * Whether no commit shows one of them yet. Then even a transaction that wrote nothing must reach
+   * the catalog, or a holder that lost the lock to this one would never learn of it.
+   */
+  public boolean needTrace() {
+    return held != null && takenSinceCommit;
+  }
+
+  void noteCommitted() {
+    takenSinceCommit = false;
   }
 
   List<LockTrace> traces() {

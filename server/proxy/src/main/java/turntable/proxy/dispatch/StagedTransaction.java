@@ -360,11 +360,16 @@ final class StagedTransaction implements Transaction {
   @Override
   public long commit() {
     try (RetryBudget budget = RetryBudget.resume()) {
-      if (work.isEmpty() || over) {
+      NamedLocks guard = work.guard();
+      if (over || (work.isEmpty() && (guard == null || !guard.needTrace()))) {
         return 0;
       }
       new Folder(links, owner, work, budget).beforeCommit();
-      return new Committing(links, owner, work, budget).commit();
+      long position = new Committing(links, owner, work, budget).commit();
+      if (guard != null) {
+        guard.noteCommitted();
+      }
+      return position;
     } catch (LockLostException lost) {
       throw lost.error();
     } finally {

@@ -45,6 +45,10 @@ record DeferredChecks(
     return new DeferredChecks(ConsPStack.empty(), 0, all, byKey);
   }
 
+  DeferredChecks withTimingOf(DeferredChecks other) {
+    return new DeferredChecks(waiting, bytes, other.all, other.byKey);
+  }
+
   DeferredChecks withAll(boolean deferred) {
     return new DeferredChecks(waiting, bytes, deferred, Map.of());
   }

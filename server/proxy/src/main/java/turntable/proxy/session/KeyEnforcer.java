@@ -181,13 +181,30 @@ final class KeyEnforcer {
     requireNoChild(link, keys.part(count / 2, count), orphans);
   }
 
-  /** Children count that came after the transaction's snapshot. */
+  /**
+   * Children count that came after the transaction's snapshot. Under REPEATABLE READ, one that goes
+   * while it is waited for is a conflict, as in PostgreSQL.
+   */
   private boolean hasChild(Keys keys, boolean orphans) {
+    if (!findsChild(keys, orphans, false)) {
+      return false;
+    }
+    boolean stays = findsChild(keys, orphans, true);
+    if (!stays && transaction.repeatable()) {
+      throw concurrentUpdate();
+    }
+    return stays;
+  }
+
+  private boolean findsChild(Keys keys, boolean orphans, boolean lock) {
     return transaction
         .work()
-        .pastSnapshot(() ->
-            run(keys, queries -> queries.findChild(orphans, false)) > 0
-                && run(keys, queries -> queries.findChild(orphans, true)) > 0);
+        .pastSnapshot(() -> run(keys, queries -> queries.findChild(orphans, lock)) > 0);
+  }
+
+  private static SqlException concurrentUpdate() {
+    return new SqlException(
+        SqlState.SERIALIZATION_FAILURE, "could not serialize access due to concurrent update");
   }
 
   private void act(Item key, KeyChange change, List<List<@Nullable Object>> rows, boolean deleted) {
@@ -241,8 +258,7 @@ final class KeyEnforcer {
       requireNoChild(link, keys, true);
     }
     if (hasChild(keys, true)) {
-      throw new SqlException(
-          SqlState.SERIALIZATION_FAILURE, "could not serialize access due to concurrent update");
+      throw concurrentUpdate();
     }
   }
 

@@ -91,7 +91,7 @@ record KeyedStatements(Session session, Planning planning, Queries queries) {
         }
       }
     }
-    transaction.setChecks(checks);
+    transaction.setTiming(checks);
     new KeyEnforcer(session, planning, queries).runDeferred(false);
     return Answer.done("SET CONSTRAINTS");
   }

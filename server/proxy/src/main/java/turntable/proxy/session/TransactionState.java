@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +66,12 @@ final class TransactionState {
   private final Map<Long, List<Long>> alterations = new HashMap<>(0);
 
   private DeferredChecks checks = DeferredChecks.NONE;
+
+  /**
+   * By the number of savepoints then open, what the first SET CONSTRAINTS replaced. As in
+   * PostgreSQL, RELEASE forgets it, so that an outer savepoint does not undo that statement.
+   */
+  private final SortedMap<Integer, DeferredChecks> timingBefore = new TreeMap<>();
 
   /** The session's, once it has used any. */
   private @Nullable AdvisoryLocks advisory;
@@ -387,6 +395,12 @@ final class TransactionState {
     checks = changed;
   }
 
+  /** For SET CONSTRAINTS. */
+  void setTiming(DeferredChecks changed) {
+    timingBefore.putIfAbsent(savepoints.size(), checks);
+    checks = changed;
+  }
+
   List<Deferred> atCommit() {
     return atCommit;
   }
@@ -403,14 +417,23 @@ final class TransactionState {
   void release(String name) {
     readOnly = savepoints.get(indexOf(name)).readOnly();
     savepoints.subList(indexOf(name), savepoints.size()).clear();
+    timingBefore.tailMap(savepoints.size() + 1).clear();
     work().releaseAfter(savepoints.isEmpty() ? null : savepoints.getLast().work());
   }
 
   void rollbackTo(String name) {
     savepoints.subList(indexOf(name) + 1, savepoints.size()).clear();
-    undoTo(savepoints.getLast());
+    undoToLastSavepoint();
     block = Block.OPEN;
     work().releaseAfter(savepoints.getLast().work());
+  }
+
+  private void undoToLastSavepoint() {
+    SortedMap<Integer, DeferredChecks> undone = timingBefore.tailMap(savepoints.size());
+    DeferredChecks timing = undone.isEmpty() ? checks : undone.firstEntry().getValue();
+    undone.clear();
+    undoTo(savepoints.getLast());
+    checks = checks.withTimingOf(timing);
   }
 
   /** Gives an action that undoes whatever is staged from now on. */
@@ -429,7 +452,7 @@ final class TransactionState {
     if (savepoints.isEmpty()) {
       discardWork();
     } else {
-      undoTo(savepoints.getLast());
+      undoToLastSavepoint();
     }
   }
 
@@ -437,8 +460,8 @@ final class TransactionState {
     boolean committed = false;
     try {
       portals.beforeCommit();
-      if (work != null) {
-        work.commit();
+      if (work != null || (advisory != null && advisory.locks().needTrace())) {
+        work().commit();
       }
       committed = true;
     } finally {
@@ -473,6 +496,7 @@ final class TransactionState {
 
   void discardWork() {
     checks = DeferredChecks.NONE;
+    timingBefore.clear();
     if (work != null) {
       work.rollback();
       work = null;

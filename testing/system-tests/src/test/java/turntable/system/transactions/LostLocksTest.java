@@ -112,6 +112,18 @@ class LostLocksTest {
   }
 
   @Test
+  void aRivalThatWroteNothingStillEndsTheHolderThatLostTheLock() {
+    one.must("BEGIN", "SELECT pg_advisory_xact_lock(7)");
+    restartEngineA();
+    two.must("BEGIN", "SELECT pg_advisory_xact_lock_shared(7)", "COMMIT");
+    assertThat(one.run("UPDATE p SET v = 1")).isEqualTo("error 40001");
+    one.must("ROLLBACK", "SELECT pg_advisory_lock(7)");
+    restartEngineA();
+    two.must("SELECT pg_advisory_lock(7)", "SELECT pg_advisory_unlock(7)");
+    assertThat(one.run("SELECT 1")).isEqualTo("error 57P01");
+  }
+
+  @Test
   void lockingMoreRowsThanALimitTakesIsRefused() {
     assertThat(one.run("SELECT id FROM p WHERE pg_try_advisory_lock(id) LIMIT 1"))
         .isEqualTo("error 0A000");

@@ -12,7 +12,8 @@ import turntable.net.TimeLimits;
 
 /**
  * The holders of one key, or of the table, and the queue for it. As in PostgreSQL, a request for
- * the table also waits behind earlier requests that conflict with it, and one for a key does not.
+ * the table or for an advisory lock also waits behind earlier requests that conflict with it, and
+ * one for a row does not.
  * The monitor of the table's {@link Locks} guards it.
  */
 final class Lock {
@@ -42,7 +43,9 @@ final class Lock {
     }
   }
 
-  record Waiter(Holder holder, LockMode mode, int step, CompletableFuture<Void> granted) {}
+  /** With {@code inTurn}, it stays behind earlier requests that conflict with it. */
+  record Waiter(
+      Holder holder, LockMode mode, int step, boolean inTurn, CompletableFuture<Void> granted) {}
 
   /** Null for the table. */
   final @Nullable RowKey key;
@@ -119,8 +122,8 @@ final class Lock {
   }
 
   /** The earlier requests that this one stands behind. It passes those that wait for its holder. */
-  List<Holder> ahead(Holder holder, LockMode mode) {
-    if (!takesTurns(mode) || waiters.isEmpty()) {
+  List<Holder> ahead(Holder holder, LockMode mode, boolean inTurn) {
+    if (!inTurn || waiters.isEmpty()) {
       return List.of();
     }
     int blockedByOwn = blockedBy(holder);
@@ -139,9 +142,10 @@ final class Lock {
     return ahead;
   }
 
-  /** Increments do as well, or a busy row would never be free of them. */
-  private boolean takesTurns(LockMode mode) {
-    return key == null || mode == LockMode.INCREMENT;
+  /** Whether another is waiting for a mode that conflicts with this one. */
+  boolean isWantedAgainst(Holder holder, LockMode mode) {
+    return waiters.stream()
+        .anyMatch(waiter -> waiter.holder() != holder && waiter.mode().blocks(mode));
   }
 
   /** The set of modes that the holder's own holds block. */
@@ -200,7 +204,7 @@ final class Lock {
   /** One who strengthens a lock goes first, as the others may be waiting for it. */
   void enqueue(Waiter waiter) {
     if (blockedBy(waiter.holder()) != 0
-        && (!takesTurns(waiter.mode()) || ahead(waiter.holder(), waiter.mode()).isEmpty())) {
+        && ahead(waiter.holder(), waiter.mode(), waiter.inTurn()).isEmpty()) {
       waiters.addFirst(waiter);
     } else {
       waiters.addLast(waiter);
@@ -230,7 +234,7 @@ final class Lock {
       LockMode mode = waiter.mode();
       if (waiter.granted().isDone()) {
         queue.remove();
-      } else if ((!takesTurns(mode) || (blockedByEarlier & mode.bit()) == 0)
+      } else if ((!waiter.inTurn() || (blockedByEarlier & mode.bit()) == 0)
           && obstacle(waiter.holder(), mode) == null) {
         queue.remove();
         grant(waiter.holder(), mode, waiter.step());

@@ -31,6 +31,10 @@ public record Locking(
     return writer.locks().acquire(holder, key, mode, step, patient, waiting);
   }
 
+  public boolean acquireAdvisory(RowKey key, LockMode mode, boolean patient) {
+    return writer.locks().acquireAdvisory(holder, key, mode, step, patient, waiting);
+  }
+
   /** Locks a region, and returns the version that has every earlier write to it. */
   public Version claim(Locks.Region region) {
     writer.locks().claim(holder, region, step, true, waiting);

@@ -134,6 +134,34 @@ public final class Locks {
       int step,
       boolean patient,
       Waiting waiting) {
+    // Increments take turns, or a busy row would never be free of them.
+    boolean inTurn = key == null || mode == LockMode.INCREMENT;
+    return acquire(holder, key, mode, step, patient, inTurn, waiting);
+  }
+
+  /**
+   * Locks a key as PostgreSQL does an advisory lock: in turn, and without {@code patient} not ahead
+   * of any waiter that it conflicts with, even one that waits for this holder.
+   */
+  boolean acquireAdvisory(
+      Holder holder, RowKey key, LockMode mode, int step, boolean patient, Waiting waiting) {
+    return (patient || !isWantedAgainst(holder, key, mode))
+        && acquire(holder, key, mode, step, patient, true, waiting);
+  }
+
+  private synchronized boolean isWantedAgainst(Holder holder, RowKey key, LockMode mode) {
+    Lock lock = keys.get(key);
+    return lock != null && lock.isWantedAgainst(holder, mode);
+  }
+
+  private boolean acquire(
+      Holder holder,
+      @Nullable RowKey key,
+      LockMode mode,
+      int step,
+      boolean patient,
+      boolean inTurn,
+      Waiting waiting) {
     Set<Claim> apart = claims.isEmpty() ? null : new HashSet<>();
     while (true) {
       long version = claimsVersion;
@@ -157,7 +185,7 @@ public final class Locks {
           claim.suspects.add(requireNonNull(key));
         }
         lock = key == null ? table : keys.computeIfAbsent(key, Lock::new);
-        if (lock.obstacle(holder, mode) == null && lock.ahead(holder, mode).isEmpty()) {
+        if (lock.obstacle(holder, mode) == null && lock.ahead(holder, mode, inTurn).isEmpty()) {
           lock.grant(holder, mode, step);
           return true;
         }
@@ -167,7 +195,7 @@ public final class Locks {
           return false;
         }
         waiting.requirePatienceFor(lock.expectedWaitNanos());
-        waiter = new Lock.Waiter(holder, mode, step, new CompletableFuture<>());
+        waiter = new Lock.Waiter(holder, mode, step, inTurn, new CompletableFuture<>());
         lock.enqueue(waiter);
         holder.waits.add(waiter.granted());
       }
@@ -186,7 +214,7 @@ public final class Locks {
             public Waiting.Blockers blockers() {
               synchronized (Locks.this) {
                 return new Waiting.Blockers(
-                    lock.blockers(holder, waiter.mode()), lock.ahead(holder, waiter.mode()));
+                    lock.blockers(holder, waiter.mode()), lock.ahead(holder, waiter.mode(), waiter.inTurn()));
               }
             }
 

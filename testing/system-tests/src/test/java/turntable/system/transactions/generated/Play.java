@@ -252,7 +252,7 @@ final class Play {
     Optional<Session> victim =
         cycle.stream()
             .filter(session -> ends(session.actual(), Duration.ofSeconds(1)))
-            .filter(session -> session.actual().join().isError(Answer.DEADLOCK))
+            .filter(referee::gaveWay)
             .findFirst();
     victim.ifPresent(session -> {
       session.cancelOnOracle();

@@ -256,6 +256,18 @@ final class Referee {
     return allowed;
   }
 
+  /**
+   * Whether its answer ends a deadlock. The detector does not see a wait for a sequence, which ends
+   * by its own limit.
+   */
+  boolean gaveWay(Session session) {
+    Answer actual = session.actual().join();
+    return actual.isError(Answer.DEADLOCK)
+        || (actual.isError(Answer.REFUSED)
+            && meetsOpenRestart(session)
+            && waitedLongForSequence(session));
+  }
+
   private boolean waitedLongForSequence(Session session) {
     return session.statement().targets().contains("orders")
         && session.waited().compareTo(LONGEST_SEQUENCE_WAIT) >= 0;
