@@ -222,11 +222,11 @@ final class KeyEnforcer {
       case RESTRICT -> old.batches().forEach(batch -> requireNoChild(link, batch, false));
       case CASCADE -> {
         if (deleted) {
-          old.batches().forEach(batch -> run(batch, KeyQueries::deleteChildren));
+          old.batches().forEach(batch -> changeChildren(batch, KeyQueries::deleteChildren));
         } else {
           for (int i = 0; i < rows.size(); i++) {
             List<@Nullable Object> to = rows.get(i).subList(width, 2 * width);
-            run(old.part(i, i + 1), queries -> queries.moveChildren(to));
+            changeChildren(old.part(i, i + 1), queries -> queries.moveChildren(to));
           }
         }
       }
@@ -234,7 +234,7 @@ final class KeyEnforcer {
         String value = action == Action.SET_NULL ? "NULL" : "DEFAULT";
         old.batches()
             .forEach(batch ->
-                run(
+                changeChildren(
                     batch,
                     queries ->
                         queries.resetChildren(
@@ -249,6 +249,13 @@ final class KeyEnforcer {
         && action != Action.RESTRICT
         && transaction.repeatable()) {
       old.batches().forEach(batch -> requireNoneMissed(link, batch));
+    }
+  }
+
+  /** Children in the snapshot that have all left since are no conflict. */
+  private void changeChildren(Keys keys, Function<KeyQueries, Sql> action) {
+    if (!transaction.repeatable() || findsChild(keys, false, false)) {
+      run(keys, action);
     }
   }
 

@@ -214,7 +214,8 @@ public final class Locks {
             public Waiting.Blockers blockers() {
               synchronized (Locks.this) {
                 return new Waiting.Blockers(
-                    lock.blockers(holder, waiter.mode()), lock.ahead(holder, waiter.mode(), waiter.inTurn()));
+                    lock.blockers(holder, waiter.mode()),
+                    lock.ahead(holder, waiter.mode(), waiter.inTurn()));
               }
             }
 
