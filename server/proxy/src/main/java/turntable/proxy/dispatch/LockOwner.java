@@ -1,9 +1,11 @@
 package turntable.proxy.dispatch;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import turntable.catalog.api.Member;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Futures;
@@ -104,10 +106,16 @@ final class LockOwner {
   private <Q> void tellAndWait(Method<Q, Method.Nothing> method, Q word) {
     Deadline deadline = Deadline.after(TimeLimits.RELEASE);
     Deadline patience = RetryBudget.current().remaining().atMost(TimeLimits.RELEASE);
-    contacted.stream()
-        .map(node -> links.transport().call(node.address(), method, word, deadline))
-        .toList()
-        .forEach(reply -> Futures.awaitFor(reply, patience.remainingNanos()));
+    List<CompletableFuture<Method.Nothing>> awaited = new ArrayList<>(contacted.size());
+    for (Member node : contacted) {
+      CompletableFuture<Method.Nothing> reply =
+          links.transport().call(node.address(), method, word, deadline);
+      // One that is already taken for failed would only use up the patience.
+      if (!links.nodes().isSuspect(node) && links.nodes().isInFleet(node)) {
+        awaited.add(reply);
+      }
+    }
+    awaited.forEach(reply -> Futures.awaitFor(reply, patience.remainingNanos()));
   }
 
   /**
