@@ -375,11 +375,15 @@ public final class DriftGuard implements AutoCloseable {
 
   private boolean mustVerify(
       Watch watch, Statement statement, Invocation invocation, ReadPoint point) {
-    List<Long> verified = quarantines.current().verified();
-    return !verified.isEmpty()
+    return verifies(statement)
         && watch.known.verdict() == Verdict.PASSED
-        && Arrays.stream(statement.tableIds()).anyMatch(verified::contains)
         && Shadow.repeatable(statement, invocation, point);
+  }
+
+  /** Whether one of its tables is set to have every statement compared first. */
+  public boolean verifies(Statement statement) {
+    List<Long> verified = quarantines.current().verified();
+    return !verified.isEmpty() && Arrays.stream(statement.tableIds()).anyMatch(verified::contains);
   }
 
   @Override

@@ -174,6 +174,10 @@ final class Planning {
       return null;
     }
     Entries entries = transaction.entries();
+    // The engines would be compared on the assumed versions, and not on the rows that it writes.
+    if (session.services().drift().verifies(plan.statement())) {
+      return null;
+    }
     Runner runner = transaction.runner(plan.writes(), last);
     runner.prepareFor(plan.statement(), session.cancellationOrNone());
     EarlyWrite early = runner.early(plan.statement(), entries.definitionsAt());
