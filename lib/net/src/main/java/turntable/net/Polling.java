@@ -10,7 +10,7 @@ import java.lang.management.ManagementFactory;
  * {@code turntable.polling} is true.
  */
 public final class Polling {
-  private static final boolean ALLOWED =
+  public static final boolean ALLOWED =
       Boolean.getBoolean("turntable.polling") && Cores.oneToSpare();
 
   /**

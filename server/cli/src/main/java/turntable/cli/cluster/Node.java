@@ -35,6 +35,7 @@ import turntable.net.Cores;
 import turntable.net.Deadline;
 import turntable.net.Method;
 import turntable.net.Network;
+import turntable.net.Polling;
 import turntable.net.RpcException;
 import turntable.net.Transport;
 import turntable.proxy.ProxyNode;
@@ -81,15 +82,16 @@ public final class Node implements AutoCloseable {
 
   /**
    * Statements run on these threads. Nodes that share a machine get more than their even share,
-   * since blob nodes, the controller and often one engine leave theirs idle.
+   * since blob nodes, the controller and often one engine leave theirs idle. Threads that poll take
+   * a whole core each, so there are fewer of them.
    */
   private int networkThreads() {
     double cores = Cores.ofThisNode();
     double wanted =
         switch (self.memberRole()) {
-          case PROXY -> 2.5 * cores;
-          case ENGINE_A, ENGINE_B -> 2.1 * cores;
-          case CATALOG -> Math.min(cores, 2 + cores / 8);
+          case PROXY -> (Polling.ALLOWED ? 1.25 : 2.5) * cores;
+          case ENGINE_A, ENGINE_B -> (Polling.ALLOWED ? 0.5 : 2.1) * cores;
+          case CATALOG -> Polling.ALLOWED ? cores / 4 : Math.min(cores, 2 + cores / 8);
           case RELAY, BLOB, CONTROLLER -> cores / 4;
         };
     return Math.clamp((long) wanted, 1, Runtime.getRuntime().availableProcessors());

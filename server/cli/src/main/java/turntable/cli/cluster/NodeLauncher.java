@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Scanner;
 import java.util.stream.Stream;
+import turntable.catalog.api.Member;
 import turntable.net.Cores;
 
 /** The command line of a node's process. */
@@ -45,9 +46,19 @@ public final class NodeLauncher {
 
   private NodeLauncher() {}
 
+  /** Between nodes on one machine, waking a processor is most of a short statement's wait. */
+  private static boolean polls(NodeDescription node, int nodesHere) {
+    return nodesHere > 1
+        && node.memberRole() != Member.Role.BLOB
+        && node.memberRole() != Member.Role.CONTROLLER;
+  }
+
   private static List<String> jvmOptions(NodeDescription node, int nodesHere, Collector collector) {
     return Stream.of(
-            List.of("-Xmx" + node.memoryMb() + "m", "-D" + Cores.NODES_HERE + "=" + nodesHere),
+            List.of(
+                "-Xmx" + node.memoryMb() + "m",
+                "-D" + Cores.NODES_HERE + "=" + nodesHere,
+                "-Dturntable.polling=" + polls(node, nodesHere)),
             node.engine() != null
                 ? List.of("-XX:+UseG1GC")
                 : collector.options(node.memoryMb(), nodesHere == 1),

@@ -238,21 +238,17 @@ final class Nodes {
   }
 
   private void recheck(Member node, Set<Member> avoided) {
- Deadline deadline = Deadline.after(RECHECK_WAIT);
+    Deadline deadline = Deadline.after(RECHECK_WAIT);
     var _ =
         transport
-            .call(
-                node.address(),
-                EngineProtocol.PROBE,
-                new EngineProtocol.Probe(0, 0),
-deadline)
+            .call(node.address(), EngineProtocol.PROBE, new EngineProtocol.Probe(0, 0), deadline)
             .whenComplete((_, failure) -> {
               if (failure == null || !isInFleet(node)) {
                 avoided.remove(node);
                 catalog.setUnreachable(node, false);
               } else {
                 // One that refuses at once has stopped, which the leader finds out by itself.
- if (suspects.contains(node) && deadline.passed()) {
+                if (suspects.contains(node) && deadline.passed()) {
                   catalog.setUnreachable(node, true);
                 }
                 CompletableFuture.delayedExecutor(RECHECK_WAIT.toMillis(), TimeUnit.MILLISECONDS)
