@@ -47,3 +47,6 @@ of finished statements pass on. A statement that is under way fails at the old w
   returned an old row, in about one simulation seed of 10,000. The old writer now waits for its chain, and the new one takes a read point.
 
 `testing/model/locks.pml` checks the rules, and fails without any one of them.
+
+**The long runs.** 100,000 seeds of 4ec2545 failed 67 times, and 14 of those broke safety, two by a lost write. The few hundred seeds of an ordinary
+run had shown none. After the fix to hand-overs between peers, 99,633 seeds of c76d5a5 broke no safety rule.
