@@ -206,7 +206,8 @@ public final class DriftGuard implements AutoCloseable {
       Result result = runner.run(statement, allowed, point);
       long now = System.nanoTime();
       meter.ran(result.engine(), (now - start) / 1_000);
-      if (committedSchema) {
+      // A sample of a quarantined run would wait for the release, and then judge the old fault.
+      if (committedSchema && ban(watch).isEmpty()) {
         sampler.offer(watch, statement, invocation, point, now, (now - start) / 1_000);
       }
       if (committedSchema && result.engine() == Engine.A) {
