@@ -9,6 +9,10 @@
   </parent>
   <artifactId>system-tests</artifactId>
   <description>Tests of whole clusters through real clients</description>
+  <properties>
+    <!-- One test class at a time for every ten cores, since each starts whole clusters. -->
+    <forkCount>0.1C</forkCount>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>turntable</groupId>
