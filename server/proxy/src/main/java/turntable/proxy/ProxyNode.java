@@ -20,6 +20,7 @@ import turntable.metadata.Numbers;
 import turntable.net.Deadline;
 import turntable.net.Transport;
 import turntable.proxy.admin.ControlViews;
+import turntable.proxy.admin.ControllerClient;
 import turntable.proxy.admin.DriftProcedures;
 import turntable.proxy.admin.EngineEvidence;
 import turntable.proxy.admin.MigrationProcedures;
@@ -83,9 +84,10 @@ public final class ProxyNode implements AutoCloseable {
     Mirror mirror = new Mirror(catalog);
     RecordWriter records = new RecordWriter(catalog, ids);
     Quarantines quarantines = new Quarantines(mirror, records);
-    MigrationProcedures migrations = new MigrationProcedures(transport, catalog, records);
-    EngineEvidence evidence = new EngineEvidence(catalog, migrations);
-    ControlViews.addTo(system, migrations, evidence);
+    MigrationProcedures migrations = new MigrationProcedures(catalog, records);
+    ControllerClient controller = new ControllerClient(transport, catalog);
+    EngineEvidence evidence = new EngineEvidence(catalog, controller);
+    ControlViews.addTo(system, controller, evidence);
     DriftGuard guard =
         new DriftGuard(
             transport,
@@ -114,7 +116,7 @@ public final class ProxyNode implements AutoCloseable {
             Stream.of(
                     migrations.all(),
                     evidence.procedures(),
-                    List.of(new StatementCheck(guard, migrations).procedure()),
+                    List.of(new StatementCheck(guard, controller).procedure()),
                     DriftProcedures.all(quarantines))
                 .flatMap(List::stream)
                 .collect(Collectors.toMap(Procedure::name, procedure -> procedure)),

@@ -41,7 +41,7 @@ public final class ControlViews {
   }
 
   public static void addTo(
-      SystemViews views, MigrationProcedures migrations, EngineEvidence evidence) {
+      SystemViews views, ControllerClient controller, EngineEvidence evidence) {
     ControlViews control = new ControlViews(views);
     control.add(
         "migrations",
@@ -84,7 +84,7 @@ public final class ControlViews {
         "traffic_history",
         "at timestamptz, engine text, per_second float8, p99_ms float8",
         _ ->
-            migrations.askController(ControlProtocol.HISTORY, Method.NOTHING).readings().stream()
+            controller.ask(ControlProtocol.HISTORY, Method.NOTHING).readings().stream()
                 .map(reading ->
                     row(
                         reading.atMillis() * 1_000,
@@ -100,8 +100,7 @@ public final class ControlViews {
         "traffic",
         "engine text, per_second float8, p50_ms float8, p99_ms float8, faults int8, samples int8, sample_share float8",
         _ -> {
-          ControlProtocol.Traffic traffic =
-              migrations.askController(ControlProtocol.TRAFFIC, Method.NOTHING);
+          ControlProtocol.Traffic traffic = controller.ask(ControlProtocol.TRAFFIC, Method.NOTHING);
           return Stream.of(Engine.values())
               .map(engine -> {
                 EngineTraffic own = engine == Engine.A ? traffic.a() : traffic.b();

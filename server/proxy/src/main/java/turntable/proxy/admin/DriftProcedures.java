@@ -17,7 +17,7 @@ public final class DriftProcedures {
 
   public static List<Procedure> all(Quarantines quarantines) {
     return List.of(
-        MigrationProcedures.action(
+        Procedures.action(
             "release_drift",
             List.of(SqlType.INT8),
             (arguments, _) -> {
@@ -30,16 +30,14 @@ public final class DriftProcedures {
                 return quarantine.without(report);
               });
             }),
-        MigrationProcedures.action(
+        Procedures.action(
             "verify_table",
             List.of(SqlType.TEXT, SqlType.TEXT, SqlType.BOOL),
             (arguments, session) -> {
               Item table =
                   session
                       .entries()
-                      .relation(
-                          MigrationProcedures.text(arguments, 0),
-                          MigrationProcedures.text(arguments, 1));
+                      .relation(Procedures.text(arguments, 0), Procedures.text(arguments, 1));
               if (table == null || table.kind() != Entry.Kind.TABLE) {
                 throw new SqlException(
                     SqlState.UNDEFINED_TABLE,

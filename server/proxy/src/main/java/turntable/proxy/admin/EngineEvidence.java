@@ -30,9 +30,9 @@ import turntable.sql.type.SqlType;
 /** What is known about moving each table to engine B, and what still needs engine A. */
 public final class EngineEvidence {
   private final Catalog catalog;
-  private final MigrationProcedures controller;
+  private final ControllerClient controller;
 
-  public EngineEvidence(Catalog catalog, MigrationProcedures controller) {
+  public EngineEvidence(Catalog catalog, ControllerClient controller) {
     this.catalog = catalog;
     this.controller = controller;
   }
@@ -45,12 +45,12 @@ public final class EngineEvidence {
             List.of("table_schema", "table_name", "holds_table", "statement", "reason"),
             List.of(SqlType.TEXT, SqlType.TEXT, SqlType.BOOL, SqlType.TEXT, SqlType.TEXT),
             (arguments, session) ->
-                blockers(MigrationProcedures.text(arguments, 0), session.entries()).toList()),
-        MigrationProcedures.action(
+                blockers(Procedures.text(arguments, 0), session.entries()).toList()),
+        Procedures.action(
             "dismiss",
             List.of(SqlType.INT8),
             (arguments, _) -> {
-              if (!controller.askController(
+              if (!controller.ask(
                   ControlProtocol.DISMISS, (Long) requireNonNull(arguments.getFirst()))) {
                 throw new SqlException(
                     SqlState.UNDEFINED_OBJECT, "shape " + arguments.getFirst() + " is not known");
@@ -61,7 +61,7 @@ public final class EngineEvidence {
   /** Checks every known shape of the matching tables first. */
   private Readiness survey(String pattern, Entries entries) {
     MigrationProcedures.requireMatch(pattern, entries);
-    return controller.askController(ControlProtocol.READINESS, pattern);
+    return controller.ask(ControlProtocol.READINESS, pattern);
   }
 
   Stream<@Nullable Object[]> blockers(String pattern, Entries entries) {

@@ -1,19 +1,18 @@
 package turntable.proxy.admin;
 
+import static turntable.proxy.admin.Procedures.action;
+import static turntable.proxy.admin.Procedures.text;
+
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryChange;
-import turntable.catalog.api.Member;
 import turntable.controlapi.Migration;
 import turntable.controlapi.Migration.State;
 import turntable.controlapi.RecordWriter;
@@ -21,7 +20,6 @@ import turntable.controlapi.TablePattern;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.net.Deadline;
-import turntable.net.Method;
 import turntable.net.Transport;
 import turntable.proxy.spi.Procedure;
 import turntable.proxy.spi.SessionInfo;
@@ -33,14 +31,10 @@ import turntable.sql.type.SqlType;
  * Starts, pauses, resumes and undoes migrations, by writing the record that the controller follows.
  */
 public final class MigrationProcedures {
-  private static final Duration READINESS_WAIT = Duration.ofMinutes(5);
-
-  private final Transport transport;
   private final Catalog catalog;
   private final RecordWriter writer;
 
-  public MigrationProcedures(Transport transport, Catalog catalog, RecordWriter writer) {
-    this.transport = transport;
+  public MigrationProcedures(Catalog catalog, RecordWriter writer) {
     this.catalog = catalog;
     this.writer = writer;
   }
@@ -60,27 +54,6 @@ public final class MigrationProcedures {
             List.of(),
             (_, session) -> change(session, Set.of(State.PAUSED, State.HALTED), State.RUNNING)),
         action("undo_migration", List.of(), (_, session) -> undo(session)));
-  }
-
-  static Procedure action(
-      String name, List<SqlType> parameters, BiConsumer<List<@Nullable Object>, SessionInfo> body) {
-    return new Procedure(
-        name,
-        parameters,
-        List.of(),
-        List.of(),
-        (arguments, session) -> {
-          if (arguments.stream().anyMatch(Objects::isNull)) {
-            throw new SqlException(
-                SqlState.NULL_VALUE_NOT_ALLOWED, "turntable." + name + " takes no NULL");
-          }
-          body.accept(arguments, session);
-          return List.of();
-        });
-  }
-
-  static String text(List<@Nullable Object> arguments, int index) {
-    return String.valueOf(arguments.get(index));
   }
 
   static Stream<Entry> records(Entries entries) {
@@ -201,15 +174,5 @@ public final class MigrationProcedures {
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE, "another migration was started at the same time");
     }
-  }
-
-  <Q, R> R askController(Method<Q, R> method, Q request) {
-    Member controller =
-        catalog.fleet().withRole(Member.Role.CONTROLLER).stream()
-            .findFirst()
-            .orElseThrow(
-                () -> new SqlException(SqlState.SERIALIZATION_FAILURE, "no controller is running"));
-    return Transport.await(
-        transport.call(controller.address(), method, request, Deadline.after(READINESS_WAIT)));
   }
 }

@@ -24,7 +24,7 @@ import turntable.sql.type.Zones;
  * Checks a statement from a log on engine B without running it, and has the controller remember it
  * as if a client had sent it.
  */
-public record StatementCheck(DriftGuard guard, MigrationProcedures controller) {
+public record StatementCheck(DriftGuard guard, ControllerClient controller) {
   public Procedure procedure() {
     return new Procedure(
         "check_statement",
@@ -32,10 +32,8 @@ public record StatementCheck(DriftGuard guard, MigrationProcedures controller) {
         List.of("verdict", "reason"),
         List.of(SqlType.TEXT, SqlType.TEXT),
         (arguments, session) -> {
-          String text = MigrationProcedures.text(arguments, 0);
-          Caller caller =
-              new Caller(
-                  MigrationProcedures.text(arguments, 1), MigrationProcedures.text(arguments, 2));
+          String text = Procedures.text(arguments, 0);
+          Caller caller = new Caller(Procedures.text(arguments, 1), Procedures.text(arguments, 2));
           long count = arguments.get(3) instanceof Long given ? given : 1;
           return Parser.parse(text).stream()
               .map(each ->
@@ -74,7 +72,7 @@ public record StatementCheck(DriftGuard guard, MigrationProcedures controller) {
     KnownShape shape =
         guard.checkUnsent(statement, Zones.forSession(requireNonNull(session.setting("TimeZone"))));
     var _ =
-        controller.askController(
+        controller.ask(
             ControlProtocol.REMEMBER,
             new ControlProtocol.Logged(
                 shape,

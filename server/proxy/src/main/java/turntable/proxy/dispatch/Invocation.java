@@ -27,30 +27,6 @@ public record Invocation(
     Draws draws,
     EngineGuard guard,
     WatchedKeys watched) {
-  public Invocation(
-      List<@Nullable Object> parameters,
-      List<Boolean> binary,
-      ZoneId zone,
-      long transactionTime,
-      long statementTime,
-      @Nullable Engine forced,
-      Cancellation cancellation,
-      @Nullable Supplies supplied,
-      Draws draws) {
-    this(
-        parameters,
-        binary,
-        zone,
-        transactionTime,
-        statementTime,
-        forced,
-        cancellation,
-        supplied,
-        draws,
-        EngineGuard.NONE,
-        WatchedKeys.NONE);
-  }
-
   /** A run that belongs to no session. */
   public Invocation(
       List<@Nullable Object> parameters,
@@ -70,7 +46,9 @@ public record Invocation(
         forced,
         cancellation,
         supplied,
-        Draws.IGNORED);
+        Draws.IGNORED,
+        EngineGuard.NONE,
+        WatchedKeys.NONE);
   }
 
   public Invocation guardedBy(EngineGuard other, @Nullable Engine forcedTo) {

@@ -10,12 +10,14 @@ import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.ReadPoint;
 import turntable.controlapi.Caller;
 import turntable.proxy.dispatch.EarlyWrite;
+import turntable.proxy.dispatch.EngineGuard;
 import turntable.proxy.dispatch.Invocation;
 import turntable.proxy.dispatch.Result;
 import turntable.proxy.dispatch.StalePlanException;
 import turntable.proxy.dispatch.Statement;
 import turntable.proxy.dispatch.Supplies;
 import turntable.proxy.dispatch.Transaction;
+import turntable.proxy.dispatch.WatchedKeys;
 import turntable.proxy.plan.CachedPlan;
 import turntable.proxy.plan.ResultCache;
 import turntable.proxy.plan.Scope;
@@ -180,7 +182,9 @@ final class Queries {
         values.forcedEngine(),
         session.cancellation(),
         supplied,
-        session.drawn());
+        session.drawn(),
+        EngineGuard.NONE,
+        WatchedKeys.NONE);
   }
 
   private Answer run(Planned statement, Confirmed confirmed, Call call) {
@@ -229,8 +233,8 @@ final class Queries {
         : engine.get();
   }
 
-  KeyedStatements foreignKeys() {
-    return new KeyedStatements(session, planning, this);
+  ForeignKeyChecks foreignKeys() {
+    return new ForeignKeyChecks(session, planning, this);
   }
 
   /** The one way from a session to an engine. */

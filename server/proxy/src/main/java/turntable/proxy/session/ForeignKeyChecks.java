@@ -19,7 +19,7 @@ import turntable.sql.syntax.Statement;
  * The points at which a session enforces foreign keys: after a write, at SET CONSTRAINTS and before
  * a commit.
  */
-record KeyedStatements(Session session, Planning planning, Queries queries) {
+record ForeignKeyChecks(Session session, Planning planning, Queries queries) {
   /**
    * Runs a write with its checks and actions. On its own it commits here, so that it can run again
    * if a failure costs it a lock.
