@@ -8,6 +8,7 @@
 #   deaths:N      the same as rate:N, then the catalog's leader, an engine and a blob node are killed in turn
 #   one-table:N   N statements/s on one table that keeps flipping, 90% of them single-row inserts
 #   hot-row:N     N updates/s of one row
+# TRACE=2ms traces every transaction, and logs those that take so long, for traces.py.
 # WARM_UP and DURING set the seconds of warm-up, and the least seconds of moving. See also common.sh.
 set -euo pipefail
 # shellcheck source=testing/benchmarks/common.sh
@@ -44,6 +45,8 @@ cp -a "$WORK/loaded" "$WORK/cluster"
 sync
 start_cluster "$WORK/cluster"
 cp "$WORK"/cluster/run/*.pid "$WORK/cluster/logs"
+[ -z "${TRACE:-}" ] || psql -q -c "ALTER ROLE $PGUSER SET turntable.trace_one_in = 1" \
+  -c "ALTER ROLE $PGUSER SET turntable.trace_threshold = '$TRACE'"
 
 status=0
 destination=b

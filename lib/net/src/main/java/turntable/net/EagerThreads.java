@@ -82,6 +82,7 @@ public final class EagerThreads {
     Thread thread =
         builderOn(scheduler).name(name).unstarted(() -> ScopedValue.where(OWN, scheduler).run(own));
     scheduler.thread = thread;
+    scheduler.trace = Trace.beingServed();
     return thread;
   }
 
@@ -103,6 +104,21 @@ public final class EagerThreads {
 
   static @Nullable Loop home() {
     return OWN.isBound() ? OWN.get().home : null;
+  }
+
+  static @Nullable Trace trace() {
+    return OWN.isBound() ? OWN.get().trace : null;
+  }
+
+  /** From now on this thread's turns and calls join the trace, or none if it is null. */
+  public static void setTrace(@Nullable Trace trace) {
+    if (OWN.isBound()) {
+      Scheduler own = OWN.get();
+      own.trace = trace;
+      if (trace != null) {
+        trace.beginTurn(Trace.WORK, own.turnStart);
+      }
+    }
   }
 
   /**
@@ -177,6 +193,8 @@ public final class EagerThreads {
     private long turnStart;
 
     private volatile @Nullable Thread thread;
+    private volatile @Nullable Trace trace;
+    private long wokenAt;
 
     /**
      * The JDK passes the same object for each turn of a thread. Any other is of a thread that this
@@ -208,6 +226,9 @@ public final class EagerThreads {
       if (turn != ownTurn) {
         POOL.execute(turn);
         return;
+      }
+      if (trace != null) {
+        wokenAt = System.nanoTime();
       }
       Loop waker = OWN.isBound() ? OWN.get().host : Loop.ofThisThread();
       if (waker == null || lastTurnWasLong || pool != POOL || awaitsLock() || !waker.take(this)) {
@@ -247,6 +268,14 @@ public final class EagerThreads {
       hostPool = workers;
       turnStart = start;
       lastTurnWasLong = true;
+      Trace traced = trace;
+      if (traced != null) {
+        traced.beginTurn(
+            loop != null ? "queue for loop" : "queue for pool",
+            wokenAt,
+            loop != null ? Trace.WORK : "work in pool",
+            start);
+      }
       if (cpuNanos == null) {
         turn.run();
       } else {
@@ -255,6 +284,10 @@ public final class EagerThreads {
         cpuNanos.accept(CLOCKS.getCurrentThreadCpuTime() - before);
       }
       lastTurnWasLong = System.nanoTime() - start > LONG_TURN_NANOS;
+      traced = trace;
+      if (traced != null) {
+        traced.endTurn(start);
+      }
     }
   }
 }

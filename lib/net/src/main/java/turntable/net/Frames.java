@@ -3,10 +3,11 @@ package turntable.net;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A frame is a length, a call number (0 if no reply is wanted), a method's hash or a reply's
- * status, and a message.
+ * A frame is a length, a call number (0 if no reply is wanted, negative if it is traced), a
+ * method's hash or a reply's status, and a message.
  */
 final class Frames {
   /** Above the largest blob object and catalog snapshot chunk. */
@@ -23,9 +24,18 @@ final class Frames {
   }
 
   static <T> ByteBuf encode(long call, int kind, Codec<T> codec, T message) {
+    return encode(call, kind, null, codec, message);
+  }
+
+  static <T> ByteBuf encode(
+      long call, int kind, TracedCall.@Nullable Served served, Codec<T> codec, T message) {
     ByteBuf frame = ByteBufAllocator.DEFAULT.ioBuffer(512, MAX_BYTES);
     try {
-      codec.write(message, frame.writeInt(0).writeLong(call).writeInt(kind));
+      frame.writeInt(0).writeLong(call).writeInt(kind);
+      if (served != null) {
+        TracedCall.Served.CODEC.write(served, frame);
+      }
+      codec.write(message, frame);
       return frame.setInt(0, frame.readableBytes() - Integer.BYTES);
     } catch (RuntimeException e) {
       frame.release();

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,38 +39,51 @@ final class InboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
     long call = frame.readLong();
     Service<?, ?> service = services.get(frame.readInt());
     if (service == null) {
-      reply(call, Frames.NOT_SERVED, TEXT, "the node does not serve this request");
+      reply(call, Frames.NOT_SERVED, null, TEXT, "the node does not serve this request");
     } else {
       run(service, call, frame);
     }
   }
 
   private <Q, R> void run(Service<Q, R> service, long call, ByteBuf request) {
-    CompletableFuture<R> result;
-    try {
-      result = service.handler().apply(service.method().request().read(request));
-    } catch (RuntimeException e) {
-      result = CompletableFuture.failedFuture(e);
-    }
+    Trace trace = call < 0 ? new Trace() : null;
+    long arrivedAt = trace == null ? 0 : TracedCall.wallClockNanos();
+    CompletableFuture<R> result =
+        trace == null ? start(service, request) : trace.during(() -> start(service, request));
     var _ =
         result
-            .thenAccept(value -> reply(call, Frames.REPLIED, service.method().reply(), value))
+            .thenAccept(value ->
+                reply(
+                    call,
+                    Frames.REPLIED,
+                    trace == null ? null : new TracedCall.Served(arrivedAt, trace.steps()),
+                    service.method().reply(),
+                    value))
             .exceptionally(failure -> {
               Throwable cause = failure.getCause() == null ? failure : failure.getCause();
               if (!(cause instanceof RpcException)) {
                 LOG.warn("{} failed", service.method().name(), cause);
               }
-              reply(call, Frames.FAILED, TEXT, cause.toString());
+              reply(call, Frames.FAILED, null, TEXT, cause.toString());
               return null;
             });
   }
 
-  private <T> void reply(long call, int status, Codec<T> codec, T message) {
+  private static <Q, R> CompletableFuture<R> start(Service<Q, R> service, ByteBuf request) {
+    try {
+      return service.handler().apply(service.method().request().read(request));
+    } catch (RuntimeException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  private <T> void reply(
+      long call, int status, TracedCall.@Nullable Served served, Codec<T> codec, T message) {
     if (call == 0) {
       return;
     }
     try {
-      replies.add(Frames.encode(call, status, codec, message));
+      replies.add(Frames.encode(call, status, served, codec, message));
     } catch (RejectedExecutionException _) {
       // This node is closing, and the caller sees the connection end.
     }

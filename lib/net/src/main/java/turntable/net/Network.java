@@ -145,16 +145,25 @@ public final class Network implements Transport, AutoCloseable {
   @Override
   public <Q, R> CompletableFuture<R> call(
       Address to, Method<Q, R> method, Q request, Deadline deadline) {
-    return submit(to, calls.incrementAndGet(), method, request, deadline);
+    Trace trace = Trace.current();
+    long number = calls.incrementAndGet();
+    return trace == null
+        ? submit(to, number, method, request, deadline, null)
+        : submit(to, -number, method, request, deadline, new TracedCall(trace));
   }
 
   @Override
   public <Q> void send(Address to, Method<Q, ?> method, Q request) {
-    var _ = submit(to, 0, method, request, Deadline.after(ONE_WAY_WAIT));
+    var _ = submit(to, 0, method, request, Deadline.after(ONE_WAY_WAIT), null);
   }
 
   private <Q, R> CompletableFuture<R> submit(
-      Address to, long number, Method<Q, R> method, Q request, Deadline deadline) {
+      Address to,
+      long number,
+      Method<Q, R> method,
+      Q request,
+      Deadline deadline,
+      @Nullable TracedCall traced) {
     CompletableFuture<R> reply = new CompletableFuture<>();
     try {
       if (loops.isShuttingDown()) {
@@ -167,7 +176,8 @@ public final class Network implements Transport, AutoCloseable {
                   Frames.encode(number, method.name().hashCode(), method.request(), request),
                   method,
                   deadline,
-                  reply));
+                  reply,
+                  traced));
     } catch (RejectedExecutionException _) {
       reply.completeExceptionally(
           new RpcException(RpcException.Reason.NOT_SENT, "this node is closing"));

@@ -43,7 +43,8 @@ final class Peer {
       ByteBuf frame,
       Method<?, R> method,
       Deadline deadline,
-      CompletableFuture<R> reply) {}
+      CompletableFuture<R> reply,
+      @Nullable TracedCall traced) {}
 
   private final Address address;
   private final Loop loop;
@@ -181,6 +182,9 @@ final class Peer {
   }
 
   private void fail(Call<?> call, Reason reason, String why) {
+    if (call.traced() != null) {
+      call.traced().failed(address, call.method());
+    }
     call.reply()
         .completeExceptionally(
             new RpcException(reason, call.method().name() + " to " + address + ": " + why));
@@ -199,6 +203,9 @@ final class Peer {
     private <R> void complete(Call<R> call, int status, ByteBuf message) {
       try {
         if (status == Frames.REPLIED) {
+          if (call.traced() != null) {
+            call.traced().answered(address, call.method(), TracedCall.Served.CODEC.read(message));
+          }
           call.reply().complete(call.method().reply().read(message));
         } else {
           fail(

@@ -23,6 +23,7 @@ final class Conversation {
   private final Statements statements;
   private final ExtendedQuery extended;
   private final WorkMemory memory;
+  private final Tracing tracing;
   private final RetryBudget budget = new RetryBudget();
 
   /** After an error in the extended protocol, everything up to the next Sync is ignored. */
@@ -43,6 +44,7 @@ final class Conversation {
     this.memory =
         new WorkMemory(
             session.services().memory(), session::checkCancelled, Conversation::awaitMemory);
+    this.tracing = new Tracing(session);
     this.extended = new ExtendedQuery(session, statements);
   }
 
@@ -61,6 +63,7 @@ final class Conversation {
 
   private void answerMessages() {
     for (Message message = next(); message.type() != 'X'; message = next()) {
+      tracing.begin();
       char type = message.type();
       skipping &= type != 'S';
       // The commit at a Sync belongs to the statement before it.
@@ -98,6 +101,7 @@ final class Conversation {
         leavePlace();
         statements.endEarlyRead();
         session.ready();
+        tracing.answered();
       }
       idle = answeredWithReady;
     }

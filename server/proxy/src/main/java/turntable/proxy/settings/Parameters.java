@@ -153,6 +153,16 @@ final class Parameters {
             BOOLEAN,
             "Whether each node logs its part in this session's statements."),
         plain(
+            Settings.TRACE_ONE_IN,
+            "0",
+            COUNT,
+            "Traces one transaction in this many; zero for none."),
+        plain(
+            Settings.TRACE_THRESHOLD,
+            "0",
+            DURATION,
+            "The least time for which a sampled transaction is logged."),
+        plain(
             Settings.RESULT_CACHE,
             "on",
             BOOLEAN,

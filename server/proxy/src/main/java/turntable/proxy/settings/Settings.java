@@ -41,9 +41,12 @@ public final class Settings {
   static final String TIME_LIMIT = "turntable.time_limit";
   static final String MEMORY_LIMIT = "turntable.memory_limit";
   static final String TRACE = "turntable.trace";
+  static final String TRACE_ONE_IN = "turntable.trace_one_in";
+  static final String TRACE_THRESHOLD = "turntable.trace_threshold";
 
   /** A role must not lift its own limits, or fill the logs. */
-  private static final Set<String> FOR_ADMINISTRATORS = Set.of(TIME_LIMIT, MEMORY_LIMIT, TRACE);
+  private static final Set<String> FOR_ADMINISTRATORS =
+      Set.of(TIME_LIMIT, MEMORY_LIMIT, TRACE, TRACE_ONE_IN, TRACE_THRESHOLD);
 
   /** Applications keep a few values of their own in settings with dotted names. */
   private static final int MAX_CHANGED = 1000;

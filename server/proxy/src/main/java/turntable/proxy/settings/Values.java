@@ -24,6 +24,7 @@ public final class Values {
   private final long idleMillis;
   private final Terms terms;
   private final boolean traced;
+  private final int traceOneIn;
   private final String sessionUser;
   private final String currentUser;
   private final String defaultIsolation;
@@ -54,6 +55,7 @@ public final class Values {
             Checks.bytes(Settings.MEMORY_LIMIT, get(Settings.MEMORY_LIMIT)),
             null);
     traced = isOn(Settings.TRACE);
+    traceOneIn = Integer.parseInt(get(Settings.TRACE_ONE_IN));
     idleMillis = millis(Settings.IDLE_TIMEOUT);
     idleInTransactionMillis = millis(Settings.IDLE_IN_TRANSACTION_TIMEOUT);
   }
@@ -111,6 +113,15 @@ public final class Values {
 
   public boolean traced() {
     return traced;
+  }
+
+  /** Zero if no transaction is sampled. */
+  public int traceOneIn() {
+    return traceOneIn;
+  }
+
+  public long traceThresholdMillis() {
+    return millis(Settings.TRACE_THRESHOLD);
   }
 
   /** The value of a setting that is known to exist, by its name in lower case. */

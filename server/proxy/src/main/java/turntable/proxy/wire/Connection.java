@@ -20,6 +20,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import turntable.net.Deadline;
 import turntable.net.EagerThreads;
+import turntable.net.Trace;
 import turntable.sql.SqlException;
 import turntable.sql.memory.MemoryAccount;
 
@@ -119,7 +120,9 @@ public final class Connection {
   public Message peek() {
     Message next;
     while ((next = poll()) == null) {
+      Trace.awaiting("client");
       LockSupport.park();
+      Trace.awaiting(null);
     }
     return next;
   }
@@ -136,7 +139,9 @@ public final class Connection {
       if (deadline.passed()) {
         return false;
       }
+      Trace.awaiting("client");
       LockSupport.parkNanos(deadline.remainingNanos());
+      Trace.awaiting(null);
     }
     return true;
   }

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.protocol.Reply;
 import turntable.net.Deadline;
+import turntable.net.Trace;
 
 /**
  * Sends requests in order, a few batches at a time; whatever arrives meanwhile shares the next
@@ -39,10 +40,18 @@ final class Batcher<I, O> {
     }
   }
 
-  private record Waiter<I, O>(I request, Deadline deadline, CompletableFuture<O> result) {}
+  private record Waiter<I, O>(
+      I request,
+      Deadline deadline,
+      CompletableFuture<O> result,
+      @Nullable Trace trace,
+      long since) {}
 
   private static final class Batch<I, O> {
     final List<Waiter<I, O>> waiters = new ArrayList<>();
+
+    /** Null unless one of its requests is traced. */
+    @Nullable Trace trace;
   }
 
   private final LeaderLink link;
@@ -69,7 +78,10 @@ final class Batcher<I, O> {
 
   /** {@code sender} may hold the batch back, for requests that are about to follow. */
   CompletableFuture<O> add(I request, Deadline deadline, Executor sender) {
-    Waiter<I, O> waiter = new Waiter<>(request, deadline, new CompletableFuture<>());
+    Trace trace = Trace.current();
+    Waiter<I, O> waiter =
+        new Waiter<>(
+            request, deadline, new CompletableFuture<>(), trace, trace == null ? 0 : trace.nanos());
     synchronized (this) {
       if (waiting.size() >= MAX_WAITING || link.isClosed()) {
         return CompletableFuture.failedFuture(link.unanswered());
@@ -130,8 +142,13 @@ final class Batcher<I, O> {
           weight += exchange.weight(requests.getLast())) {
         batch.waiters.add(waiting.remove());
         requests.add(batch.waiters.getLast().request());
+        if (batch.trace == null && batch.waiters.getLast().trace() != null) {
+          batch.trace = new Trace();
+        }
       }
-      return exchange.send(requests);
+      return batch.trace == null
+          ? exchange.send(requests)
+          : batch.trace.during(() -> exchange.send(requests));
     } catch (RuntimeException unencodable) {
       return CompletableFuture.failedFuture(unencodable);
     }
@@ -148,6 +165,14 @@ final class Batcher<I, O> {
       inFlight.remove(batch);
     }
     sendWhatFits();
+    if (batch.trace != null) {
+      List<Trace.Step> steps = batch.trace.steps();
+      for (Waiter<I, O> waiter : batch.waiters) {
+        if (waiter.trace() != null) {
+          waiter.trace().add(waiter.since(), "queue for batch", steps);
+        }
+      }
+    }
     for (int i = 0; i < batch.waiters.size(); i++) {
       CompletableFuture<O> result = batch.waiters.get(i).result();
       if (failure == null) {

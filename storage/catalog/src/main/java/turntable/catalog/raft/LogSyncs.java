@@ -15,7 +15,16 @@ final class LogSyncs {
   /** One sync that takes this long counts as slow before it has ended. */
   private static final long STUCK_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private record Waiter(long records, RaftThread.Task task) {}
+  /** A wait for the disk: for earlier syncs and for threads, and then for the sync itself. */
+  record Wait(long queuedNanos, long syncNanos) {
+    static final Wait NONE = new Wait(0, 0);
+  }
+
+  interface AfterSync {
+    void run(Wait waited) throws IOException;
+  }
+
+  private record Waiter(long records, long since, AfterSync task) {}
 
   private final RaftThread thread;
   private final SegmentedLog log;
@@ -31,11 +40,11 @@ final class LogSyncs {
   }
 
   /** Runs the task once all that the log now holds is on disk, and after earlier such tasks. */
-  void then(RaftThread.Task task) throws IOException {
+  void then(AfterSync task) throws IOException {
     if (waiters.isEmpty() && log.flushed() == log.added()) {
-      task.run();
+      task.run(Wait.NONE);
     } else {
-      waiters.add(new Waiter(log.added(), task));
+      waiters.add(new Waiter(log.added(), thread.scheduler().nanoTime(), task));
       start();
     }
   }
@@ -62,7 +71,9 @@ final class LogSyncs {
       start();
     }
     while (!waiters.isEmpty() && waiters.element().records() <= flushed) {
-      waiters.remove().task().run();
+      Waiter waiter = waiters.remove();
+      long waited = thread.scheduler().nanoTime() - waiter.since();
+      waiter.task().run(new Wait(Math.max(0, waited - nanos), Math.min(waited, nanos)));
     }
   }
 

@@ -14,9 +14,14 @@ sealed interface Message {
   /** What a follower says to its leader. */
   sealed interface Answer extends Message {}
 
-  record Envelope(Address from, int term, Message message) {
+  /** {@code waited} is how long an answer was held back for its sender's disk. */
+  record Envelope(Address from, int term, Message message, LogSyncs.Wait waited) {
     static final Method<Envelope, Method.Nothing> METHOD =
         Method.of("catalog.raft", Envelope.class, Method.Nothing.class);
+
+    Envelope(Address from, int term, Message message) {
+      this(from, term, message, LogSyncs.Wait.NONE);
+    }
 
     Envelope with(Message other) {
       return new Envelope(from, term, other);

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 import turntable.catalog.protocol.Reply;
 import turntable.catalog.state.Command;
 import turntable.catalog.store.Operation;
+import turntable.net.Address;
+import turntable.net.Trace;
 
 /**
  * Gathers the batches that arrive while earlier entries are being replicated, and makes them one
@@ -26,7 +28,8 @@ final class Proposals {
   /** About a second of work. Beyond it clients are told to try again. */
   private static final long MAX_WAITING_BYTES = 64 << 20;
 
-  private record Proposal(int term, byte[] batch, CompletableFuture<Reply> reply) {}
+  private record Proposal(
+      int term, byte[] batch, CompletableFuture<Reply> reply, @Nullable Trace trace) {}
 
   private final RaftNode node;
   private final RaftThread thread;
@@ -38,6 +41,9 @@ final class Proposals {
   private int openEntries;
   private boolean posted;
 
+  /** For traces: the last wait for a disk to end, which is the one that made a majority. */
+  private List<Trace.Step> lastAwaited = List.of();
+
   /** {@code appended} runs whenever an entry has been added to the log. */
   Proposals(RaftNode node, RaftThread thread, RaftThread.Task appended) {
     this.appended = appended;
@@ -46,7 +52,7 @@ final class Proposals {
   }
 
   CompletableFuture<Reply> add(int term, byte[] batch) {
-    Proposal proposal = new Proposal(term, batch, new CompletableFuture<>());
+    Proposal proposal = new Proposal(term, batch, new CompletableFuture<>(), Trace.current());
     synchronized (this) {
       if (waitingBytes >= MAX_WAITING_BYTES) {
         return CompletableFuture.completedFuture(new Reply.Unavailable());
@@ -58,6 +64,14 @@ final class Proposals {
       thread.postOrRun(this::propose);
     }
     return proposal.reply();
+  }
+
+  /** Says that this member's disk is about to count toward the majority. */
+  void awaited(Address member, LogSyncs.Wait waited) {
+    lastAwaited =
+        List.of(
+            new Trace.Step(member, "queue for log sync", waited.queuedNanos()),
+            new Trace.Step(member, "log sync", waited.syncNanos()));
   }
 
   private void postIfDue() {
@@ -105,6 +119,10 @@ final class Proposals {
 
   private void answer(List<Proposal> taken, @Nullable Ordered<List<List<Command.Result>>> results) {
     for (int i = 0; i < taken.size(); i++) {
+      Trace trace = taken.get(i).trace();
+      if (trace != null) {
+        trace.add(0, "replication", results == null ? List.of() : lastAwaited);
+      }
       taken
           .get(i)
           .reply()

@@ -158,6 +158,7 @@ public final class Replica {
     } else if (arrived.term() > state.term()) {
       node.toFollower(arrived.term());
     } else if (arrived.term() == state.term() && replication != null && replication.isCurrent()) {
+      proposals.awaited(arrived.from(), arrived.waited());
       replication.heard(arrived.from(), answer);
     }
     review();
@@ -178,8 +179,9 @@ public final class Replica {
       long index = state.log().lastLogOrSnapshotIndex();
       store
           .syncs()
-          .then(() -> {
+          .then(waited -> {
             if (leading.isCurrent()) {
+              proposals.awaited(self, waited);
               leading.synced(index);
               review();
             }
@@ -188,8 +190,12 @@ public final class Replica {
   }
 
   private void send(Address to, int term, Message message) {
+    send(to, new Envelope(self, term, message));
+  }
+
+  private void send(Address to, Envelope envelope) {
     if (!thread.isStopped()) {
-      transport.send(to, Envelope.METHOD, new Envelope(self, term, message));
+      transport.send(to, Envelope.METHOD, envelope);
     }
   }
 
@@ -202,8 +208,12 @@ public final class Replica {
               message, state.log().lastLogOrSnapshotIndex(), state.commitIndex());
       Message released = ours == null ? null : suspicion.release(to, ours);
       if (released instanceof Message.Answer) {
-        thread.runOrThrow(
-            () -> store.syncs().then(() -> Replica.this.send(to, message.getTerm(), released)));
+        thread.runOrThrow(() ->
+            store
+                .syncs()
+                .then(waited ->
+                    Replica.this.send(
+                        to, new Envelope(self, message.getTerm(), released, waited))));
       } else if (released != null) {
         Replica.this.send(to, message.getTerm(), released);
       }

@@ -13,6 +13,7 @@ import java.sql.Statement;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -76,6 +77,7 @@ class RoleLimitsTest {
               "ALTER ROLE hurried SET turntable.time_limit = 0",
               "ALTER ROLE hurried RESET turntable.time_limit",
               "SET turntable.memory_limit = 0",
+              "SET turntable.trace_one_in = 1",
               "SET turntable.trace = on")) {
         assertFails(connection, attempt, "42501");
       }
@@ -105,6 +107,35 @@ class RoleLimitsTest {
       assertThat(answer(free, collected)).isEqualTo("300000");
       assertFails(small, collected, "53200");
     }
+  }
+
+  @Test
+  void aSampledTransactionIsLoggedWithWhereItsTimeWent() throws Exception {
+    PrintStream standard = System.err;
+    ByteArrayOutputStream log = new ByteArrayOutputStream();
+    System.setErr(new PrintStream(log, true, UTF_8));
+    try (Connection holder = CLUSTER.connect();
+        Connection sampled = role("sampled", "turntable.trace_one_in = 1").connect()) {
+      answer(holder, "BEGIN; UPDATE limited SET n0 = n0 + 1");
+      FutureTask<?> waiter =
+          new FutureTask<>(() -> answer(sampled, "UPDATE limited SET n0 = n0 + 7"));
+      Thread.startVirtualThread(waiter);
+      while (answer(holder, "SELECT count(*) FROM turntable.lock_waits").equals("0")) {
+        Thread.sleep(10);
+      }
+      answer(holder, "COMMIT");
+      waiter.get();
+      for (int i = 0; i < 1_000 && !log.toString(UTF_8).contains("n0 + 7"); i++) {
+        Thread.sleep(10);
+      }
+    } finally {
+      System.setErr(standard);
+    }
+    assertThat(log.toString(UTF_8).lines().filter(line -> line.contains("n0 + 7")))
+        .singleElement()
+        .asString()
+        .containsPattern(
+            "in 1 round trips .* engine-a-. engine.run there .* engine-a-. lock wait .* catalog-. log sync ");
   }
 
   @Test

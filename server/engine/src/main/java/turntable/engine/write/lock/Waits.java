@@ -17,6 +17,7 @@ import turntable.engine.run.Services;
 import turntable.engineapi.EngineProtocol;
 import turntable.net.Address;
 import turntable.net.TimeLimits;
+import turntable.net.Trace;
 import turntable.net.Transport;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -107,9 +108,11 @@ public final class Waits {
     if (!looking.get() && looking.compareAndSet(false, true)) {
       Thread.startVirtualThread(this::keepLooking);
     }
+    Trace.awaiting("lock wait");
     try {
       Transport.await(wait.event);
     } finally {
+      Trace.awaiting(null);
       byRequest.remove(wait.job.id());
       wait.job.setIdle(false);
       wait.job.queueing().end();
