@@ -31,9 +31,6 @@ public final class TimeLimits {
   /** For a turn at a node's memory. */
   public static final Duration MEMORY = Duration.ofSeconds(6);
 
-  /** For another transaction's change to a sequence, which no deadlock detector sees. */
-  public static final Duration SEQUENCE = Duration.ofSeconds(8);
-
   /** For a drift check, if the statement has nowhere else to run. */
   public static final Duration DRIFT_CHECK = Duration.ofSeconds(8);
 
@@ -83,7 +80,6 @@ public final class TimeLimits {
     requireWithin(PROMISED, STATEMENT, LAST_RESOLVE, RELEASE);
     requireWithin(STATEMENT, ADMISSION, MEMORY);
     requireWithin(STATEMENT, MEMORY, LEAST_FOR_COMMIT);
-    requireWithin(STATEMENT, SEQUENCE);
     requireWithin(STATEMENT, DRIFT_CHECK);
     requireWithin(STATEMENT, COMMIT, COMMIT);
     requireWithin(STATEMENT, ENGINE_TO_CATALOG, SILENCE, COLD_START);

@@ -1,13 +1,14 @@
 package turntable.engineapi;
 
 import java.time.Duration;
+import java.util.function.Supplier;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.SequenceReply;
 import turntable.catalog.api.SequenceRequest;
 import turntable.catalog.api.SequenceState;
+import turntable.engineapi.SequenceProtocol.Turn;
 import turntable.net.Deadline;
 import turntable.net.RpcException;
-import turntable.net.TimeLimits;
 import turntable.net.Transport;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -15,12 +16,13 @@ import turntable.sql.type.SequenceRef;
 
 /** Uses sequences for one statement, waiting while another transaction has altered them. */
 public record SequenceClient(
-    Transport transport, Catalog catalog, Duration catalogWait, Waiter waiter) {
-
-  private static final long MAX_PAUSE_MILLIS = 100;
+    Catalog catalog, Duration catalogWait, UsedSequences used, Waiter waiter) {
+  private static final long MAX_PAUSE_MILLIS = 50;
 
   /** The statement, as it waits. */
   public interface Waiter {
+    Turn turn(long sequenceId, SequenceReply.Held held);
+
     /**
      * Sleeps, or throws if it should wait no longer. {@code since} is a reading of the nanosecond
      * clock.
@@ -48,30 +50,69 @@ public record SequenceClient(
   /** {@code alteration} is as in {@link SequenceRequest}. */
   public SequenceReply.Done send(
       SequenceRef sequence, long alteration, SequenceRequest.Action action) {
-    long since = System.nanoTime();
+    return (SequenceReply.Done) send(sequence, alteration, action, System.nanoTime());
+  }
+
+  /** Gives Done, or Moved to an alteration. The statement has been waiting {@code since}. */
+  public SequenceReply send(
+      SequenceRef sequence, long alteration, SequenceRequest.Action action, long since) {
+    boolean uses =
+        action instanceof SequenceRequest.Draw || action instanceof SequenceRequest.SetValue;
+    boolean ahead = used.contains(sequence.id());
     while (true) {
-      switch (submit(sequence, alteration, action)) {
-        case SequenceReply.Done done -> {
-          return done;
-        }
-        case SequenceReply.Unknown _ -> throw unknown(sequence);
-        case SequenceReply.Held(SequenceRequest.Holder holder) -> {
-          awaitEnd(sequence, holder, since);
-          submit(sequence, 0, new SequenceRequest.Release(holder.alteration()));
-        }
+      SequenceReply reply =
+          uses
+              ? use(sequence, alteration, ahead, action)
+              : submit(sequence, alteration, ahead, action);
+      if (reply instanceof SequenceReply.Unknown) {
+        throw unknown(sequence);
+      }
+      if (!(reply instanceof SequenceReply.Held held)) {
+        return reply;
+      }
+      if (await(() -> waiter.turn(sequence.id(), held), since) == Turn.AHEAD) {
+        ahead = true;
+      } else {
+        submit(sequence, 0, false, new SequenceRequest.Release(held.holder().alteration()));
       }
     }
   }
 
+  /** Asks until the answer is FREE or AHEAD. */
+  public Turn await(Supplier<Turn> question, long since) {
+    for (long millis = 1; ; millis = Math.min(2 * millis, MAX_PAUSE_MILLIS)) {
+      Turn turn = question.get();
+      if (turn == Turn.DEADLOCK) {
+        throw new SqlException(SqlState.DEADLOCK_DETECTED, "deadlock detected");
+      }
+      if (turn != Turn.WAIT) {
+        return turn;
+      }
+      waiter.pause(Duration.ofMillis(millis), since);
+    }
+  }
+
+  private SequenceReply use(
+      SequenceRef sequence, long alteration, boolean ahead, SequenceRequest.Action action) {
+    used.noteAsked(sequence.id());
+    SequenceReply reply = null;
+    try {
+      reply = submit(sequence, alteration, ahead, action);
+      return reply;
+    } finally {
+      used.noteAnswer(sequence.id(), !(reply instanceof SequenceReply.Held));
+    }
+  }
+
   private SequenceReply submit(
-      SequenceRef sequence, long alteration, SequenceRequest.Action action) {
+      SequenceRef sequence, long alteration, boolean ahead, SequenceRequest.Action action) {
     SequenceState initial =
         new SequenceState(
             sequence.origin(), false, sequence.increment(), sequence.min(), sequence.max());
     try {
       return Transport.await(
           catalog.useSequence(
-              new SequenceRequest(sequence.id(), initial, alteration, action),
+              new SequenceRequest(sequence.id(), initial, alteration, ahead, action),
               Deadline.after(catalogWait)));
     } catch (RpcException failure) {
       throw action instanceof SequenceRequest.SetValue ? unknown(sequence) : failure;
@@ -82,35 +123,5 @@ public record SequenceClient(
     return new SqlException(
         SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
         "it is unknown whether sequence \"" + sequence.name() + "\" was set");
-  }
-
-  private void awaitEnd(SequenceRef sequence, SequenceRequest.Holder holder, long since) {
-    for (long millis = 1;
-        System.nanoTime() - since < TimeLimits.SEQUENCE.toNanos();
-        millis = Math.min(2 * millis, MAX_PAUSE_MILLIS)) {
-      if (!isOpen(holder)) {
-        return;
-      }
-      waiter.pause(Duration.ofMillis(millis), since);
-    }
-    throw new SqlException(
-        SqlState.SERIALIZATION_FAILURE,
-        "sequence \"" + sequence.name() + "\" is being altered by another transaction");
-  }
-
-  private boolean isOpen(SequenceRequest.Holder holder) {
-    try {
-      return Transport.await(
-                  transport.call(
-                      holder.proxy(),
-                      EngineProtocol.STILL_OPEN,
-                      new long[] {holder.alteration()},
-                      Deadline.after(TimeLimits.SILENCE)))
-              .open()
-              .length
-          > 0;
-    } catch (RpcException _) {
-      return false;
-    }
   }
 }

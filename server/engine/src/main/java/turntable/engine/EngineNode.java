@@ -26,6 +26,7 @@ import turntable.engineapi.Call;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
+import turntable.engineapi.SequenceProtocol;
 import turntable.engineapi.StagedPart;
 import turntable.engineapi.witness.Sample;
 import turntable.net.EagerThreads;
@@ -98,6 +99,9 @@ public final class EngineNode implements AutoCloseable {
     transport.serve(EngineProtocol.FETCH, id -> jobs.fetch(id.request()));
     transport.serve(
         EngineProtocol.PROBE, probe -> CompletableFuture.completedFuture(jobs.progress(probe)));
+    transport.serve(
+        SequenceProtocol.DRAWING,
+        question -> CompletableFuture.completedFuture(jobs.drawing(question)));
     transport.serve(
         EngineProtocol.STATEMENTS,
         _ -> CompletableFuture.completedFuture(costs.statements() - costs.discarded()));

@@ -18,6 +18,7 @@ import turntable.engine.run.Job;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
+import turntable.engineapi.SequenceProtocol;
 import turntable.net.EagerThreads;
 import turntable.net.RpcException;
 import turntable.sql.SqlException;
@@ -117,6 +118,13 @@ final class Jobs {
   EngineProtocol.Progress progress(EngineProtocol.Probe probe) {
     Job job = running.get(probe.request());
     return job == null ? EngineProtocol.Progress.UNKNOWN : job.progress(probe.position());
+  }
+
+  SequenceProtocol.Drawing drawing(SequenceProtocol.OfSequence question) {
+    Job job = running.get(question.id());
+    return job == null
+        ? SequenceProtocol.Drawing.UNKNOWN
+        : job.sequences().drawing(question.sequenceId());
   }
 
   void cancel(long id) {

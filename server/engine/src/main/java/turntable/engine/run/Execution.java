@@ -12,15 +12,18 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
+import turntable.catalog.api.SequenceReply;
 import turntable.engineapi.Call;
 import turntable.engineapi.Draft;
 import turntable.engineapi.Reply;
 import turntable.engineapi.SequenceClient;
+import turntable.engineapi.SequenceProtocol;
 import turntable.engineapi.Values;
 import turntable.kernel.DataSource;
 import turntable.kernel.MemorySource;
 import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.BatchStream;
+import turntable.net.Deadline;
 import turntable.net.TimeLimits;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -262,7 +265,7 @@ public final class Execution {
     return new Surroundings(sessionZone, false);
   }
 
-  private final class Surroundings implements Environment {
+  private final class Surroundings implements Environment, SequenceClient.Waiter {
     private final ZoneId zone;
     private final boolean recheck;
 
@@ -319,16 +322,33 @@ public final class Execution {
     public SequenceRef.Drawn takeFromSequence(SequenceRef sequence, int count) {
       SequenceRef.Drawn drawn =
           new SequenceClient(
-                  services.transport(),
-                  services.catalog(),
-                  TimeLimits.ENGINE_TO_CATALOG,
-                  this::awaitSequence)
+                  services.catalog(), TimeLimits.ENGINE_TO_CATALOG, job.sequences(), this)
               .draw(sequence, call.alterations().getOrDefault(sequence.id(), 0L), count);
       job.noteDraw(sequence.id(), drawn.last());
       return drawn;
     }
 
-    private void awaitSequence(Duration pause, long since) {
+    /** If its proxy has gone, the job is soon abandoned. */
+    @Override
+    public SequenceProtocol.Turn turn(long sequenceId, SequenceReply.Held held) {
+      job.setIdle(true);
+      try {
+        return services
+            .transport()
+            .call(
+                job.caller(),
+                SequenceProtocol.TURN,
+                new SequenceProtocol.Blocked(job.id(), sequenceId, held),
+                Deadline.after(TimeLimits.LONGEST_SILENCE))
+            .exceptionally(_ -> SequenceProtocol.Turn.WAIT)
+            .join();
+      } finally {
+        job.setIdle(false);
+      }
+    }
+
+    @Override
+    public void pause(Duration pause, long since) {
       job.checkLockTimeout(since);
       idle(pause);
     }

@@ -15,6 +15,7 @@ import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.Terms;
+import turntable.engineapi.UsedSequences;
 import turntable.net.Address;
 import turntable.net.Deadline;
 import turntable.net.EagerThreads;
@@ -52,6 +53,7 @@ public final class Job {
   private final AtomicReference<@Nullable DataRows> rest = new AtomicReference<>();
   private final WorkMemory memory =
       new WorkMemory(MemoryAccount.ofHeap(), this::throwIfCancelled, this::awaitMemory);
+  private final UsedSequences sequences = new UsedSequences();
   private final boolean reads;
   private final boolean early;
   private final AtomicLong worked = new AtomicLong();
@@ -290,6 +292,10 @@ public final class Job {
       memory.setStanding(Standing.COMMITTED);
     }
     return memory.computing(() -> answer(rows));
+  }
+
+  public UsedSequences sequences() {
+    return sequences;
   }
 
   synchronized void noteDraw(long sequenceId, long value) {

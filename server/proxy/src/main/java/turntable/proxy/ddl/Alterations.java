@@ -15,13 +15,31 @@ import turntable.sql.schema.Access;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.syntax.SchemaChange;
 import turntable.sql.syntax.SchemaChange.*;
+import turntable.sql.syntax.SchemaChange.AddColumn;
+import turntable.sql.syntax.SchemaChange.AddConstraint;
+import turntable.sql.syntax.SchemaChange.AddIdentity;
 import turntable.sql.syntax.SchemaChange.AdoptIndex;
+import turntable.sql.syntax.SchemaChange.Alter;
+import turntable.sql.syntax.SchemaChange.Alteration;
 import turntable.sql.syntax.SchemaChange.ChangeIdentity;
 import turntable.sql.syntax.SchemaChange.ChangeSequence;
 import turntable.sql.syntax.SchemaChange.ChangeStorage;
+import turntable.sql.syntax.SchemaChange.DropColumn;
+import turntable.sql.syntax.SchemaChange.DropConstraint;
 import turntable.sql.syntax.SchemaChange.DropExpression;
+import turntable.sql.syntax.SchemaChange.DropIdentity;
 import turntable.sql.syntax.SchemaChange.NoEffect;
+import turntable.sql.syntax.SchemaChange.OwnedBy;
+import turntable.sql.syntax.SchemaChange.RenameColumn;
+import turntable.sql.syntax.SchemaChange.RenameConstraint;
+import turntable.sql.syntax.SchemaChange.RenameTo;
+import turntable.sql.syntax.SchemaChange.SetDefault;
+import turntable.sql.syntax.SchemaChange.SetEngine;
+import turntable.sql.syntax.SchemaChange.SetNotNull;
+import turntable.sql.syntax.SchemaChange.SetOwner;
 import turntable.sql.syntax.SchemaChange.SetRowSecurity;
+import turntable.sql.syntax.SchemaChange.SetSchema;
+import turntable.sql.syntax.SchemaChange.SetType;
 import turntable.sql.syntax.SchemaChange.ValidateConstraint;
 
 /** ALTER TABLE, VIEW, INDEX, SEQUENCE and SCHEMA. */
@@ -49,6 +67,8 @@ final class Alterations {
         && !(alter.alterations().getFirst() instanceof SetEngine)) {
       editor.rights().requireOwner(before);
       editor.workspace().lock(before);
+    } else if (!(alter.alterations().getFirst() instanceof ChangeSequence)) {
+      new StoredSequences(editor).lock(before);
     }
     if (!alter.alterations().stream()
         .allMatch(each ->

@@ -46,6 +46,7 @@ public final class Drops {
     }
     for (Item item : named) {
       editor.workspace().requireNoCursorOn(item, "DROP TABLE");
+      new StoredSequences(editor).lock(item);
       if (item.object() instanceof StoredObject.Index index) {
         dropIndex(item, index, drop.cascade(), editor);
       } else {

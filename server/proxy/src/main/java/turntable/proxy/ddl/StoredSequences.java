@@ -14,6 +14,9 @@ import turntable.sql.schema.Definition.Sequence;
 import turntable.sql.schema.Definition.TableColumn;
 import turntable.sql.syntax.SchemaChange.*;
 import turntable.sql.syntax.SchemaChange.ChangeSequence;
+import turntable.sql.syntax.SchemaChange.ColumnOf;
+import turntable.sql.syntax.SchemaChange.CreateSequence;
+import turntable.sql.syntax.SchemaChange.SequenceOptions;
 import turntable.sql.syntax.TypeName;
 import turntable.sql.type.SequenceRef;
 import turntable.sql.type.SqlType;
@@ -113,6 +116,15 @@ public final class StoredSequences {
       if (create.owner() != null) {
         setOwningTable(made, create.owner());
       }
+    }
+  }
+
+  /** For a change that leaves its values alone. No one else can be using a new or temporary one. */
+  void lock(Item item) {
+    if (item.kind() == Entry.Kind.SEQUENCE
+        && item.entry().definedAt() != 0
+        && !editor.isTemporary(item)) {
+      alter(item, (Sequence) item.rel().definition(), null);
     }
   }
 

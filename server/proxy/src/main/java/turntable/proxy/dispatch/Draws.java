@@ -1,5 +1,7 @@
 package turntable.proxy.dispatch;
 
+import org.jspecify.annotations.Nullable;
+
 /** Learns which values a statement took from sequences, for {@code currval} and {@code lastval}. */
 public interface Draws {
   /** For a run that no client asked for. */
@@ -10,6 +12,11 @@ public interface Draws {
 
         @Override
         public void lost() {}
+
+        @Override
+        public @Nullable SequenceUse use() {
+          return null;
+        }
       };
 
   /** The last value that was taken of a sequence. */
@@ -17,4 +24,7 @@ public interface Draws {
 
   /** The statement may have drawn values, but its engine died before it said which. */
   void lost();
+
+  /** That of the statement's transaction. */
+  @Nullable SequenceUse use();
 }

@@ -2,6 +2,8 @@ package turntable.proxy.dispatch;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.CommitId;
 import turntable.catalog.api.Member;
@@ -56,6 +58,7 @@ final class Exchange {
   private long nextProbe = started + FIRST_PROBE_NANOS;
   private volatile boolean cancelSent;
   private Draws draws = Draws.IGNORED;
+  private Function<Supplier<Exchange>, Exchange> fetching = Supplier::get;
   private int overdueSlices;
   private long excusedNanos;
   private volatile boolean probing;
@@ -110,8 +113,14 @@ final class Exchange {
 
   /** Asks for the next rows of this request's answer. */
   Exchange fetch() {
-    return new Exchange(links, node, id, EngineProtocol.FETCH, new EngineProtocol.Id(id))
+    return fetching
+        .apply(() -> new Exchange(links, node, id, EngineProtocol.FETCH, new EngineProtocol.Id(id)))
         .telling(draws);
+  }
+
+  /** Has the next fetch started by way of {@code wrapper}. */
+  void fetchThrough(Function<Supplier<Exchange>, Exchange> wrapper) {
+    fetching = wrapper;
   }
 
   Exchange telling(Draws listener) {

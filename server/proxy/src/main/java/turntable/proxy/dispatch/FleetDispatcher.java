@@ -42,6 +42,7 @@ public final class FleetDispatcher implements Dispatcher {
   private static final Duration WARM_WAIT = Duration.ofMillis(500);
 
   private final Links links;
+  private final SequenceAccess sequences;
   private final KnownHeads known = new KnownHeads();
 
   public FleetDispatcher(Transport transport, Catalog catalog, IdSource ids, Address self) {
@@ -57,6 +58,7 @@ public final class FleetDispatcher implements Dispatcher {
             new Positions(catalog),
             new RecentTargets(),
             new GroupCommits());
+    this.sequences = new SequenceAccess(links);
   }
 
   @Override
@@ -144,7 +146,7 @@ public final class FleetDispatcher implements Dispatcher {
 
   @Override
   public SequenceAccess sequences() {
-    return new SequenceAccess(links);
+    return sequences;
   }
 
   @Override

@@ -22,7 +22,7 @@ final class LockOwner {
 
   private final Links links;
   private final Set<Member> contacted = new HashSet<>(4);
-  private long id;
+  private volatile long id;
   private int step;
   private Terms terms = Terms.NONE;
 

@@ -212,7 +212,8 @@ final class Reading {
             read,
             invocation.cancellation().terms(),
             RetryBudget.current().remaining().remainingNanos());
-    return Exchange.start(links, node, request);
+    return statement.start(
+        invocation.draws(), node, request.id(), owner, () -> Exchange.start(links, node, request));
   }
 
   private @Nullable Shipment shipmentForB() {

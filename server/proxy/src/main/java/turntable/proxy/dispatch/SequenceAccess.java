@@ -1,20 +1,34 @@
 package turntable.proxy.dispatch;
 
-import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import turntable.catalog.api.CommitId;
-import turntable.catalog.api.SequenceRequest;
-import turntable.engineapi.SequenceClient;
+import turntable.engineapi.SequenceProtocol;
+import turntable.engineapi.SequenceProtocol.Transactions;
+import turntable.engineapi.SequenceProtocol.Turn;
 
-/** A proxy's way to sequences. */
+/**
+ * A proxy's way to sequences. Only it knows which of its transactions have used or altered one, so
+ * it answers those that must wait for them.
+ */
 public final class SequenceAccess {
   private final Links links;
+  private final Set<SequenceUse> open = ConcurrentHashMap.newKeySet();
 
   SequenceAccess(Links links) {
     this.links = links;
+    links.transport().serveBlocking(SequenceProtocol.USERS, this::users);
+    links.transport().serveBlocking(SequenceProtocol.HOLDER, this::holder);
+    links.transport().serveBlocking(SequenceProtocol.TURN, this::turn);
   }
 
-  public SequenceClient client(Duration catalogWait, SequenceClient.Waiter waiter) {
-    return new SequenceClient(links.transport(), links.catalog(), catalogWait, waiter);
+  /** For one transaction. {@code owners} gives the ids that its session now holds locks under. */
+  public SequenceUse begin(Supplier<LongStream> owners) {
+    SequenceUse use = new SequenceUse(links, owners, open::remove);
+    open.add(use);
+    return use;
   }
 
   public CommitId newCommitId() {
@@ -23,15 +37,28 @@ public final class SequenceAccess {
     }
   }
 
-  /** Names a new alteration, which others wait for until it is ended. */
-  public SequenceRequest.Holder beginAlteration() {
-    long alteration = links.newId();
-    links.open().open(alteration, Long.MAX_VALUE);
-    return new SequenceRequest.Holder(alteration, links.self());
+  private Transactions users(SequenceProtocol.OfSequence question) {
+    return SequenceUse.together(
+        open.stream()
+            .filter(use -> use.id() != question.id())
+            .map(use -> use.ifUsing(question.sequenceId()))
+            .toList());
   }
 
-  /** Unless it was committed, the next to use the sequence releases it. */
-  public void endAlteration(long alteration) {
-    links.open().close(alteration);
+  private Transactions holder(long alteration) {
+    return open.stream()
+        .filter(use -> use.holds(alteration))
+        .findAny()
+        .map(use -> new Transactions(use.ids(), false))
+        .orElse(Transactions.NONE);
+  }
+
+  /** A request that no transaction is waiting for has been cancelled, or soon will be. */
+  private Turn turn(SequenceProtocol.Blocked blocked) {
+    return open.stream()
+        .filter(use -> use.awaits(blocked.request()))
+        .findAny()
+        .map(use -> use.turn(blocked.sequenceId(), blocked.held()))
+        .orElse(Turn.WAIT);
   }
 }

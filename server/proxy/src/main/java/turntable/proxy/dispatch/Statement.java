@@ -4,7 +4,9 @@ import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Member;
 import turntable.engineapi.PlanHash;
 import turntable.engineapi.Slots;
 import turntable.engineapi.StatementText;
@@ -27,6 +29,7 @@ public final class Statement {
   private final BoundStatement bound;
   private final BoundStatement shipped;
   private final long[] tableIds;
+  private final boolean namesSequence;
   private final Map<ZoneId, Object> notes = new ConcurrentHashMap<>(1);
   private final EarlyOdds earlyOdds = new EarlyOdds();
   private volatile @Nullable Boolean keyed;
@@ -49,6 +52,9 @@ public final class Statement {
     this.searchPath = List.copyOf(searchPath);
     this.bound = bound;
     this.shipped = SavedSources.split(bound);
+    this.namesSequence =
+        bound.dependencies().stream()
+            .anyMatch(relation -> relation.definition() instanceof Definition.Sequence);
     this.tableIds =
         bound.relations().stream()
             .filter(relation -> relation.definition() instanceof Definition.Table)
@@ -130,6 +136,12 @@ public final class Statement {
    */
   public boolean isKeyedWrite() {
     return bound.volatility() != ScalarFunction.Volatility.VOLATILE && readsOnlyItsRows();
+  }
+
+  /** Starts a request for this statement. If that may draw, the transaction keeps track of it. */
+  Exchange start(Draws draws, Member node, long request, long owner, Supplier<Exchange> send) {
+    SequenceUse use = namesSequence ? draws.use() : null;
+    return use == null ? send.get() : use.track(node, request, owner, send);
   }
 
   /** See {@link KeyedWrites}. */

@@ -142,7 +142,9 @@ final class Writing {
     if (supplies != null) {
       links.open().startSupplying(id, supplies);
     }
-    Exchange exchange = owner.send(node, id, write, budget);
+    Exchange exchange =
+        statement.start(
+            invocation.draws(), node, id, owner.id(), () -> owner.send(node, id, write, budget));
     ReadPoint meanwhile =
         lone || early == null || early.isConfirmed() ? null : confirmEarly(exchange);
     Reply reply = await(exchange, id, commitId);

@@ -3,8 +3,10 @@ package turntable.proxy.session;
 import static java.util.Objects.requireNonNull;
 
 import java.util.LinkedHashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.proxy.dispatch.Draws;
+import turntable.proxy.dispatch.SequenceUse;
 
 /**
  * The last value that one session took of each sequence. It outlives a rollback, as in PostgreSQL.
@@ -14,6 +16,17 @@ final class DrawnValues implements Draws {
 
   /** The latest comes last. Null until the first, since most sessions never draw. */
   private @Nullable LinkedHashMap<Long, Long> values;
+
+  private final Supplier<SequenceUse> use;
+
+  DrawnValues(Supplier<SequenceUse> use) {
+    this.use = use;
+  }
+
+  @Override
+  public SequenceUse use() {
+    return use.get();
+  }
 
   @Override
   public void drew(long sequenceId, long value) {

@@ -48,7 +48,7 @@ final class Session {
   private final SessionRoles roles;
   private final Portals portals = new Portals();
   private final PreparedStatements statements = new PreparedStatements();
-  private final DrawnValues drawn = new DrawnValues();
+  private final DrawnValues drawn = new DrawnValues(() -> transaction().sequences());
   private final TransactionState transaction;
   private final TemporarySchema temporary;
 

@@ -1,15 +1,15 @@
 package turntable.proxy.session;
 
-import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.EntryChange;
+import turntable.catalog.api.SequenceReply;
 import turntable.catalog.api.SequenceRequest;
 import turntable.catalog.api.SequenceState;
 import turntable.engineapi.SequenceClient;
-import turntable.proxy.dispatch.RetryBudget;
-import turntable.proxy.dispatch.SequenceAccess;
+import turntable.proxy.dispatch.SequenceUse;
 import turntable.proxy.spi.SessionSequences;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -28,7 +28,8 @@ record StatementSequences(Session session, List<Relation> drawnLater) implements
   @Override
   public SequenceRef.Drawn draw(SequenceRef sequence, int count) {
     session.transaction().requireWritable("nextval()");
-    SequenceRef.Drawn drawn = client().draw(sequence, alteration(sequence), count);
+    SequenceRef.Drawn drawn =
+        withClient(client -> client.draw(sequence, alteration(sequence), count));
     session.drawn().drew(sequence.id(), drawn.last());
     return drawn;
   }
@@ -46,7 +47,10 @@ record StatementSequences(Session session, List<Relation> drawnLater) implements
 
   @Override
   public void set(SequenceRef sequence, long value, boolean called) {
-    send(sequence, new SequenceRequest.SetValue(access().newCommitId(), value, called));
+    send(
+        sequence,
+        new SequenceRequest.SetValue(
+            session.services().dispatcher().sequences().newCommitId(), value, called));
     if (called) {
       session.drawn().set(sequence.id(), value);
     }
@@ -75,23 +79,45 @@ record StatementSequences(Session session, List<Relation> drawnLater) implements
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a transaction can alter one sequence at most " + MAX_ALTERATIONS + " times");
     }
-    SequenceRequest.Holder holder = access().beginAlteration();
+    SequenceUse use = session.transaction().sequences();
+    SequenceRequest.Holder holder = use.beginAlteration();
     try {
-      SequenceState state =
-          send(
-              sequence,
-              new SequenceRequest.Alter(
-                  holder, options.increment(), options.min(), options.max(), restart));
+      SequenceState state = withClient(client -> alter(client, sequence, holder, options, restart));
       session.transaction().stage(new EntryChange.KeepSequence(sequence.id(), holder.alteration()));
       return state;
     } catch (RuntimeException failure) {
-      access().endAlteration(holder.alteration());
+      use.endAlteration(holder.alteration());
       throw failure;
     }
   }
 
+  /**
+   * Whoever draws between the claim and the alteration moves the sequence, and is waited for too.
+   */
+  private SequenceState alter(
+      SequenceClient client,
+      SequenceRef sequence,
+      SequenceRequest.Holder holder,
+      Definition.Sequence options,
+      @Nullable Long restart) {
+    long own = alteration(sequence);
+    long since = System.nanoTime();
+    while (true) {
+      SequenceState unused =
+          own != 0
+              ? null
+              : session.transaction().sequences().awaitUsers(client, sequence, holder, since);
+      SequenceRequest.Alter alter =
+          new SequenceRequest.Alter(
+              holder, options.increment(), options.min(), options.max(), restart, unused);
+      if (client.send(sequence, own, alter, since) instanceof SequenceReply.Done done) {
+        return done.state();
+      }
+    }
+  }
+
   private SequenceState send(SequenceRef sequence, SequenceRequest.Action action) {
-    return client().send(sequence, alteration(sequence), action).state();
+    return withClient(client -> client.send(sequence, alteration(sequence), action).state());
   }
 
   private long alteration(SequenceRef sequence) {
@@ -99,17 +125,15 @@ record StatementSequences(Session session, List<Relation> drawnLater) implements
     return made.isEmpty() ? 0 : made.getLast();
   }
 
-  private SequenceAccess access() {
-    return session.services().dispatcher().sequences();
-  }
-
-  private SequenceClient client() {
-    return access()
-        .client(
-            Duration.ofNanos(RetryBudget.current().remaining().remainingNanos()),
+  private <T> T withClient(Function<SequenceClient, T> work) {
+    return session
+        .transaction()
+        .sequences()
+        .withClient(
             (pause, since) -> {
               session.settings().values().terms().checkLockTimeout(since);
               new StatementContext(session).sleep(pause);
-            });
+            },
+            work);
   }
 }

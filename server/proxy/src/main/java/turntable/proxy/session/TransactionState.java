@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
@@ -17,6 +18,7 @@ import turntable.metadata.Entries;
 import turntable.proxy.dispatch.Cancellation;
 import turntable.proxy.dispatch.RetryBudget;
 import turntable.proxy.dispatch.Runner;
+import turntable.proxy.dispatch.SequenceUse;
 import turntable.proxy.dispatch.Transaction;
 import turntable.proxy.plan.CachedPlan;
 import turntable.proxy.settings.Settings;
@@ -76,6 +78,9 @@ final class TransactionState {
   /** The session's, once it has used any. */
   private @Nullable AdvisoryLocks advisory;
 
+  /** Begun when the transaction first names a sequence. */
+  private @Nullable SequenceUse sequences;
+
   private Block block = Block.NONE;
   private String isolation = "";
   private boolean readOnly;
@@ -89,7 +94,7 @@ final class TransactionState {
   private volatile long startTime;
 
   /** Begun only when needed, so that a lone statement commits in one round. */
-  private @Nullable Transaction work;
+  private volatile @Nullable Transaction work;
 
   /** The staged changes laid over {@code overlayBase}. */
   private Entries overlay = Entries.EMPTY;
@@ -159,7 +164,8 @@ final class TransactionState {
   }
 
   long ownerId() {
-    return work == null ? 0 : work.ownerId();
+    Transaction open = work;
+    return open == null ? 0 : open.ownerId();
   }
 
   /** The id that the session holds advisory locks under, or zero. */
@@ -175,6 +181,17 @@ final class TransactionState {
       }
     }
     return advisory;
+  }
+
+  SequenceUse sequences() {
+    if (sequences == null) {
+      sequences =
+          services
+              .dispatcher()
+              .sequences()
+              .begin(() -> LongStream.of(ownerId(), advisoryOwnerId()));
+    }
+    return sequences;
   }
 
   void unlockSessionLocks() {
@@ -503,6 +520,10 @@ final class TransactionState {
       snapshot = null;
       unstageFrom(0);
     }
+    if (sequences != null) {
+      sequences.end();
+      sequences = null;
+    }
     if (advisory != null) {
       advisory.unlockSince(0);
     }
@@ -539,7 +560,7 @@ final class TransactionState {
   private void unstageFrom(int count) {
     for (EntryChange change : staged.subList(count, staged.size()).reversed()) {
       if (change instanceof EntryChange.KeepSequence(long id, long alteration)) {
-        services.dispatcher().sequences().endAlteration(alteration);
+        sequences().endAlteration(alteration);
         alterations.computeIfPresent(
             id,
             (_, made) -> {

@@ -21,8 +21,8 @@ public interface SessionSequences {
   long latest();
 
   /**
-   * Gives the sequence these options as part of the transaction, and returns its state. Until the
-   * transaction ends, others wait to use it.
+   * Gives the sequence these options as part of the transaction, and returns its state. It waits
+   * for the transactions that have used it, and until this one ends, others wait to.
    */
   SequenceState alter(SequenceRef sequence, Definition.Sequence options, @Nullable Long restart);
 }

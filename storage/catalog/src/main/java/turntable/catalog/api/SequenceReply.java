@@ -5,8 +5,11 @@ public sealed interface SequenceReply {
   /** The state after it. A draw gives fewer values than were wanted only at the limit. */
   record Done(SequenceState state, int drawn) implements SequenceReply {}
 
-  /** Nothing was done, as another transaction has altered the sequence. */
-  record Held(SequenceRequest.Holder holder) implements SequenceReply {}
+  /** Nothing was done, as another transaction has altered the sequence, or only claimed it. */
+  record Held(SequenceRequest.Holder holder, boolean onlyClaimed) implements SequenceReply {}
+
+  /** An alteration was not made, as the sequence has been used since it stood as expected. */
+  record Moved() implements SequenceReply {}
 
   /** The request's id is too old to tell whether it was applied before. */
   record Unknown() implements SequenceReply {}

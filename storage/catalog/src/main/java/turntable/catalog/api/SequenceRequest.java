@@ -9,8 +9,10 @@ import turntable.net.Address;
  *
  * @param initial the state of a sequence that has never been used
  * @param alteration the sender's latest uncommitted alteration of it, or 0
+ * @param ahead whether it passes another's {@link Claim}
  */
-public record SequenceRequest(long id, SequenceState initial, long alteration, Action action) {
+public record SequenceRequest(
+    long id, SequenceState initial, long alteration, boolean ahead, Action action) {
   /** An alteration, and the proxy that knows whether its transaction is still open. */
   public record Holder(long alteration, Address proxy) {}
 
@@ -25,10 +27,23 @@ public record SequenceRequest(long id, SequenceState initial, long alteration, A
 
   public record SetValue(CommitId once, long value, boolean called) implements Action {}
 
-  /** Keeps all others off the sequence until it is committed or released. */
-  public record Alter(Holder holder, long increment, long min, long max, @Nullable Long restart)
+  /**
+   * Keeps all others off the sequence until it is committed or released.
+   *
+   * @param expected unless null, it is done only if the sequence still stands there
+   */
+  public record Alter(
+      Holder holder,
+      long increment,
+      long min,
+      long max,
+      @Nullable Long restart,
+      @Nullable SequenceState expected)
       implements Action {}
 
   /** Undoes an alteration that is not committed, and those made on top of it. */
   public record Release(long alteration) implements Action {}
+
+  /** Holds newcomers back while an alteration waits for the transactions that have used it. */
+  public record Claim(Holder holder) implements Action {}
 }

@@ -25,7 +25,12 @@ final class Sequences {
    * @param altered one transaction's alterations, oldest first, as it may roll back to any
    * @param droppedAt a log position, or 0. Statements under way may still draw from it.
    */
-  record Stored(long id, SequenceState committed, List<Altered> altered, long droppedAt) {
+  record Stored(
+      long id,
+      SequenceState committed,
+      List<Altered> altered,
+      long droppedAt,
+      @Nullable Holder claim) {
     int indexOf(long alteration) {
       int index = altered.size() - 1;
       while (index >= 0 && altered.get(index).holder().alteration() != alteration) {
@@ -40,14 +45,18 @@ final class Sequences {
     }
 
     Stored withAltered(List<Altered> changed) {
-      return new Stored(id, committed, List.copyOf(changed), droppedAt);
+      return new Stored(id, committed, List.copyOf(changed), droppedAt, claim);
+    }
+
+    Stored withClaim(@Nullable Holder holder) {
+      return new Stored(id, committed, altered, droppedAt, holder);
     }
 
     /** Any alteration after this one has been rolled back. */
     Stored with(long alteration, SequenceState state) {
       int index = indexOf(alteration);
       if (index < 0) {
-        return new Stored(id, state, altered, droppedAt);
+        return new Stored(id, state, altered, droppedAt, claim);
       }
       List<Altered> kept = new ArrayList<>(altered.subList(0, index));
       kept.add(new Altered(altered.get(index).holder(), state));
@@ -76,14 +85,18 @@ final class Sequences {
     Stored sequence =
         stored != null
             ? stored
-            : new Stored(request.id(), initial.after(initial.available(counted)), List.of(), 0);
+            : new Stored(
+                request.id(), initial.after(initial.available(counted)), List.of(), 0, null);
     long own = request.alteration();
     SequenceState state = sequence.seenBy(own);
+    Holder claim = sequence.claim();
     return switch (request.action()) {
       case SequenceRequest.Read _ -> new SequenceReply.Done(state, 0);
       case SequenceRequest.Release(long alteration) -> {
         if (sequence.indexOf(alteration) >= 0) {
           put(sequence.withAltered(sequence.altered().subList(0, sequence.indexOf(alteration))));
+        } else if (claim != null && claim.alteration() == alteration) {
+          put(sequence.withClaim(null));
         }
         yield new SequenceReply.Done(state, 0);
       }
@@ -91,7 +104,17 @@ final class Sequences {
           new SequenceReply.Done(sequence.seenBy(alter.holder().alteration()), 0);
       case SequenceRequest.Action _
           when !sequence.altered().isEmpty() && sequence.indexOf(own) < 0 ->
-          new SequenceReply.Held(sequence.altered().getFirst().holder());
+          new SequenceReply.Held(sequence.altered().getFirst().holder(), false);
+      case SequenceRequest.Alter alter
+          when alter.expected() != null && !alter.expected().equals(state) ->
+          new SequenceReply.Moved();
+      case SequenceRequest.Action action
+          when claim != null && !request.ahead() && standsBehind(action, claim) ->
+          new SequenceReply.Held(claim, true);
+      case SequenceRequest.Claim(Holder holder) -> {
+        put(sequence.withClaim(sequence.altered().isEmpty() ? holder : null));
+        yield new SequenceReply.Done(state, 0);
+      }
       case SequenceRequest.Draw(int wanted) -> {
         int count = (int) state.available(Math.max(0, wanted));
         put(sequence.with(own, state.after(count)));
@@ -109,10 +132,15 @@ final class Sequences {
                 from.last(), from.called(), alter.increment(), alter.min(), alter.max());
         List<Altered> altered = new ArrayList<>(sequence.with(own, state).altered());
         altered.add(new Altered(alter.holder(), changed));
-        put(sequence.withAltered(altered));
+        put(sequence.withAltered(altered).withClaim(null));
         yield new SequenceReply.Done(changed, 0);
       }
     };
+  }
+
+  private static boolean standsBehind(SequenceRequest.Action action, Holder claim) {
+    return !(action instanceof SequenceRequest.Alter)
+        && !action.equals(new SequenceRequest.Claim(claim));
   }
 
   /** Refuses a commit one of whose alterations has been released. */
@@ -131,10 +159,11 @@ final class Sequences {
     for (EntryChange change : changes.reversed()) {
       if (change instanceof EntryChange.KeepSequence(long id, long alteration)) {
         byId.computeIfPresent(
-            id, (_, old) -> new Stored(id, old.seenBy(alteration), List.of(), old.droppedAt()));
+            id,
+            (_, old) -> new Stored(id, old.seenBy(alteration), List.of(), old.droppedAt(), null));
       } else if (change instanceof EntryChange.Drop drop) {
         byId.computeIfPresent(
-            drop.id(), (id, old) -> new Stored(id, old.committed(), old.altered(), position));
+            drop.id(), (id, old) -> new Stored(id, old.committed(), old.altered(), position, null));
       }
     }
   }

@@ -33,7 +33,8 @@ class SequencesTest {
 
   private SequenceReply use(long alteration, SequenceRequest.Action action) {
     SequenceRequest request =
-        new SequenceRequest(ID, new SequenceState(100, false, 10, 1, 1000), alteration, action);
+        new SequenceRequest(
+            ID, new SequenceState(100, false, 10, 1, 1000), alteration, false, action);
     return ((Command.Result.OfSequence) apply(new Command.UseSequence(request))).reply();
   }
 
@@ -67,11 +68,12 @@ class SequencesTest {
 
   @Test
   void anAlterationThatIsSentTwiceCommitsWhatItDrew() {
-    SequenceRequest.Alter restart = new SequenceRequest.Alter(HOLDER, 1, 1, 1000, 7L);
+    SequenceRequest.Alter restart = new SequenceRequest.Alter(HOLDER, 1, 1, 1000, 7L, null);
     use(0, restart);
     assertThat(next(HOLDER.alteration())).isEqualTo(7);
     use(0, restart);
-    assertThat(use(0, new SequenceRequest.Draw(1))).isEqualTo(new SequenceReply.Held(HOLDER));
+    assertThat(use(0, new SequenceRequest.Draw(1)))
+        .isEqualTo(new SequenceReply.Held(HOLDER, false));
     assertThat(keep()).isInstanceOf(Outcome.Committed.class);
     use(0, new SequenceRequest.Release(HOLDER.alteration()));
     assertThat(next(0)).isEqualTo(8);
@@ -79,10 +81,24 @@ class SequencesTest {
 
   @Test
   void aReleasedAlterationCannotCommit() {
-    use(0, new SequenceRequest.Alter(HOLDER, 1, 1, 1000, 100L));
+    use(0, new SequenceRequest.Alter(HOLDER, 1, 1, 1000, 100L, null));
     use(0, new SequenceRequest.Release(HOLDER.alteration()));
     assertThat(next(0)).isEqualTo(100);
     assertThat(keep()).isInstanceOf(Outcome.Rejected.class);
+    assertThat(next(0)).isEqualTo(110);
+  }
+
+  @Test
+  void anAlterationIsNotMadeOverADrawThatPassedItsClaim() {
+    SequenceState claimed =
+        ((SequenceReply.Done) use(0, new SequenceRequest.Claim(HOLDER))).state();
+    assertThat(use(0, new SequenceRequest.Draw(1))).isEqualTo(new SequenceReply.Held(HOLDER, true));
+    apply(
+        new Command.UseSequence(
+            new SequenceRequest(ID, claimed, 0, true, new SequenceRequest.Draw(1))));
+    assertThat(use(0, new SequenceRequest.Alter(HOLDER, 1, 1, 1000, 7L, claimed)))
+        .isEqualTo(new SequenceReply.Moved());
+    use(0, new SequenceRequest.Release(HOLDER.alteration()));
     assertThat(next(0)).isEqualTo(110);
   }
 }

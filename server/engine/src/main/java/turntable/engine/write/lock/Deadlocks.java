@@ -3,19 +3,22 @@ package turntable.engine.write.lock;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
-import turntable.catalog.api.Member;
 import turntable.engine.run.Services;
+import turntable.engineapi.EngineProtocol;
+import turntable.engineapi.WaitReports;
+import turntable.engineapi.WaitReports.Edge;
+import turntable.engineapi.WaitReports.Report;
+import turntable.engineapi.WaitReports.Source;
+import turntable.engineapi.WaitReports.Verdict;
+import turntable.engineapi.WaitReports.Verdicts;
 import turntable.net.Address;
 import turntable.net.Deadline;
-import turntable.net.Method;
 
 /**
  * Finds cycles of waiting transactions, which may span nodes and engines. Every node reports its
@@ -25,52 +28,21 @@ final class Deadlocks {
   /** Outlasts many reports, so that the waits of a dead node go but those of a busy one stay. */
   private static final Duration REPORT_LIFE = Duration.ofMillis(500);
 
-  private static final Duration REPORT_WAIT = Duration.ofMillis(200);
-
-  /**
-   * As in {@link Waiting.Blockers}, by transaction. The waiter's companion, unless zero, waits with
-   * it.
-   */
-  record Edge(long waiter, long companion, long[] holders, long[] ahead) {
-    static Edge of(long waiter, long companion, Waiting.Blockers blockers) {
-      return new Edge(waiter, companion, ids(blockers.holders()), ids(blockers.ahead()));
-    }
-
-    private static long[] ids(List<Holder> holders) {
-      return holders.stream().mapToLong(holder -> holder.transaction).toArray();
-    }
-  }
-
-  /** All of a node's long waits, oldest first. It replaces the node's last report. */
-  record Report(Address node, List<Edge> edges) {}
-
-  enum Verdict {
-    WAIT,
-    DEADLOCK,
-
-    /** The cycle goes away if the waiter need not stand behind others in its queue. */
-    PASS_QUEUE
-  }
-
-  record Verdicts(List<Verdict> byEdge) {}
-
-  private record Known(Map<Long, List<Edge>> byWaiter, Deadline expiry) {}
-
-  private static final Method<Report, Verdicts> REPORT =
-      Method.of("engine.reportWaits", Report.class, Verdicts.class);
+  private record Known(
+      Map<Long, List<Edge>> byWaiter, List<EngineProtocol.LockWait> listed, Deadline expiry) {}
 
   private final Services services;
   private final Address self;
 
   /** Guarded by the monitor. */
-  private final Map<Address, Known> byNode = new HashMap<>();
+  private final Map<Source, Known> bySource = new HashMap<>();
 
   private volatile boolean reported;
 
   Deadlocks(Services services, Address self) {
     this.services = services;
     this.self = self;
-    services.transport().serveBlocking(REPORT, this::judge);
+    services.transport().serveBlocking(WaitReports.REPORT, this::judge);
   }
 
   /** Whether the detector knows of waits here, and so must hear when they are over. */
@@ -80,31 +52,37 @@ final class Deadlocks {
 
   /** A verdict for each edge, or none if the detector does not answer. */
   List<Verdict> report(List<Edge> edges) {
-    Address detector = edges.isEmpty() && !reported ? null : detector();
+    boolean news = reported || !edges.isEmpty();
     reported = !edges.isEmpty();
-    return detector == null
-        ? List.of()
-        : services
-            .transport()
-            .call(detector, REPORT, new Report(self, edges), Deadline.after(REPORT_WAIT))
-            .thenApply(Verdicts::byEdge)
-            .exceptionally(_ -> List.of())
-            .join();
+    return news
+        ? WaitReports.send(
+                services.transport(),
+                services.catalog().fleet(),
+                new Report(new Source(self, 0), edges, List.of()))
+            .join()
+        : List.of();
   }
 
-  private @Nullable Address detector() {
-    return services.catalog().fleet().members().stream()
-        .filter(member ->
-            member.role() == Member.Role.ENGINE_A || member.role() == Member.Role.ENGINE_B)
-        .min(Comparator.comparing(Member::name))
-        .map(Member::address)
-        .orElse(null);
+  static Edge edge(long waiter, long companion, Waiting.Blockers blockers) {
+    return new Edge(waiter, companion, ids(blockers.holders()), ids(blockers.ahead()));
+  }
+
+  private static long[] ids(List<Holder> holders) {
+    return holders.stream().mapToLong(holder -> holder.transaction).toArray();
+  }
+
+  /** The waits that proxies have reported here. */
+  synchronized List<EngineProtocol.LockWait> listed() {
+    return bySource.values().stream()
+        .filter(known -> !known.expiry().passed())
+        .flatMap(known -> known.listed().stream())
+        .toList();
   }
 
   private synchronized Verdicts judge(Report report) {
-    byNode.values().removeIf(known -> known.expiry().passed() || known.byWaiter().isEmpty());
-    Known known = new Known(new HashMap<>(), Deadline.after(REPORT_LIFE));
-    byNode.put(report.node(), known);
+    bySource.values().removeIf(known -> known.expiry().passed() || known.byWaiter().isEmpty());
+    Known known = new Known(new HashMap<>(), report.listed(), Deadline.after(REPORT_LIFE));
+    bySource.put(report.source(), known);
     List<Verdict> verdicts = new ArrayList<>(report.edges().size());
     for (Edge edge : report.edges()) {
       Verdict verdict = reaches(edge.holders(), edge, false) ? Verdict.DEADLOCK : Verdict.WAIT;
@@ -134,7 +112,7 @@ final class Deadlocks {
         if (!seen.add(transaction)) {
           continue;
         }
-        for (Known known : byNode.values()) {
+        for (Known known : bySource.values()) {
           for (Edge edge : known.byWaiter().getOrDefault(transaction, List.of())) {
             frontier.add(edge.holders());
             if (throughQueues) {

@@ -15,6 +15,7 @@ import turntable.engine.run.AgainException;
 import turntable.engine.run.Job;
 import turntable.engine.run.Services;
 import turntable.engineapi.EngineProtocol;
+import turntable.engineapi.WaitReports;
 import turntable.net.Address;
 import turntable.net.TimeLimits;
 import turntable.net.Trace;
@@ -136,29 +137,29 @@ public final class Waits {
   private long look() {
     long start = System.nanoTime();
     List<Wait> waits = new ArrayList<>();
-    List<Deadlocks.Edge> edges = new ArrayList<>();
+    List<WaitReports.Edge> edges = new ArrayList<>();
     for (Wait wait :
         byRequest.values().stream().sorted(Comparator.comparingLong(each -> each.since)).toList()) {
       Waiting.Blockers blockers = wait.cause.blockers();
       excuse(wait, blockers.chief());
       if (goesOn(wait) && wait.nanos() > LOOK_EVERY_NANOS) {
         waits.add(wait);
-        edges.add(Deadlocks.Edge.of(wait.job.owner(), wait.job.terms().companion(), blockers));
+        edges.add(Deadlocks.edge(wait.job.owner(), wait.job.terms().companion(), blockers));
       }
     }
     long took = System.nanoTime() - start;
-    List<Deadlocks.Verdict> verdicts = deadlocks.report(edges);
+    List<WaitReports.Verdict> verdicts = deadlocks.report(edges);
     for (int i = 0; i < verdicts.size(); i++) {
       Wait wait = waits.get(i);
-      Deadlocks.Verdict verdict = verdicts.get(i);
+      WaitReports.Verdict verdict = verdicts.get(i);
       // Another node's waits may just have ended, so a cycle must be seen twice.
-      if (wait.suspect && verdict == Deadlocks.Verdict.DEADLOCK) {
+      if (wait.suspect && verdict == WaitReports.Verdict.DEADLOCK) {
         wait.event.completeExceptionally(
             new SqlException(SqlState.DEADLOCK_DETECTED, "deadlock detected"));
-      } else if (wait.suspect && verdict == Deadlocks.Verdict.PASS_QUEUE) {
+      } else if (wait.suspect && verdict == WaitReports.Verdict.PASS_QUEUE) {
         wait.cause.passQueue();
       }
-      wait.suspect = verdict != Deadlocks.Verdict.WAIT;
+      wait.suspect = verdict != WaitReports.Verdict.WAIT;
     }
     return took;
   }
@@ -195,16 +196,18 @@ public final class Waits {
 
   public EngineProtocol.LockWaits list() {
     return new EngineProtocol.LockWaits(
-        byRequest.values().stream()
-            .filter(wait -> !wait.event.isDone())
-            .flatMap(wait ->
-                Stream.ofNullable(wait.cause.blockers().chief())
-                    .map(holder ->
-                        new EngineProtocol.LockWait(
-                            wait.tableId,
-                            wait.job.owner(),
-                            holder.transaction,
-                            Duration.ofNanos(wait.nanos()).toMillis())))
+        Stream.concat(
+                deadlocks.listed().stream(),
+                byRequest.values().stream()
+                    .filter(wait -> !wait.event.isDone())
+                    .flatMap(wait ->
+                        Stream.ofNullable(wait.cause.blockers().chief())
+                            .map(holder ->
+                                new EngineProtocol.LockWait(
+                                    wait.tableId,
+                                    wait.job.owner(),
+                                    holder.transaction,
+                                    Duration.ofNanos(wait.nanos()).toMillis()))))
             .toList());
   }
 }

@@ -1,0 +1,61 @@
+package turntable.engineapi;
+
+import turntable.catalog.api.SequenceReply;
+import turntable.net.Method;
+
+/**
+ * What nodes ask each other so that a sequence's users and its alterations wait for one another.
+ * None of it is sent while no sequence is being altered.
+ */
+public final class SequenceProtocol {
+  /** Asks a proxy which of its transactions have used a sequence. */
+  public static final Method<OfSequence, Transactions> USERS =
+      Method.of("proxy.sequenceUsers", OfSequence.class, Transactions.class);
+
+  /** Asks a proxy which transaction has this alteration, if it is still open. */
+  public static final Method<Long, Transactions> HOLDER =
+      Method.of("proxy.sequenceHolder", Long.class, Transactions.class);
+
+  /** Asks a request's proxy what to do about a sequence that another holds. */
+  public static final Method<Blocked, Turn> TURN =
+      Method.of("proxy.sequenceTurn", Blocked.class, Turn.class);
+
+  /** Asks an engine whether a request has drawn from a sequence. */
+  public static final Method<OfSequence, Drawing> DRAWING =
+      Method.of("engine.drawing", OfSequence.class, Drawing.class);
+
+  /** {@code id} is the asker's transaction for a proxy, and a request for an engine. */
+  public record OfSequence(long sequenceId, long id) {}
+
+  /**
+   * @param ids all those under which the transactions may be waiting
+   * @param unsure whether there may be more, as an engine's answer is on its way
+   */
+  public record Transactions(long[] ids, boolean unsure) {
+    public static final Transactions NONE = new Transactions(new long[0], false);
+
+    public boolean any() {
+      return unsure || ids.length > 0;
+    }
+  }
+
+  public record Blocked(long request, long sequenceId, SequenceReply.Held held) {}
+
+  public enum Turn {
+    WAIT,
+    /** The holder has ended. */
+    FREE,
+    /** The holder is only waiting, and must let this one go first. */
+    AHEAD,
+    DEADLOCK
+  }
+
+  public enum Drawing {
+    DREW,
+    DID_NOT_DRAW,
+    /** A message is on its way: the request, its reply, or the catalog's. */
+    UNKNOWN
+  }
+
+  private SequenceProtocol() {}
+}
