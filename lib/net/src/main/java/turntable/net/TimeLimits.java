@@ -14,6 +14,12 @@ public final class TimeLimits {
   /** All of one statement's waits and retries together. */
   public static final Duration STATEMENT = Duration.ofSeconds(9);
 
+  /**
+   * So much of the time that seems to be no wait counts all the same, since a fault may pass for
+   * work or for a slow client.
+   */
+  public static final Duration DOUBTED = Duration.ofSeconds(4);
+
   /** An outcome is worth asking for even once that is spent. */
   public static final Duration LAST_RESOLVE = Duration.ofMillis(700);
 
@@ -80,6 +86,7 @@ public final class TimeLimits {
     requireWithin(PROMISED, STATEMENT, LAST_RESOLVE, RELEASE);
     requireWithin(STATEMENT, ADMISSION, MEMORY);
     requireWithin(STATEMENT, MEMORY, LEAST_FOR_COMMIT);
+    requireWithin(STATEMENT, DOUBTED, SILENCE, COLD_START);
     requireWithin(STATEMENT, DRIFT_CHECK);
     requireWithin(STATEMENT, COMMIT, COMMIT);
     requireWithin(STATEMENT, ENGINE_TO_CATALOG, SILENCE, COLD_START);

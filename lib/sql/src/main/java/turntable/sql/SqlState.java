@@ -67,6 +67,8 @@ public enum SqlState {
   INVALID_CATALOG_NAME("3D000"),
   INVALID_SCHEMA_NAME("3F000"),
   SERIALIZATION_FAILURE("40001"),
+  /** A table went after the statement's read point. Its name may now be another's. */
+  TABLE_DROPPED("40001"),
   DEADLOCK_DETECTED("40P01"),
   INSUFFICIENT_PRIVILEGE("42501"),
   SYNTAX_ERROR("42601"),

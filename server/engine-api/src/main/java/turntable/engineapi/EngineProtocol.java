@@ -78,8 +78,13 @@ public final class EngineProtocol {
   /** {@code stalled} are those of the open owners that a fault or a moving queue is holding up. */
   public record StillOpen(long[] open, long[] stalled) {}
 
-  /** {@code position}, unless 0, is a newer one for the request's commit id. */
-  public record Probe(long request, long position) {}
+  /**
+   * Asks how a request is getting on.
+   *
+   * @param position unless 0, a newer one for the request's commit id
+   * @param overdue whether its statement's deadline has passed
+   */
+  public record Probe(long request, long position, boolean overdue) {}
 
   /**
    * How a request is getting on.
@@ -87,11 +92,14 @@ public final class EngineProtocol {
    * @param stalledNanos how long it has now been waiting for the catalog or storage, or 0
    * @param position its commit id has this one or a later one, or else 0
    */
-  public record Progress(Activity activity, long stalledNanos, Queued queued, long position) {
-    public static final Progress UNKNOWN = new Progress(Activity.WORKING, 0, Queued.NEVER, 0);
+  public record Progress(
+      Activity activity, long stalledNanos, long computedNanos, Queued queued, long position) {
+    public static final Progress UNKNOWN = new Progress(Activity.ABSENT, 0, 0, Queued.NEVER, 0);
   }
 
   public enum Activity {
+    /** It has not arrived, or has been answered. */
+    ABSENT,
     WORKING,
     SLEEPING,
     AWAITING_LOCK

@@ -89,8 +89,8 @@ public sealed interface Reply {
 
   record LastValue(long sequenceId, long value) {}
 
-  /** Any other reply, from a request that waited long for locks. */
-  record Waited(EngineProtocol.Queued queued, Reply reply) implements Reply {}
+  /** Any other reply, from a request that waited long for locks or computed for long. */
+  record Waited(EngineProtocol.Queued queued, long computedNanos, Reply reply) implements Reply {}
 
   enum Why {
     /** The node lacks the statement's text or a cached part. */

@@ -1,6 +1,7 @@
 package turntable.engineapi;
 
 import java.time.Duration;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.SequenceReply;
@@ -16,8 +17,18 @@ import turntable.sql.type.SequenceRef;
 
 /** Uses sequences for one statement, waiting while another transaction has altered them. */
 public record SequenceClient(
-    Catalog catalog, Duration catalogWait, UsedSequences used, Waiter waiter) {
+    Catalog catalog, CatalogWait catalogWait, UsedSequences used, Waiter waiter) {
   private static final long MAX_PAUSE_MILLIS = 50;
+
+  /** Gives each request to the catalog the same time. */
+  public SequenceClient(Catalog catalog, Duration each, UsedSequences used, Waiter waiter) {
+    this(catalog, request -> request.apply(Deadline.after(each)), used, waiter);
+  }
+
+  /** Runs one request to the catalog, under the deadline that the statement can spare. */
+  public interface CatalogWait {
+    SequenceReply within(Function<Deadline, SequenceReply> request);
+  }
 
   /** The statement, as it waits. */
   public interface Waiter {
@@ -110,10 +121,11 @@ public record SequenceClient(
         new SequenceState(
             sequence.origin(), false, sequence.increment(), sequence.min(), sequence.max());
     try {
-      return Transport.await(
-          catalog.useSequence(
-              new SequenceRequest(sequence.id(), initial, alteration, ahead, action),
-              Deadline.after(catalogWait)));
+      return catalogWait.within(deadline ->
+          Transport.await(
+              catalog.useSequence(
+                  new SequenceRequest(sequence.id(), initial, alteration, ahead, action),
+                  deadline)));
     } catch (RpcException failure) {
       throw action instanceof SequenceRequest.SetValue ? unknown(sequence) : failure;
     }

@@ -75,7 +75,7 @@ final class Jobs {
                           running.remove(job.id());
                           job.memory().finish();
                         }
-                        answered.complete(job.queueing().tell(job.withDraws(reply)));
+                        answered.complete(job.withTimes(job.withDraws(reply)));
                       });
             },
             timer)
@@ -117,7 +117,7 @@ final class Jobs {
 
   EngineProtocol.Progress progress(EngineProtocol.Probe probe) {
     Job job = running.get(probe.request());
-    return job == null ? EngineProtocol.Progress.UNKNOWN : job.progress(probe.position());
+    return job == null ? EngineProtocol.Progress.UNKNOWN : job.progress(probe);
   }
 
   SequenceProtocol.Drawing drawing(SequenceProtocol.OfSequence question) {

@@ -123,6 +123,8 @@ public final class ProxyNode implements AutoCloseable {
             timer);
     catalog.join(settings.self(), dispatcher::oldestOpenPosition);
     FirstEntries.ensure(services, Deadline.after(MAX_START_WAIT));
+    // The first id waits for the catalog, which no statement's deadline allows for.
+    ids.next();
     DeclaredIndexes.ensure(services, MAX_START_WAIT);
     TemporarySchema.discardOrphans(services);
     listener = new Listener(loops, tls, services.memory(), new Login(services)::serve);

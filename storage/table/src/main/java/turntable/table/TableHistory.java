@@ -36,8 +36,7 @@ public record TableHistory(Catalog catalog, FileStore store) {
     return findLog(tableId, afterVersion, minPosition)
         .orElseThrow(() ->
             new SqlException(
-                SqlState.SERIALIZATION_FAILURE,
-                "the table was dropped while the statement was running"));
+                SqlState.TABLE_DROPPED, "the table was dropped while the statement was running"));
   }
 
   /** Builds a version from the newest checkpoint that is not past it. */

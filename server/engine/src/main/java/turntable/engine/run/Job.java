@@ -40,6 +40,9 @@ public final class Job {
   /** Longer than healthy storage takes. */
   private static final long STALL_NANOS = 200_000_000;
 
+  /** Work checks for a cancel more often, so a longer slice may have been a wait. */
+  private static final long SURELY_COMPUTING_NANOS = 20_000_000;
+
   /** An early read may prove useless, and a longer one gains next to nothing by its head start. */
   private static final long MAX_EARLY_NANOS = 3_000_000;
 
@@ -63,6 +66,8 @@ public final class Job {
    */
   private volatile @Nullable Map<Long, Reply.LastValue> drawn;
 
+  private final AtomicLong computed = new AtomicLong();
+  private volatile boolean overdue;
   private volatile boolean cancelled;
   private volatile boolean abandoned;
   private volatile boolean idle;
@@ -146,7 +151,8 @@ public final class Job {
   /** Virtual threads are not pre-empted, so this is also where long work gives way. */
   public void checkCancelled() {
     throwIfCancelled();
-    long slice = System.nanoTime() - sliceStart;
+    long now = System.nanoTime();
+    long slice = now - sliceStart;
     if (slice > TIME_SLICE_NANOS) {
       if (early && worked.get() + slice > MAX_EARLY_NANOS) {
         throw AgainException.overtaken();
@@ -157,7 +163,11 @@ public final class Job {
         EagerThreads.leaveForLongWork();
       }
       EagerThreads.giveWayIfDue();
-      sliceStart = System.nanoTime();
+      long resumed = System.nanoTime();
+      sliceStart = resumed;
+      if (!idle && slice < SURELY_COMPUTING_NANOS) {
+        computed.addAndGet(slice + resumed - now);
+      }
     }
   }
 
@@ -184,8 +194,10 @@ public final class Job {
         : new CommitId(Math.max(given.position(), commitPosition), given.unique());
   }
 
-  /** Also takes a newer position for its commit id, unless that is zero. */
-  public synchronized EngineProtocol.Progress progress(long position) {
+  /** Also takes in what the probe tells. */
+  public synchronized EngineProtocol.Progress progress(EngineProtocol.Probe probe) {
+    overdue = probe.overdue();
+    long position = probe.position();
     if (position != 0 && !committing) {
       commitPosition = Math.max(commitPosition, position);
       renewedAt = System.nanoTime();
@@ -194,7 +206,8 @@ public final class Job {
         queueing.isWaiting()
             ? EngineProtocol.Activity.AWAITING_LOCK
             : idle ? EngineProtocol.Activity.SLEEPING : EngineProtocol.Activity.WORKING;
-    return new EngineProtocol.Progress(activity, stalledNanos(), queueing.soFar(), commitPosition);
+    return new EngineProtocol.Progress(
+        activity, stalledNanos(), computed.get(), queueing.soFar(), commitPosition);
   }
 
   public Queueing queueing() {
@@ -218,7 +231,7 @@ public final class Job {
 
   /** How much longer it may stand in queues that are moving. */
   public long patienceNanos() {
-    return patienceNanos - queueing.countedNanos();
+    return overdue ? -1 : patienceNanos - queueing.countedNanos();
   }
 
   /** Grows while it works or sleeps, and not while it waits for a lock or a processor. */
@@ -315,6 +328,11 @@ public final class Job {
       drawn = null;
       return new Reply.Drew(values, reply);
     }
+  }
+
+  /** The reply, with what the proxy must know for the statement's deadline. */
+  public Reply withTimes(Reply reply) {
+    return queueing.tell(reply, computed.get());
   }
 
   public boolean hasMoreRows() {

@@ -49,10 +49,9 @@ public final class Queueing {
     return new EngineProtocol.Queued(totalNanos(), excusedNanos);
   }
 
-  /** The reply, with what the proxy must know for the statement's deadline. */
-  public synchronized Reply tell(Reply reply) {
-    return excusedNanos == 0 && endedNanos < WORTH_TELLING_NANOS
+  synchronized Reply tell(Reply reply, long computedNanos) {
+    return excusedNanos == 0 && endedNanos + computedNanos < WORTH_TELLING_NANOS
         ? reply
-        : new Reply.Waited(soFar(), reply);
+        : new Reply.Waited(soFar(), computedNanos, reply);
   }
 }

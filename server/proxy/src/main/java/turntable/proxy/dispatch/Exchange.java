@@ -32,8 +32,11 @@ final class Exchange {
 
   private static final int SLICES_IN_QUEUE = 4;
 
-  /** How long a silent node is given once the allowance is spent. */
+  /** How long a node is given to answer once the deadline has passed, or it is suspect. */
   private static final int OVERDUE_SLICES = 4;
+
+  /** An answer to a probe shows no more work than this, however long ago the last one was. */
+  private static final long VOUCHED_NANOS = TimeLimits.PROBE_EVERY.toNanos() * 3 / 2;
 
   private static final long FIRST_PROBE_NANOS = Duration.ofMillis(90).toNanos();
 
@@ -162,7 +165,8 @@ final class Exchange {
   }
 
   private long workedNanos(EngineProtocol.Queued queued, boolean stillQueued) {
-    long sinceProbe = stillQueued ? System.nanoTime() - lastProbed : silentNanos();
+    long unseen = System.nanoTime() - lastProbed;
+    long sinceProbe = stillQueued ? unseen : Math.max(silentNanos(), unseen - VOUCHED_NANOS);
     return Math.max(0, elapsedNanos() - stalledNanos - queued.nanos() - sinceProbe);
   }
 
@@ -181,7 +185,10 @@ final class Exchange {
       cancellation.whenCancelled(this::cancel);
       tend(budget, slices);
       slices =
-          isQueued() && silentSlices == 0 && progress.queued().nanos() > LONG_QUEUE_NANOS
+          isQueued()
+                  && silentSlices == 0
+                  && progress.queued().nanos() > LONG_QUEUE_NANOS
+                  && budget.deadline().remainingNanos() > SLICES_IN_QUEUE * SLICE_NANOS
               ? SLICES_IN_QUEUE
               : 1;
     }
@@ -209,21 +216,18 @@ final class Exchange {
     }
     long now = System.nanoTime();
     long worked = workedNanos(last.queued(), queued);
-    boolean overdue = budget.isOverdue(worked);
+    boolean overdue = budget.isOverdue(worked, last.computedNanos());
     overdueSlices = overdue ? overdueSlices + 1 : 0;
     if (!probing && (silentSlices > 1 || overdue || now + slices * SLICE_NANOS - nextProbe > 0)) {
       nextProbe = now + TimeLimits.PROBE_EVERY.toNanos();
-      probe();
+      probe(overdue);
     }
     long longest = TimeLimits.LONGEST_SILENCE.toNanos();
     // A node that is cut off from the catalog still answers probes, but would only time out.
     boolean expelled =
         elapsedNanos() - last.queued().nanos() < longest && !links.nodes().isInFleet(node);
-    // The node itself ends a wait for a lock that has lasted too long.
-    boolean stuck =
-        last.stalledNanos() > 0
-            || last.activity() == EngineProtocol.Activity.SLEEPING
-            || (overdueSlices >= OVERDUE_SLICES && silentSlices >= OVERDUE_SLICES);
+    // Until then a node that hears of the deadline can refuse the request, which leaves no doubt.
+    boolean stuck = last.stalledNanos() > 0 || overdueSlices > OVERDUE_SLICES;
     // Others may have waited out the silence already.
     boolean knownSilent =
         silentSlices >= OVERDUE_SLICES
@@ -244,7 +248,7 @@ final class Exchange {
     cancel();
   }
 
-  private void probe() {
+  private void probe(boolean overdue) {
     probing = true;
     var _ =
         links
@@ -252,14 +256,15 @@ final class Exchange {
             .call(
                 node.address(),
                 EngineProtocol.PROBE,
-                new EngineProtocol.Probe(id, mayCommit ? links.positions().keepFresh() : 0),
+                new EngineProtocol.Probe(
+                    id, mayCommit ? links.positions().keepFresh() : 0, overdue),
                 Deadline.after(TimeLimits.SILENCE))
             .whenComplete((answer, _) -> {
               if (answer != null) {
                 health.heard();
                 long now = System.nanoTime();
                 long before = stalledNanos;
-                stalledNanos = before + Math.min(answer.stalledNanos(), now - lastProbed);
+                stalledNanos = before + waitedOf(now - lastProbed, answer);
                 lastProbed = now;
                 progress = answer;
                 if (answer.position() != 0) {
@@ -270,20 +275,31 @@ final class Exchange {
             });
   }
 
+  /** How much of the time before an answer to a probe was neither work nor spent in a queue. */
+  private long waitedOf(long nanos, EngineProtocol.Progress answer) {
+    long unqueued =
+        nanos - Math.clamp(answer.queued().nanos() - progress.queued().nanos(), 0, nanos);
+    return answer.activity() == EngineProtocol.Activity.ABSENT
+        ? unqueued
+        : Math.clamp(Math.max(answer.stalledNanos(), unqueued - VOUCHED_NANOS), 0, unqueued);
+  }
+
   /** The reply of an exchange that has ended. Throws RpcException if the node failed. */
   Reply take(RetryBudget budget) {
     try {
       Reply answer = Transport.await(reply);
       EngineProtocol.Queued queued = progress.queued();
+      long computed = 0;
       if (answer instanceof Reply.Waited waited) {
+        computed = waited.computedNanos();
         queued = waited.queued();
         answer = waited.reply();
       }
       excuse(queued, budget);
-      budget.noteAttempt(workedNanos(queued, false), !(answer instanceof Reply.Again));
+      budget.noteAttempt(workedNanos(queued, false), computed, !(answer instanceof Reply.Again));
       return noteDraws(answer);
     } catch (RpcException failure) {
-      budget.noteAttempt(workedNanos(progress.queued(), isQueued()), false);
+      budget.noteAttempt(workedNanos(progress.queued(), isQueued()), 0, false);
       if (failure.reason() != RpcException.Reason.HANDLER_FAILED) {
         links.nodes().suspect(node);
       }

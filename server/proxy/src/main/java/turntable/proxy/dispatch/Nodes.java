@@ -241,7 +241,11 @@ final class Nodes {
     Deadline deadline = Deadline.after(RECHECK_WAIT);
     var _ =
         transport
-            .call(node.address(), EngineProtocol.PROBE, new EngineProtocol.Probe(0, 0), deadline)
+            .call(
+                node.address(),
+                EngineProtocol.PROBE,
+                new EngineProtocol.Probe(0, 0, false),
+                deadline)
             .whenComplete((_, failure) -> {
               if (failure == null || !isInFleet(node)) {
                 avoided.remove(node);

@@ -12,9 +12,10 @@ import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 
 /**
- * One statement's allowance for waiting and trying again, which all its steps share. It runs only
- * between {@link #resume} and {@link #close}, so the client's pace and the proxy's own work do not
- * count. Nor does an engine's work, or a wait for a client that keeps its lock.
+ * One statement's deadline, which all its steps share. It is set when the statement arrives, and
+ * only time that is no wait puts it off: an engine's work, the proxy's own, the client's pace, and
+ * standing behind a client that keeps its lock. Most of those can only be estimated, and a fault
+ * can pass for any of them. So their first {@link TimeLimits#DOUBTED} earn nothing.
  */
 public final class RetryBudget implements AutoCloseable {
   private static final ScopedValue<RetryBudget> CURRENT = ScopedValue.newInstance();
@@ -28,20 +29,29 @@ public final class RetryBudget implements AutoCloseable {
   /** A quicker step is no wait. One statement may take thousands, as when it drops a schema. */
   private static final long ORDINARY_STEP_NANOS = Duration.ofMillis(100).toNanos();
 
-  /** A shorter time may be a run of stalls that were each too brief to be reported. */
-  private static final long SURELY_WORK_NANOS = Duration.ofSeconds(1).toNanos();
+  /** Less may be a run of waits that were each too brief to tell from computing. */
+  private static final long SURELY_COMPUTED_NANOS = Duration.ofMillis(500).toNanos();
 
-  private static final long ALLOWANCE_NANOS = TimeLimits.STATEMENT.toNanos();
-  private static final long UNNOTICED_NANOS = TimeLimits.LONGEST_SILENCE.toNanos();
-
-  /** As of the start of the present step. */
-  private long leftNanos = ALLOWANCE_NANOS;
+  private static final long LONG_WORK_NANOS = TimeLimits.LONGEST_SILENCE.toNanos();
 
   private Deadline deadline = Deadline.after(TimeLimits.STATEMENT);
+
+  /** How much more estimated time will earn nothing. */
+  private long doubtedNanos = TimeLimits.DOUBTED.toNanos();
+
+  /** When the last step began or ended. */
+  private long changedAt = System.nanoTime();
+
+  /** How much of the present step has been found to be no wait. */
+  private long creditedNanos;
+
   private int retries;
 
   /** The last attempt's work, as far as it still counts against the deadline. */
   private long workedNanos;
+
+  /** The part of that which the engine measured. */
+  private long computedNanos;
 
   private @Nullable Member firstLost;
   private boolean lostTwo;
@@ -66,10 +76,11 @@ public final class RetryBudget implements AutoCloseable {
     RetryBudget budget = current();
     if (budget.openSteps == 0) {
       long now = System.nanoTime();
-      budget.deadline = new Deadline(now + budget.leftNanos);
+      budget.credit(0, now - budget.changedAt);
+      budget.changedAt = now;
+      budget.creditedNanos = 0;
       budget.lastGotOn = now;
       budget.retries = 0;
-      budget.workedNanos = 0;
     }
     budget.openSteps++;
     return budget;
@@ -85,16 +96,30 @@ public final class RetryBudget implements AutoCloseable {
   @SuppressWarnings("NonAtomicVolatileUpdate")
   public void close() {
     if (--openSteps == 0) {
-      long left = deadline.remainingNanos() + workedNanos;
-      if (leftNanos - left > ORDINARY_STEP_NANOS) {
-        leftNanos = left;
+      forgiveWork();
+      long now = System.nanoTime();
+      long waited = now - changedAt - creditedNanos;
+      if (waited > 0 && waited <= ORDINARY_STEP_NANOS) {
+        credit(0, waited);
       }
+      changedAt = now;
+    }
+  }
+
+  private void credit(long measured, long estimated) {
+    long doubted = Math.min(estimated, doubtedNanos);
+    doubtedNanos -= doubted;
+    creditedNanos += measured + estimated;
+    if (measured + estimated > doubted) {
+      deadline = new Deadline(deadline.nanoTime() + measured + estimated - doubted);
     }
   }
 
   /** For the next statement. */
   public void restart() {
-    leftNanos = ALLOWANCE_NANOS;
+    changedAt = System.nanoTime();
+    deadline = new Deadline(changedAt + TimeLimits.STATEMENT.toNanos());
+    doubtedNanos = TimeLimits.DOUBTED.toNanos();
     firstLost = null;
     lostTwo = false;
   }
@@ -106,19 +131,23 @@ public final class RetryBudget implements AutoCloseable {
 
   /** The deadline that a step would have if it began now. */
   public Deadline remaining() {
-    return openSteps > 0 ? deadline : new Deadline(System.nanoTime() + leftNanos);
+    long earned = openSteps > 0 ? 0 : System.nanoTime() - changedAt - doubtedNanos;
+    return earned > 0 ? new Deadline(deadline.nanoTime() + earned) : deadline;
   }
 
+  /**
+   * For learning how a commit ended, which is worth running over for. Only a proxy that was itself
+   * held up gets here later still, and a late outcome is better than none.
+   */
   Deadline deadlineToResolve() {
-    return deadline.remainingNanos() > TimeLimits.LAST_RESOLVE.toNanos()
-        ? deadline
-        : Deadline.after(TimeLimits.LAST_RESOLVE);
+    Deadline last = new Deadline(deadline.nanoTime() + TimeLimits.LAST_RESOLVE.toNanos());
+    return last.passed() ? Deadline.after(TimeLimits.LAST_RESOLVE) : last;
   }
 
-  /** For time spent behind a client that keeps its lock. */
-  void excuse(long nanos) {
+  /** For time within a step that was no wait, as behind a client that keeps its lock. */
+  public void excuse(long nanos) {
     if (nanos > 0) {
-      deadline = new Deadline(deadline.nanoTime() + nanos);
+      credit(0, nanos);
       retries = 0;
       noteGettingOn();
     }
@@ -133,19 +162,27 @@ public final class RetryBudget implements AutoCloseable {
     return openSteps > 0 && System.nanoTime() - lastGotOn > TimeLimits.HOLDER_STALLED.toNanos();
   }
 
-  /** For an attempt that has ended, after an engine worked on it for this long. */
-  void noteAttempt(long worked, boolean answered) {
-    long surely = Math.max(0, worked - UNNOTICED_NANOS);
-    deadline = new Deadline(deadline.nanoTime() + surely);
-    workedNanos = answered ? Math.max(0, worked - surely) : 0;
+  /**
+   * For an attempt that has ended. One that gave no answer costs its first seconds, so that it
+   * cannot be repeated for ever.
+   *
+   * @param worked how long it was not seen to wait
+   * @param computed how long the engine says that it computed
+   */
+  void noteAttempt(long worked, long computed, boolean answered) {
+    long beyond = Math.max(0, worked - LONG_WORK_NANOS);
+    credit(beyond, 0);
+    workedNanos = answered ? worked - beyond : 0;
+    computedNanos = Math.clamp(surely(computed) - beyond, 0, workedNanos);
   }
 
-  /**
-   * Whether an attempt that has worked so long should end if it is waiting on a fault. Long work is
-   * worth saving.
-   */
-  boolean isOverdue(long worked) {
-    return worked < UNNOTICED_NANOS && deadline.passed();
+  private static long surely(long computed) {
+    return computed > SURELY_COMPUTED_NANOS ? computed : 0;
+  }
+
+  /** Whether an attempt that is under way should be ended. Long work is worth saving. */
+  boolean isOverdue(long worked, long computed) {
+    return worked < LONG_WORK_NANOS && deadline.remainingNanos() + surely(computed) <= 0;
   }
 
   /**
@@ -153,18 +190,21 @@ public final class RetryBudget implements AutoCloseable {
    * allowance.
    */
   void renew() {
-    if (workedNanos >= UNNOTICED_NANOS) {
+    boolean wasLong = workedNanos >= LONG_WORK_NANOS;
+    if (wasLong || computedNanos > 0) {
+      forgiveWork();
+    }
+    if (wasLong) {
       deadline = Deadline.after(TimeLimits.STATEMENT);
-    } else if (workedNanos > SURELY_WORK_NANOS) {
-      deadline = new Deadline(deadline.nanoTime() + workedNanos).atMost(TimeLimits.STATEMENT);
     }
     workedNanos = 0;
   }
 
   /** For when the last attempt finished one part of the work, and others follow in this step. */
   void forgiveWork() {
-    deadline = new Deadline(deadline.nanoTime() + workedNanos);
+    credit(computedNanos, workedNanos - computedNanos);
     workedNanos = 0;
+    computedNanos = 0;
   }
 
   void requireTimeToCommit() {

@@ -74,9 +74,8 @@ public final class SequenceUse {
             pause.pause(duration, since);
           }
         };
-    Duration catalogWait = Duration.ofNanos(RetryBudget.current().remaining().remainingNanos());
     try {
-      return work.apply(new SequenceClient(links.catalog(), catalogWait, used, waiter));
+      return work.apply(new SequenceClient(links.catalog(), RetryBudget::waitFor, used, waiter));
     } finally {
       wait.end();
     }

@@ -302,8 +302,9 @@ final class Writing {
         break;
       }
     }
-    Duration left = Duration.ofNanos(budget.deadline().remainingNanos());
-    Reply.Written late = givenUp.lateAnswer(left.plus(TimeLimits.RELEASE));
+    Reply.Written late =
+        givenUp.lateAnswer(
+            Duration.ofNanos(budget.deadline().remainingNanos()).plus(TimeLimits.LAST_RESOLVE));
     if (late != null) {
       return late;
     }

@@ -28,7 +28,6 @@ import turntable.controlapi.KnownShape.Verdict;
 import turntable.controlapi.Quarantine;
 import turntable.controlapi.RecordWriter;
 import turntable.engineapi.witness.Answer;
-import turntable.net.Deadline;
 import turntable.net.RpcException;
 import turntable.net.TimeLimits;
 import turntable.net.Transport;
@@ -360,17 +359,16 @@ public final class DriftGuard implements AutoCloseable {
 
   /** A read that may run on A waits least. A session that forces B has asked for B's pace. */
   private void awaitCheck(Watch watch, Statement statement, Invocation invocation) {
-    if (invocation.forced() == Engine.B) {
-      witnesses.ensureWithin(
-          watch, Deadline.after(WitnessCheck.LONGEST_CHECK), invocation.cancellation());
-      return;
-    }
     Duration wait =
         statement.target() == null && runs(Engine.A)
             ? WAIT_BEFORE_ENGINE_A
             : TimeLimits.DRIFT_CHECK;
     try (RetryBudget budget = RetryBudget.resume()) {
-      witnesses.ensureWithin(watch, budget.deadline().atMost(wait), invocation.cancellation());
+      if (invocation.forced() == Engine.B) {
+        witnesses.ensureAtPaceOfB(watch, budget, invocation.cancellation());
+      } else {
+        witnesses.ensureWithin(watch, budget.deadline().atMost(wait), invocation.cancellation());
+      }
     }
   }
 

@@ -4,6 +4,7 @@ import java.time.ZoneId;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import turntable.controlapi.KnownShape;
@@ -20,6 +21,10 @@ final class Watch {
 
   final long key;
   final ReentrantLock checking = new ReentrantLock();
+
+  /** How long nodes of engine B have been heard to work on its checks. */
+  final AtomicLong trialNanos = new AtomicLong();
+
   final Example example;
   volatile KnownShape known;
   volatile List<String> rules = List.of();

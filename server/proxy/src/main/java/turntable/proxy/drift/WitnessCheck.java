@@ -12,7 +12,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Engine;
@@ -30,6 +32,7 @@ import turntable.net.Method;
 import turntable.net.RpcException;
 import turntable.net.Transport;
 import turntable.proxy.dispatch.Cancellation;
+import turntable.proxy.dispatch.RetryBudget;
 import turntable.rewrite.Rewriter;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -50,7 +53,7 @@ final class WitnessCheck {
    * Real Spark takes seconds over one shape. A node gets this long while it still answers other
    * calls.
    */
-  static final Duration LONGEST_CHECK = Duration.ofMinutes(2);
+  private static final Duration LONGEST_CHECK = Duration.ofMinutes(2);
 
   private static final Duration PROBE_EVERY = Duration.ofMillis(500);
   private static final Duration FLEET_POLL = Duration.ofMillis(20);
@@ -153,11 +156,28 @@ final class WitnessCheck {
    * goes on.
    */
   void ensureWithin(Watch watch, Deadline deadline, Cancellation cancellation) {
+    ensureUnless(watch, deadline::passed, cancellation);
+  }
+
+  /** As {@link #ensureWithin}, for a client to whom engine B's work on the check is no wait. */
+  void ensureAtPaceOfB(Watch watch, RetryBudget budget, Cancellation cancellation) {
+    AtomicLong excused = new AtomicLong(watch.trialNanos.get());
+    ensureUnless(
+        watch,
+        () -> {
+          long worked = watch.trialNanos.get();
+          budget.excuse(worked - excused.getAndSet(worked));
+          return budget.deadline().passed();
+        },
+        cancellation);
+  }
+
+  private void ensureUnless(Watch watch, BooleanSupplier overdue, Cancellation cancellation) {
     CompletableFuture<Void> check =
         CompletableFuture.runAsync(() -> ensure(watch), Thread::startVirtualThread);
     while (!Futures.awaitFor(check, FLEET_POLL.toNanos())) {
       cancellation.throwIfCancelled();
-      if (deadline.passed()) {
+      if (overdue.getAsBoolean()) {
         throw new RpcException(RpcException.Reason.TIMED_OUT, "the check is still under way");
       }
     }
@@ -201,7 +221,7 @@ final class WitnessCheck {
                 watch,
                 trial,
                 expected,
-                onEngineB(nodes, watch.key, new Trial.Request(rewritten, trial))));
+                onEngineB(nodes, watch, new Trial.Request(rewritten, trial))));
   }
 
   private boolean agree(Watch watch, Trial trial, List<Answer> expected, List<Answer> actual) {
@@ -251,12 +271,12 @@ final class WitnessCheck {
     return known.isEmpty() ? List.of(nodes) : known.values();
   }
 
-  private List<Answer> onEngineB(List<Member> nodes, long key, Trial.Request request) {
+  private List<Answer> onEngineB(List<Member> nodes, Watch watch, Trial.Request request) {
     RpcException failure =
         new RpcException(RpcException.Reason.NOT_SENT, "no engine B node is running");
     for (int attempt = 0; attempt < Math.min(3, nodes.size()); attempt++) {
       try {
-        return onNode(nodes.get(Math.floorMod(key + attempt, nodes.size())), request);
+        return onNode(nodes.get(Math.floorMod(watch.key + attempt, nodes.size())), watch, request);
       } catch (RpcException e) {
         failure = e;
       }
@@ -264,7 +284,7 @@ final class WitnessCheck {
     throw failure;
   }
 
-  private List<Answer> onNode(Member node, Trial.Request request) {
+  private List<Answer> onNode(Member node, Watch watch, Trial.Request request) {
     CompletableFuture<Trial.Answers> reply =
         transport.call(node.address(), Trial.RUN, request, Deadline.after(LONGEST_CHECK));
     while (!Futures.awaitFor(reply, PROBE_EVERY.toNanos())) {
@@ -274,6 +294,7 @@ final class WitnessCheck {
               Trial.BUILD,
               Method.NOTHING,
               Deadline.after(WAIT_FOR_ONE_NODE.minus(PROBE_EVERY))));
+      watch.trialNanos.addAndGet(PROBE_EVERY.toNanos());
     }
     Trial.Answers answers = Transport.await(reply);
     if (answers.limit() != null) {

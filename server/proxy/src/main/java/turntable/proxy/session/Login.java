@@ -54,6 +54,10 @@ public final class Login {
   }
 
   public void serve(Connection connection) {
+    new RetryBudget().during(() -> logInAndConverse(connection));
+  }
+
+  private void logInAndConverse(Connection connection) {
     try {
       Map<String, String> startup = new LinkedHashMap<>();
       Item role = identify(connection, startup);

@@ -26,6 +26,7 @@ import turntable.proxy.session.Planning.Confirmed;
 import turntable.proxy.settings.Values;
 import turntable.proxy.wire.Replies.Field;
 import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 import turntable.sql.function.Functions;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Plan;
@@ -239,16 +240,23 @@ final class Queries {
 
   /** The one way from a session to an engine. */
   Result dispatch(Confirmed confirmed, Statement statement, Invocation invocation) {
-    return session
-        .services()
-        .drift()
-        .run(
-            early.inPlaceOf(confirmed.runner()),
-            statement,
-            invocation,
-            requireNonNull(confirmed.point()),
-            !session.transaction().changesSchema(),
-            caller);
+    try {
+      return session
+          .services()
+          .drift()
+          .run(
+              early.inPlaceOf(confirmed.runner()),
+              statement,
+              invocation,
+              requireNonNull(confirmed.point()),
+              !session.transaction().changesSchema(),
+              caller);
+    } catch (SqlException error) {
+      // Rows that a client streamed cannot be sent again.
+      throw error.state() == SqlState.TABLE_DROPPED && invocation.supplied() == null
+          ? new StalePlanException()
+          : error;
+    }
   }
 
   private void requireWritable(CachedPlan plan) {

@@ -2,6 +2,7 @@ package turntable.proxy.system;
 
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -18,11 +19,12 @@ import turntable.net.Deadline;
 import turntable.net.Transport;
 import turntable.proxy.dispatch.Dispatcher;
 import turntable.proxy.dispatch.RetryBudget;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 import turntable.sql.type.Texts;
 
 /** The turntable schema: routes, history and the fleet. */
 record ClusterViews(Catalog catalog, Dispatcher dispatcher) {
-  private static final int MAX_RELISTINGS = 3;
 
   private record Routed(RelationInfo table, TableHead head) {}
 
@@ -32,8 +34,9 @@ record ClusterViews(Catalog catalog, Dispatcher dispatcher) {
 
   private record Committed(RelationInfo table, TableLog.Version version) {}
 
-  static Deadline deadline() {
-    return RetryBudget.current().remaining();
+  /** Waits for the catalog's answer, as part of the statement. */
+  static ReadPoint await(Function<Deadline, CompletableFuture<ReadPoint>> question) {
+    return RetryBudget.waitFor(deadline -> Transport.await(question.apply(deadline)));
   }
 
   void register(BiConsumer<String, Contents<?>> add) {
@@ -88,34 +91,50 @@ record ClusterViews(Catalog catalog, Dispatcher dispatcher) {
 
   /** Of PostgreSQL's statistics, only the estimate of rows exists here. */
   Contents<?> tableStatistics() {
-    return new Contents<>(Contents.PER_RELATION, seek -> routes(seek, 0))
+    return new Contents<>(
+            Contents.PER_RELATION,
+            seek -> {
+              List<RelationInfo> tables = storedTables(seek);
+              return routed(tables, headsOf(tables, seek));
+            })
         .named("schemaname", "relname", Routed::table)
         .key("relid", Seek.Key.ID, r -> r.table().id())
         .with("n_live_tup", r -> r.head().rows());
   }
 
-  private Stream<Routed> routes(Seek seek) {
-    return routes(seek, MAX_RELISTINGS);
+  /** Lists again for as long as a table has left its name to another since it was listed. */
+  private Stream<Routed> routes(Seek first) {
+    try (RetryBudget budget = RetryBudget.resume()) {
+      for (Seek seek = first; !budget.deadline().passed(); ) {
+        List<RelationInfo> tables = storedTables(seek);
+        ReadPoint point = headsOf(tables, seek);
+        List<RelationInfo> gone =
+            tables.stream().filter(table -> point.tables().get(table.id()) == null).toList();
+        seek = gone.isEmpty() ? seek : seek.at(point);
+        if (gone.stream().noneMatch(seek.directory()::isReplaced)) {
+          return routed(tables, point);
+        }
+      }
+    }
+    throw new SqlException(
+        SqlState.SERIALIZATION_FAILURE, "the tables could not be listed in time");
   }
 
-  /** A table that has gone since it was listed may have left its name to another. */
-  private Stream<Routed> routes(Seek seek, int relistings) {
-    List<RelationInfo> tables =
-        seek.relations()
-            .filter(RelationInfo::isStoredTable)
-            .filter(seek.directory()::isDisclosed)
-            .toList();
-    ReadPoint point =
-        Transport.await(
-            seek.isNarrow()
-                ? catalog.readPoint(
-                    tables.stream().mapToLong(RelationInfo::id).toArray(), deadline())
-                : catalog.allTables(deadline()));
-    if (relistings > 0
-        && point.definitionsAt() > seek.directory().entries().definitionsAt()
-        && tables.stream().anyMatch(table -> point.tables().get(table.id()) == null)) {
-      return routes(seek.at(point), relistings - 1);
-    }
+  private static List<RelationInfo> storedTables(Seek seek) {
+    return seek.relations()
+        .filter(RelationInfo::isStoredTable)
+        .filter(seek.directory()::isDisclosed)
+        .toList();
+  }
+
+  private ReadPoint headsOf(List<RelationInfo> tables, Seek seek) {
+    return await(deadline ->
+        seek.isNarrow()
+            ? catalog.readPoint(tables.stream().mapToLong(RelationInfo::id).toArray(), deadline)
+            : catalog.allTables(deadline));
+  }
+
+  private static Stream<Routed> routed(List<RelationInfo> tables, ReadPoint point) {
     return tables.stream()
         .flatMap(table ->
             Stream.ofNullable(point.tables().get(table.id())).map(head -> new Routed(table, head)));

@@ -59,6 +59,13 @@ record Directory(SessionInfo session, Entries entries, Layouts layouts) {
     return id < Numbers.FIRST_STORED_ID ? layouts.find(id) : describe(entries.byId(id));
   }
 
+  /** Whether the name of a relation from older definitions now belongs to another. */
+  boolean isReplaced(RelationInfo old) {
+    SchemaInfo schema = schema(old.schema().name());
+    RelationInfo present = schema == null ? null : relation(schema, old.name());
+    return present != null && present.id() != old.id();
+  }
+
   @Nullable RelationInfo relation(SchemaInfo schema, String name) {
     return schema.item() == null
         ? layouts.find(schema.name(), name)

@@ -4,7 +4,6 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.ReadPoint;
-import turntable.net.Transport;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.type.Types;
@@ -23,7 +22,7 @@ record Sizes(Directory directory, Catalog catalog) {
       throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "invalid fork name");
     }
     return relation.isStoredTable() && fork.equals("main")
-        ? sum(Transport.await(catalog.readPoint(new long[] {oid}, ClusterViews.deadline())))
+        ? sum(ClusterViews.await(deadline -> catalog.readPoint(new long[] {oid}, deadline)))
         : 0;
   }
 
@@ -37,7 +36,7 @@ record Sizes(Directory directory, Catalog catalog) {
   }
 
   long ofAllTables() {
-    return sum(Transport.await(catalog.allTables(ClusterViews.deadline())));
+    return sum(ClusterViews.await(catalog::allTables));
   }
 
   private long sum(ReadPoint point) {

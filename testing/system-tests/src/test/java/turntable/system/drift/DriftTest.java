@@ -6,6 +6,9 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -207,6 +210,31 @@ class DriftTest {
                         + table
                         + "'")))
         .isPositive();
+  }
+
+  @Test
+  void aWriteThatAFlipSendsToBIsCheckedFirst() throws Exception {
+    String update = "UPDATE @ SET big = big + 7 + qty WHERE id = 1 RETURNING big";
+    String expected = sql.run(update.replace("@", table + "_on_a"));
+    sql.run("ALTER TABLE " + table + " SET ENGINE a");
+    // Witness tables miss this fault, so no check made ahead of the flip can have banned the shape.
+    sql.run("CALL turntable.verify_table('public', '" + table + "', true)");
+    ENGINE_B.plant("\\.big \\+", ".big -", true);
+    try (Sql holder = new Sql(cluster.connect());
+        Sql writer = new Sql(cluster.connect());
+        ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      holder.run("BEGIN; SELECT 1 FROM " + table + " WHERE id = 1 FOR UPDATE");
+      Future<String> answer = threads.submit(() -> writer.run(update.replace("@", table)));
+      try {
+        sql.await("SELECT count(*) FROM turntable.lock_waits", "1", "SELECT 1");
+        sql.run("ALTER TABLE " + table + " SET ENGINE b");
+      } finally {
+        holder.run("ROLLBACK");
+      }
+      assertThat(answer.get()).isEqualTo(expected);
+    }
+    assertThat(sql.run(reports())).isEqualTo("verify");
+    assertThat(engine()).isEqualTo("a");
   }
 
   @Test

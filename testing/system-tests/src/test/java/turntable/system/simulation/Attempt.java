@@ -2,6 +2,7 @@ package turntable.system.simulation;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import turntable.bench.faults.history.Call;
 import turntable.bench.faults.history.Event;
 import turntable.bench.faults.history.Event.Scan;
@@ -10,7 +11,7 @@ import turntable.catalog.simulation.World;
 
 /** One operation of one client: it runs statements, times them, and records how it ended. */
 final class Attempt {
-  private static final String SNAPSHOT_TOO_OLD = "72000";
+  static final String SNAPSHOT_TOO_OLD = "72000";
 
   final long id;
   final Client client;
@@ -51,8 +52,9 @@ final class Attempt {
 
   /**
    * @param calm whether nothing befalls the cluster but planned flips, which lose no lock
+   * @param passed whether clean-up may have passed its snapshot
    */
-  void perform(Runnable script, boolean calm) {
+  void perform(Runnable script, boolean calm, BooleanSupplier passed) {
     try {
       script.run();
       record(mustNotCommit ? Call.Outcome.NO_EFFECT : Call.Outcome.DONE, "", "");
@@ -62,12 +64,11 @@ final class Attempt {
         journal.trouble(
             "refused, with no fault but planned flips: " + this + ": " + e.getMessage());
       }
-      // With no retention, clean-up may pass a statement before its proxy has reported it.
       record(
           e.state.startsWith("08") && !inTransaction
               ? Call.Outcome.UNKNOWN
               : Call.Outcome.NO_EFFECT,
-          e.state.equals(SNAPSHOT_TOO_OLD) ? "" : e.state,
+          e.state.equals(SNAPSHOT_TOO_OLD) && passed.getAsBoolean() ? "" : e.state,
           e.getMessage());
     }
     if (inTransaction) {

@@ -1,6 +1,7 @@
 package turntable.system.simulation;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import turntable.bench.faults.history.Event;
@@ -20,9 +21,11 @@ final class Books {
 
   private final World world;
   private final Journal journal;
+  private final Cluster cluster;
   private final boolean large;
 
-  Books(World world, Journal journal, boolean large) {
+  Books(World world, Journal journal, Cluster cluster, boolean large) {
+    this.cluster = cluster;
     this.world = world;
     this.journal = journal;
     this.large = large;
@@ -113,10 +116,12 @@ final class Books {
 
   private List<String[]> persist(Client client, String sql) {
     while (true) {
+      BooleanSupplier passed = cluster.watchCleanUp();
       try {
         return client.run(sql).rows();
       } catch (Client.Failure e) {
-        if (!List.of("40001", "08007", "72000").contains(e.state)) {
+        if (!List.of("40001", "08007").contains(e.state)
+            && !(e.state.equals(Attempt.SNAPSHOT_TOO_OLD) && passed.getAsBoolean())) {
           throw e;
         }
         journal.count("retries in the calm " + e.state);

@@ -16,6 +16,7 @@ import turntable.catalog.raft.Tuning;
 import turntable.catalog.server.CatalogService;
 import turntable.catalog.simulation.SimulatedDisk;
 import turntable.catalog.simulation.World;
+import turntable.catalog.state.CatalogState;
 import turntable.net.Address;
 import turntable.net.Transport;
 
@@ -78,6 +79,11 @@ final class CatalogMember implements Box.Program {
 
   boolean leads() {
     return replica != null && replica.standing().leads();
+  }
+
+  /** Of what it has applied, or null while it starts. */
+  CatalogState.Totals totals() {
+    return replica == null ? null : replica.state().totals();
   }
 
   /** Whether its disk has been swapped or damaged since it last counted toward a majority. */

@@ -5,7 +5,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import turntable.blob.BlobException;
 import turntable.catalog.CatalogClient;
@@ -15,6 +18,7 @@ import turntable.catalog.api.Member.Role;
 import turntable.catalog.raft.Tuning;
 import turntable.catalog.simulation.SimulatedDisk;
 import turntable.catalog.simulation.World;
+import turntable.catalog.state.CatalogState;
 import turntable.catalog.state.Limits;
 import turntable.engine.EngineNode;
 import turntable.engine.run.QueryEngine;
@@ -133,6 +137,25 @@ final class Cluster {
   /** How far clean-up has got. */
   long horizon() {
     return horizon;
+  }
+
+  /**
+   * Tells whether clean-up may since have passed a read point that is taken from now on. With next
+   * to no retention it can, before the proxy has reported the statement. Only then may that get
+   * 72000.
+   */
+  BooleanSupplier watchCleanUp() {
+    long committed = newest(CatalogState.Totals::position);
+    return () -> !keepsFiles && Math.max(horizon, newest(CatalogState.Totals::horizon)) > committed;
+  }
+
+  private long newest(ToLongFunction<CatalogState.Totals> total) {
+    return members.values().stream()
+        .map(CatalogMember::totals)
+        .filter(Objects::nonNull)
+        .mapToLong(total)
+        .max()
+        .orElse(0);
   }
 
   void mend() {

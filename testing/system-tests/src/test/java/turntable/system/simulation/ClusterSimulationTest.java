@@ -71,6 +71,18 @@ class ClusterSimulationTest {
         });
   }
 
+  @Test
+  void rareOrdersOfEventsEndWell() throws Exception {
+    assertThat(simulate(Scenarios.class, 0, 2))
+        .contains(
+            "takeover after a commit: committed 1, locked 1",
+            "takeover during a commit: committed 1, locked 1",
+            "read of a swapped table: 1",
+            "routes of a swapped table: rebuilt",
+            "kept lock and then no catalog: 40001 in time",
+            "lock kept for long: 2");
+  }
+
   private List<String> simulate(Class<?> main, long first, long count)
       throws IOException, InterruptedException {
     Path agent = agentJar();

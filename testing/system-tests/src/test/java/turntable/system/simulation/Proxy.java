@@ -12,6 +12,7 @@ import java.util.Map;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Member;
 import turntable.client.Endpoint;
+import turntable.net.Address;
 import turntable.net.Transport;
 import turntable.proxy.ProxyNode;
 import turntable.proxy.ProxySettings;
@@ -21,6 +22,7 @@ final class Proxy {
   private static final Endpoint ENDPOINT =
       new Endpoint(List.of("127.0.0.1"), 1, "books", "admin", "secret", Map.of());
 
+  final Address address;
   final Catalog catalog;
   private final ChannelHandler acceptor;
 
@@ -28,6 +30,7 @@ final class Proxy {
   private final List<Connection> connections = new ArrayList<>();
 
   Proxy(Member self, Transport transport, Catalog catalog) {
+    address = self.address();
     this.catalog = catalog;
     ProxyNode node =
         new ProxyNode(

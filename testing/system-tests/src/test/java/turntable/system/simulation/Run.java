@@ -55,9 +55,9 @@ final class Run {
     this.world = world;
     this.kinds = kinds;
     this.longestRestMillis = longestRestMillis;
-    books = new Books(world, journal, shape.large());
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> journal.crashed(failure));
     cluster = new Cluster(world, weather, journal, shape, this::startClients);
+    books = new Books(world, journal, cluster, shape.large());
   }
 
   /** Random work through random faults, or one time in eight through nothing but planned flips. */
@@ -206,7 +206,8 @@ final class Run {
             Attempt attempt =
                 new Attempt(world, journal, client, kind.name(), session, process.name, ++attempts);
             underWay.put(attempt, process);
-            attempt.perform(() -> new Script(world, journal, attempt).run(kind), calm);
+            attempt.perform(
+                () -> new Script(world, journal, attempt).run(kind), calm, cluster.watchCleanUp());
             underWay.remove(attempt);
           }
         }

@@ -303,13 +303,28 @@ final class Script {
     }
   }
 
+  /** Even a transaction that is about to be refused must not see anyone come between. */
   private void readThenWrite(Ledger ledger, long key, String lock) {
-    long count =
-        attempt.run("SELECT n FROM " + ledger.table() + " WHERE k = $1" + lock, key).number();
+    String read = "SELECT n FROM " + ledger.table() + " WHERE k = $1";
+    long count = attempt.run(read + lock, key).number();
     think();
-    append(ledger, key);
+    if (world.oneIn(3)) {
+      requireUndisturbed(count, attempt.run(read, key));
+    }
+    String update = "UPDATE " + ledger.table() + APPEND + " WHERE k = $2";
+    if (world.oneIn(2)) {
+      requireUndisturbed(count + 1, write(ledger, key, update + " RETURNING n"));
+    } else {
+      write(ledger, key, update);
+    }
     expectPlace((int) count + 1);
     think();
+  }
+
+  private void requireUndisturbed(long expected, Client.Answer answer) {
+    if (answer.number() != expected) {
+      journal.trouble("an answer showed the work of another holder of its lock: " + attempt);
+    }
   }
 
   /** Only the mutex keeps others from between the read and the write. */

@@ -64,7 +64,8 @@ final class CatalogWatch {
     private synchronized void answered(boolean well) {
       asking = false;
       nextQuestion = Deadline.after(ASK_EVERY);
-      failedUntil = well ? Deadline.after(Duration.ZERO) : nextQuestion;
+      // A failure stands while the next question is out.
+      failedUntil = Deadline.after(well ? Duration.ZERO : ASK_EVERY.multipliedBy(2));
     }
   }
 }

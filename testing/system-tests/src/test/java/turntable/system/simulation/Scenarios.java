@@ -1,0 +1,183 @@
+package turntable.system.simulation;
+
+import static java.util.stream.Collectors.joining;
+
+import java.time.Duration;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import turntable.bench.faults.work.Redefinition;
+import turntable.catalog.api.Engine;
+import turntable.catalog.api.Member.Role;
+import turntable.catalog.simulation.World;
+import turntable.net.Address;
+
+/**
+ * Orders of events that random runs meet once in thousands of seeds, brought about by hand. It
+ * prints each one's name and the outcomes that its seeds had.
+ */
+public final class Scenarios {
+  private static final Duration JOINING = Duration.ofSeconds(3);
+  private static final Duration LONGEST = Duration.ofSeconds(30);
+  private static final String INCREMENT = "UPDATE t SET n = n + 1 WHERE k = 1 RETURNING n";
+
+  private Scenarios() {}
+
+  public static void main(String[] arguments) {
+    play(arguments, "takeover after a commit", bed -> takeOverFromPeer(bed, 0));
+    play(arguments, "takeover during a commit", bed -> takeOverFromPeer(bed, 500));
+    play(arguments, "write under a lost lock", Scenarios::writeUnderLostLock);
+    play(arguments, "read of a swapped table", Scenarios::readSwappedTable);
+    play(arguments, "routes of a swapped table", Scenarios::listSwappedTable);
+    play(arguments, "kept lock and then no catalog", Scenarios::loseCatalogAfterKeptLock);
+    play(arguments, "lock kept for long", Scenarios::keepLockForLong);
+  }
+
+  private static void play(String[] arguments, String name, Function<Testbed, String> scenario) {
+    long first = Long.parseLong(arguments[0]);
+    Set<String> outcomes = new TreeSet<>();
+    for (long seed = first; seed < first + Long.parseLong(arguments[1]); seed++) {
+      World world = new World(seed);
+      Cluster.Shape shape = new Cluster.Shape(false, false, false, true);
+      Cluster cluster = new Cluster(world, Weather.FAIR, new Journal(), shape, (_, _) -> {});
+      cluster.boxes.forEach(Box::startIfDown);
+      world.runFor(JOINING);
+      CompletableFuture<String> outcome = new CompletableFuture<>();
+      cluster.visit(
+          "director",
+          _ ->
+              outcome.completeAsync(
+                  () -> scenario.apply(new Testbed(world, cluster)), Runnable::run));
+      for (long end = world.now() + LONGEST.toNanos(); world.now() < end && !outcome.isDone(); ) {
+        world.runFor(Duration.ofMillis(50));
+      }
+      outcomes.add(outcome.exceptionally(String::valueOf).getNow("no end"));
+      cluster.proxies.forEach(Proxy::disconnect);
+    }
+    System.out.println(name + ": " + String.join(" | ", outcomes));
+  }
+
+  private static void createCounter(Client client, String table) {
+    client.run("CREATE TABLE " + table + " (k integer PRIMARY KEY, n bigint)");
+    client.run("INSERT INTO " + table + " VALUES (1, 0)");
+  }
+
+  /**
+   * A node stands in as a table's writer, and commits an increment while a lock request is on its
+   * way to the proper writer. That one inherits the tenure, so only it can notice the commit.
+   */
+  private static String takeOverFromPeer(Testbed bed, int commitMillis) {
+    Client locker = bed.client(1);
+    Client other = bed.client(2);
+    other.run("CREATE TABLE t (k integer PRIMARY KEY, n bigint)");
+    Address writer = bed.writerOf(locker, "t", Engine.A).address;
+    bed.cluster().wires.cut(bed.proxy(2), writer);
+    other.run("INSERT INTO t VALUES (1, 0)");
+    locker.run("BEGIN");
+    bed.delay(bed.proxy(1), writer, 100);
+    CompletableFuture<String> locked =
+        bed.meanwhile(() -> locker.run("SELECT n FROM t WHERE k = 1 FOR UPDATE").number());
+    bed.pause(20);
+    bed.delayToAll(new Address(writer.host(), 3 - writer.port()), Role.CATALOG, commitMillis);
+    long committed = other.run(INCREMENT).number();
+    return "committed " + committed + ", locked " + locked.join();
+  }
+
+  /**
+   * A keyed write is on its way when a crash costs its transaction a mutex, and the next holder
+   * commits. The read point that it took meanwhile is too old to show that.
+   */
+  private static String writeUnderLostLock(Testbed bed) {
+    Client holder = bed.client(1);
+    Client rival = bed.client(2);
+    createCounter(holder, "t");
+    createCounter(holder, "latch");
+    holder.run("ALTER TABLE latch SET ENGINE b");
+    Box keeper = bed.writerOf(holder, "latch", Engine.B);
+    Address writer = bed.writerOf(holder, "t", Engine.A).address;
+    String enter = "SELECT n FROM latch WHERE k = 1 FOR UPDATE";
+    rival.run(enter);
+    // A write goes ahead of its read point only once it is prepared, and definitions have settled.
+    bed.pause(2_000);
+    for (int i = 0; i < 10; i++) {
+      holder.run(INCREMENT);
+    }
+    holder.run("BEGIN");
+    holder.run(enter);
+    bed.delay(bed.proxy(1), writer, 800);
+    CompletableFuture<String> answer = bed.meanwhile(() -> holder.run(INCREMENT).number());
+    bed.pause(20);
+    keeper.kill();
+    rival.run("BEGIN");
+    rival.run(enter);
+    long committed = rival.run(INCREMENT).number();
+    rival.run("COMMIT");
+    return "committed " + committed + ", answered " + answer.join();
+  }
+
+  private static void swap(Client client) {
+    client.run(String.join(";", Redefinition.SWAP.statements()));
+  }
+
+  /** The table goes between the read's read point and its arrival at a node that never had it. */
+  private static String readSwappedTable(Testbed bed) {
+    Client reader = bed.client(1);
+    Client other = bed.client(2);
+    createCounter(other, "rebuilt");
+    reader.run("SET turntable.engine = 'b'");
+    reader.run("SELECT 1");
+    bed.delayToAll(bed.proxy(1), Role.ENGINE_B, 150);
+    CompletableFuture<String> count =
+        bed.meanwhile(() -> reader.run("SELECT count(*) FROM rebuilt").number());
+    while (!count.isDone() && bed.world().now() < Duration.ofSeconds(5).toNanos()) {
+      swap(other);
+      bed.pause(100);
+    }
+    return count.join();
+  }
+
+  /** The table is swapped during each of many attempts to list it. */
+  private static String listSwappedTable(Testbed bed) {
+    Client reader = bed.client(1);
+    Client other = bed.client(2);
+    createCounter(other, "rebuilt");
+    reader.run("SELECT 1");
+    bed.delayToAll(bed.proxy(1), Role.CATALOG, 80);
+    CompletableFuture<String> listed =
+        bed.meanwhile(() ->
+            reader.run("SELECT table_name FROM turntable.routes").rows().stream()
+                .map(row -> row[0])
+                .collect(joining(" ")));
+    for (int i = 0; i < 30; i++) {
+      swap(other);
+      bed.pause(40);
+    }
+    return listed.join();
+  }
+
+  private static Client lockRow(Testbed bed) {
+    Client holder = bed.client(1);
+    createCounter(holder, "t");
+    holder.run("BEGIN");
+    holder.run(INCREMENT);
+    return holder;
+  }
+
+  private static String loseCatalogAfterKeptLock(Testbed bed) {
+    lockRow(bed);
+    long start = bed.world().now();
+    CompletableFuture<String> answer = bed.meanwhile(() -> bed.client(2).run(INCREMENT).number());
+    bed.pause(3_000);
+    bed.cluster().members.keySet().forEach(Box::kill);
+    return answer.join() + (bed.world().now() - start > 10_000_000_000L ? " late" : " in time");
+  }
+
+  private static String keepLockForLong(Testbed bed) {
+    Client holder = lockRow(bed);
+    CompletableFuture<String> answer = bed.meanwhile(() -> bed.client(2).run(INCREMENT).number());
+    bed.pause(20_000);
+    holder.run("COMMIT");
+    return answer.join();
+  }
+}
