@@ -31,7 +31,7 @@ public final class Charge implements AutoCloseable {
   public boolean addOrSpill(long bytes) {
     return isSmall(bytes)
         ? take(bytes, account.capacity())
-        : !account.hasWaiters() && take(bytes, account.spillLimit());
+        : !account.hasWaitersForMemory() && take(bytes, account.spillLimit());
   }
 
   /** For what will need more before it can be freed, and so must leave room for that. */
@@ -61,7 +61,7 @@ public final class Charge implements AutoCloseable {
     requireThatItCouldFit(held.get() + bytes);
     Patience patience = new Patience(deadline, () -> {});
     if (newcomer) {
-      settle(bytes, account.awaitFirst(bytes, account.largestCharge(), patience));
+      settle(bytes, account.awaitFirst(bytes, account.largestCharge(), false, patience));
     } else {
       addMore(bytes, patience);
     }
@@ -83,17 +83,17 @@ public final class Charge implements AutoCloseable {
     }
   }
 
-  boolean tryTurn(long bytes) {
-    return !account.hasWaiters() && take(bytes, account.turnLimit());
+  boolean tryTurn(long bytes, boolean query) {
+    return !account.hasWaiters() && (!query || account.starts().hasRoom()) && take(bytes, account.turnLimit());
   }
 
-  void awaitTurn(long bytes, boolean halted, Patience patience) {
+  void awaitTurn(long bytes, boolean halted, boolean query, Patience patience) {
     long limit = account.turnLimit();
     settle(
         bytes,
         halted
-            ? account.awaitHalted(bytes, limit, patience)
-            : account.awaitFirst(bytes, limit, patience));
+            ? account.awaitHalted(bytes, limit, query, patience)
+            : account.awaitFirst(bytes, limit, query, patience));
   }
 
   void addTurnFirst(long bytes, Patience patience) {

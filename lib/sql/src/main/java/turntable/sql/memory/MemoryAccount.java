@@ -1,5 +1,6 @@
 package turntable.sql.memory;
 
+import turntable.net.Cores;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -13,9 +14,14 @@ import turntable.net.Deadline;
  * So short statements always find room. Safe for several threads.
  */
 public final class MemoryAccount {
-  /** Caches have most of the rest, and the collector needs room to work in. */
-  private static final MemoryAccount HEAP =
-      new MemoryAccount(Runtime.getRuntime().maxMemory() / 5 * 2);
+  private static final long TURN_BYTES = 8 << 20;
+
+  private static final int LEAST_STARTS = 4;
+
+  /** With this many, even long queries use up all the turns well before a wait for one ends. */
+  private static final int TURNS_PER_START = 8;
+
+  private static final MemoryAccount HEAP = forHeapOf(Runtime.getRuntime().maxMemory());
 
   /** Releases wake nobody, which keeps them to one addition. The first in line looks this often. */
   private static final long RETRY_NANOS = 1_000_000;
@@ -33,6 +39,11 @@ public final class MemoryAccount {
   /** Waiters that hold nothing yet, in order of arrival. */
   private final Queue<Thread> newcomers = new ConcurrentLinkedQueue<>();
 
+  /** Whether the first of them is waiting for memory, and not for a processor. */
+  private volatile boolean firstLacksMemory;
+
+  private final RecentStarts starts;
+
   /** How long to wait. {@code check} throws if the work was cancelled. */
   record Patience(Deadline deadline, Runnable check) {
     boolean pause(long nanos) {
@@ -43,7 +54,19 @@ public final class MemoryAccount {
   }
 
   public MemoryAccount(long capacity) {
+    this(capacity, Integer.MAX_VALUE);
+  }
+
+  MemoryAccount(long capacity, int mostStarts) {
     this.capacity = capacity;
+    this.starts = new RecentStarts(mostStarts);
+  }
+
+  /** Caches have most of the rest, and the collector needs room to work in. */
+  private static MemoryAccount forHeapOf(long heapBytes) {
+    long capacity = heapBytes / 5 * 2;
+    double starts = Math.max(2 * Cores.ofThisNode(), (double) capacity / TURN_BYTES / TURNS_PER_START);
+    return new MemoryAccount(capacity, Math.max(LEAST_STARTS, (int) starts));
   }
 
   /** This process's account. There is one, because there is one heap. */
@@ -89,6 +112,18 @@ public final class MemoryAccount {
     return !newcomers.isEmpty() || heldByWaiters.get() > 0;
   }
 
+  boolean hasWaitersForMemory() {
+    return firstLacksMemory || heldByWaiters.get() > 0;
+  }
+
+  long turnBytes() {
+    return Math.min(TURN_BYTES, capacity / 16);
+  }
+
+  RecentStarts starts() {
+    return starts;
+  }
+
   boolean take(long bytes, long limit) {
     for (long before = used.get(); before + bytes <= limit; before = used.get()) {
       if (used.compareAndSet(before, before + bytes)) {
@@ -102,21 +137,32 @@ public final class MemoryAccount {
     used.addAndGet(-bytes);
   }
 
-  /** Waits behind earlier newcomers, and behind all work that holds memory and wants more. */
-  boolean awaitFirst(long bytes, long limit, Patience patience) {
+  /**
+   * Waits behind earlier newcomers, and behind all work that holds memory and wants more. A {@code
+   * query} also waits for room among the {@link RecentStarts}.
+   */
+  boolean awaitFirst(long bytes, long limit, boolean query, Patience patience) {
     Thread self = Thread.currentThread();
     newcomers.add(self);
+    boolean first = false;
     try {
       while (true) {
-        boolean first = self.equals(newcomers.peek());
-        if (first && heldByWaiters.get() == 0 && take(bytes, limit)) {
-          return true;
+        first = self.equals(newcomers.peek());
+        if (first) {
+          boolean due = !query || starts.hasRoom();
+          if (due && heldByWaiters.get() == 0 && take(bytes, limit)) {
+            return true;
+          }
+          firstLacksMemory = due;
         }
         if (!patience.pause(first ? RETRY_NANOS : IDLE_NANOS)) {
           return false;
         }
       }
     } finally {
+      if (first) {
+        firstLacksMemory = false;
+      }
       newcomers.remove(self);
       LockSupport.unpark(newcomers.peek());
     }
@@ -127,10 +173,10 @@ public final class MemoryAccount {
    * is not in the account, where it could keep out the very turns that would free it. So only so
    * many may wait.
    */
-  boolean awaitHalted(long bytes, long limit, Patience patience) {
+  boolean awaitHalted(long bytes, long limit, boolean query, Patience patience) {
     try {
       return halted.incrementAndGet() * smallBytes() <= capacity / 4
-          && awaitFirst(bytes, limit, patience);
+          && awaitFirst(bytes, limit, query, patience);
     } finally {
       halted.decrementAndGet();
     }

@@ -22,7 +22,6 @@ public final class WorkMemory {
 
   private static final ScopedValue<WorkMemory> CURRENT = ScopedValue.newInstance();
   private static final String PURPOSE = "this statement";
-  private static final long TURN_BYTES = 8 << 20;
 
   /** The batches in flight, as a part of a turn. An open cursor keeps this much. */
   private static final int TURNS_PER_WORKING_SET = 16;
@@ -47,6 +46,7 @@ public final class WorkMemory {
   private long scratch;
   private @Nullable Map<Maker, Long> valuesByMaker;
   private @Nullable Habit habit;
+  private RecentStarts.@Nullable Start recent;
   private boolean hadTurn;
   private boolean resting;
   private boolean apart;
@@ -223,6 +223,10 @@ public final class WorkMemory {
 
   /** Gives back what is not in use, for as long as the statement waits for a client or a lock. */
   public synchronized void rest() {
+    if (recent != null) {
+      account.starts().remove(recent);
+      recent = null;
+    }
     resting = true;
     trim();
   }
@@ -293,17 +297,19 @@ public final class WorkMemory {
 
   private void takeTurn(boolean halted) {
     if (!hadTurn) {
+      boolean query = habit != null;
       if (standing == Standing.COMMITTED) {
         charge.overdraw(turnBytes());
-      } else if (!charge.tryTurn(turnBytes())) {
+      } else if (!charge.tryTurn(turnBytes(), query)) {
         await(patience -> {
           if (standing == Standing.NEW) {
-            charge.awaitTurn(turnBytes(), halted, patience);
+            charge.awaitTurn(turnBytes(), halted, query, patience);
           } else {
             charge.addTurnFirst(turnBytes(), patience);
           }
         });
       }
+      recent = query ? account.starts().add() : null;
       hadTurn = true;
       resting = false;
     }
@@ -317,7 +323,7 @@ public final class WorkMemory {
   }
 
   private long turnBytes() {
-    return Math.min(TURN_BYTES, account.capacity() / 16);
+    return account.turnBytes();
   }
 
   private void await(Consumer<Patience> wait) {

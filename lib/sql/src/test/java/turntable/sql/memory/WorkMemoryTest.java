@@ -1,5 +1,6 @@
 package turntable.sql.memory;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -66,6 +67,28 @@ class WorkMemoryTest {
     assertThatThrownBy(() -> impatient().start(habit)).hasMessage("it waited");
     habit.noteLight();
     impatient().start(habit);
+  }
+
+  @Test
+  void heavyQueriesStartAFewAtATimeAndDoNotSpillForThoseInLine() {
+    MemoryAccount paced = new MemoryAccount(128 * MB, 1);
+    WorkMemory first = new WorkMemory(paced, () -> {});
+    WorkMemory second =
+        new WorkMemory(
+            paced,
+            () -> {
+              assertThat(first.holdOrSpill(20 * MB)).isTrue();
+              first.release(20 * MB);
+            });
+    long began = System.nanoTime();
+    for (WorkMemory query : List.of(first, second)) {
+      query.start(new Habit());
+      query.becomeHeavy();
+    }
+    // The first is still running, and has stopped counting.
+    assertThat(System.nanoTime() - began).isGreaterThanOrEqualTo(RecentStarts.COUNTS_FOR.toNanos());
+    second.rest();
+    assertThat(paced.starts().hasRoom()).isTrue();
   }
 
   @Test
