@@ -1,5 +1,7 @@
 package turntable.table.write;
 
+import turntable.kernel.vector.Vectors;
+import turntable.kernel.vector.Vector;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -82,7 +84,23 @@ public final class SortingWriter implements ChangeWriter {
 
   @Override
   public void add(Batch rows, boolean deleted) {
-    Failures.run(() -> collect(rows, deleted));
+    Failures.run(() -> collect(deleted ? asDeletes(rows) : rows, deleted));
+  }
+
+  /** A delete is only ever asked which keys it freed, so its other values would be dead weight. */
+  private Batch asDeletes(Batch rows) {
+    Schema schema = projection.schema();
+    if (!schema.definition().uniqueKeys().isEmpty()) {
+      return rows;
+    }
+    Vector[] fields = rows.columns().clone();
+    for (int i = 0; i < schema.definition().columns().size(); i++) {
+      fields[i] = Vectors.constant(schema.field(i).type(), null, rows.size());
+    }
+    for (int key : schema.keyFields()) {
+      fields[key] = rows.columns()[key];
+    }
+    return new Batch(fields, rows.size());
   }
 
   private void collect(Batch rows, boolean deleted) {
