@@ -105,7 +105,14 @@ public record LayerReader(FileStore store, Projection projection, boolean keep) 
   }
 
   public static Layer requireKey(Layer layer, Schema schema) {
-    if (!layer.keyIds().equals(schema.layout().keyIds())) {
+    List<Integer> written = layer.keyIds();
+    List<Integer> wanted = schema.layout().keyIds();
+    // Each look-up comes here for each layer, and List.equals would allocate.
+    boolean same = written.size() == wanted.size();
+    for (int i = 0; same && i < written.size(); i++) {
+      same = written.get(i).equals(wanted.get(i));
+    }
+    if (!same) {
       throw SqlException.unsupported("reading rows that were written under another primary key");
     }
     return layer;

@@ -1,5 +1,6 @@
 package turntable.engine.write.lock;
 
+import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -68,7 +69,8 @@ public final class Locks {
   private final LongSupplier ids;
   private final Set<Holder> holders = new LinkedHashSet<>();
   private final Lock table = new Lock(null);
-  private final Map<RowKey, Lock> keys = new HashMap<>();
+  /** Linked, so that going through it is quick again once a large write has left. */
+  private final Map<RowKey, Lock> keys = new LinkedHashMap<>();
   private final Headroom headroom = new Headroom();
   private volatile List<Claim> claims = List.of();
 
@@ -313,15 +315,14 @@ public final class Locks {
   private @Nullable Claim rivalOrAnnounce(Claim claim) {
     Set<Claim> apart = new HashSet<>();
     while (true) {
-      Claim unknown;
+      List<Claim> unknown;
       synchronized (this) {
         requireOpen(claim.holder);
         unknown =
             claims.stream()
                 .filter(other -> other.holder != claim.holder && !apart.contains(other))
-                .findFirst()
-                .orElse(null);
-        if (unknown == null) {
+                .toList();
+        if (unknown.isEmpty()) {
           keys.forEach((key, lock) -> {
             if (lock.obstacleToClaim(claim.holder, LockMode.CHANGE_KEY) != null) {
               claim.suspects.add(key);
@@ -331,10 +332,12 @@ public final class Locks {
           return null;
         }
       }
-      if (claim.region.overlaps(unknown.region)) {
-        return unknown;
+      for (Claim other : unknown) {
+        if (claim.region.overlaps(other.region)) {
+          return other;
+        }
+        apart.add(other);
       }
-      apart.add(unknown);
     }
   }
 
