@@ -84,7 +84,9 @@ public final class Charge implements AutoCloseable {
   }
 
   boolean tryTurn(long bytes, boolean query) {
-    return !account.hasWaiters() && (!query || account.starts().hasRoom()) && take(bytes, account.turnLimit());
+    return !account.hasWaiters()
+        && (!query || account.starts().hasRoom())
+        && take(bytes, account.turnLimit());
   }
 
   void awaitTurn(long bytes, boolean halted, boolean query, Patience patience) {

@@ -1,11 +1,11 @@
 package turntable.sql.memory;
 
-import turntable.net.Cores;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import turntable.net.Cores;
 import turntable.net.Deadline;
 
 /**
@@ -65,7 +65,8 @@ public final class MemoryAccount {
   /** Caches have most of the rest, and the collector needs room to work in. */
   private static MemoryAccount forHeapOf(long heapBytes) {
     long capacity = heapBytes / 5 * 2;
-    double starts = Math.max(2 * Cores.ofThisNode(), (double) capacity / TURN_BYTES / TURNS_PER_START);
+    double starts =
+        Math.max(2 * Cores.ofThisNode(), (double) capacity / TURN_BYTES / TURNS_PER_START);
     return new MemoryAccount(capacity, Math.max(LEAST_STARTS, (int) starts));
   }
 

@@ -1,7 +1,5 @@
 package turntable.table.write;
 
-import turntable.kernel.vector.Vectors;
-import turntable.kernel.vector.Vector;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -17,6 +15,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.Batches;
+import turntable.kernel.vector.Vector;
+import turntable.kernel.vector.Vectors;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.memory.Charge;

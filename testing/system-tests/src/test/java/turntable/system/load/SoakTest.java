@@ -2,6 +2,7 @@ package turntable.system.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -10,6 +11,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -30,7 +32,8 @@ import turntable.system.load.HeavyWork.Kind;
 
 /**
  * Random heavy work from many clients on a small cluster. No node may die, no answer may be wrong,
- * and the only errors are refusals. Afterwards every kind of work must succeed again.
+ * and the only errors are refusals. Afterwards every kind of work must succeed again. A long run
+ * also has clean-up at work throughout, and must leave no file behind.
  */
 class SoakTest {
   private static final int SECONDS = Integer.getInteger("soak.seconds", 5);
@@ -39,6 +42,9 @@ class SoakTest {
 
   /** Only a run on a machine of its own can hold the short statements to a time. */
   private static final long MAX_P99_MILLIS = Long.getLong("soak.p99", Long.MAX_VALUE);
+
+  private static final Duration RETENTION = Duration.ofMinutes(2);
+  private static final boolean CLEANS_UP = SECONDS > 2 * RETENTION.toSeconds();
 
   private static final Set<String> NEVER_FITS = Set.of("53200", "54000");
   private static final String REFUSED = "40001";
@@ -58,6 +64,11 @@ class SoakTest {
     System.out.println("The cluster is in " + directory);
     try (ProcessCluster cluster = new ProcessCluster(directory)) {
       createTables(cluster);
+      Path blobNode = directory.resolve("data/blob-1");
+      long storedAtStart = bytesUnder(blobNode);
+      if (CLEANS_UP) {
+        cluster.turntable("blob", "retention", String.valueOf(RETENTION.toMinutes())).checked();
+      }
       SplittableRandom seeds = new SplittableRandom(SEED);
       List<Connection> connections = new ArrayList<>();
       for (int client = 0; client < CLIENTS; client++) {
@@ -88,8 +99,32 @@ class SoakTest {
           .isEmpty();
       assertThat(faults.stream().distinct().limit(20)).isEmpty();
       tryEachKindAlone(cluster, seeds);
+      if (CLEANS_UP) {
+        awaitCleanUp(cluster, blobNode, 2 * storedAtStart);
+      }
       assertThat(Math.max(readP99, writeP99)).isLessThan(MAX_P99_MILLIS);
     }
+  }
+
+  /** Once the written tables are emptied, whatever stays is a leftover of unfinished work. */
+  private static void awaitCleanUp(ProcessCluster cluster, Path blobNode, long mostBytes)
+      throws SQLException {
+    try (Connection connection = cluster.connect();
+        Statement statement = connection.createStatement()) {
+      statement.execute("TRUNCATE documents_a, documents_b, entries_a, entries_b");
+    }
+    Deadline patience = Deadline.after(RETENTION.multipliedBy(3));
+    while (bytesUnder(blobNode) > mostBytes && !patience.passed()) {
+      LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
+    }
+    assertThat(bytesUnder(blobNode)).as("bytes left on a blob node").isLessThanOrEqualTo(mostBytes);
+  }
+
+  private static long bytesUnder(Path path) {
+    File[] entries = path.toFile().listFiles();
+    return entries == null
+        ? path.toFile().length()
+        : Arrays.stream(entries).mapToLong(entry -> bytesUnder(entry.toPath())).sum();
   }
 
   private static void createTables(ProcessCluster cluster) throws SQLException {

@@ -1,6 +1,5 @@
 package turntable.engine.write.lock;
 
-import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -8,8 +7,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.EnumSet;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -69,8 +68,10 @@ public final class Locks {
   private final LongSupplier ids;
   private final Set<Holder> holders = new LinkedHashSet<>();
   private final Lock table = new Lock(null);
+
   /** Linked, so that going through it is quick again once a large write has left. */
   private final Map<RowKey, Lock> keys = new LinkedHashMap<>();
+
   private final Headroom headroom = new Headroom();
   private volatile List<Claim> claims = List.of();
 
