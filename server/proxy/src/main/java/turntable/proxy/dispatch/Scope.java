@@ -81,9 +81,16 @@ record Scope(ReadPoint point, ReadPoint snapshot, boolean pinned, @Nullable Stag
   }
 
   /**
+   * Whether a write locks and re-checks its rows though the transaction has the table to itself, as
+   * the snapshot is older than that lock.
+   */
+  boolean rechecks(long tableId) {
+    return pinned && work != null && work.isOnlyLockedAfter(tableId, snapshot.position());
+  }
+
+  /**
    * A lock on a table shows its newest rows, which a snapshot from before the lock must not see. A
-   * read stays at the snapshot. A write under the lock re-checks no row, so it goes on only if the
-   * two are the same.
+   * read stays at the snapshot. A write that re-checks no row goes on only if the two are the same.
    */
   private Call.Table atSnapshot(Call.Table own, Call.Table committed, Statement statement) {
     if (!pinned
@@ -92,7 +99,7 @@ record Scope(ReadPoint point, ReadPoint snapshot, boolean pinned, @Nullable Stag
       return own;
     }
     Relation target = statement.target();
-    boolean written = target != null && target.id() == own.id();
+    boolean written = target != null && target.id() == own.id() && !rechecks(own.id());
     Call.Table base = written ? own : committed;
     return new Call.Table(
         own.id(),

@@ -87,6 +87,14 @@ final class StagedTable {
     return lock != null;
   }
 
+  boolean isLockedAfter(long position) {
+    return lock != null && lock.basePosition() > position;
+  }
+
+  boolean isEmptied() {
+    return emptied;
+  }
+
   /** Notes the table's newest route, and refuses a transaction whose parts can no longer commit. */
   void update(@Nullable TableHead head, long position) {
     if (head == null || head.definedAt() != target.head().definedAt()) {
@@ -199,7 +207,11 @@ final class StagedTable {
 
   void add(int step, Definition.Table writtenAs, StagedPart part, boolean folded) {
     Note last = notes.isEmpty() ? null : notes.getLast();
-    boolean joins = last != null && canFold(part) && canFold(parts.getLast());
+    boolean joins =
+        last != null
+            && canFold(part)
+            && canFold(parts.getLast())
+            && (part.grant() == null) == (parts.getLast().grant() == null);
     boolean inFiles =
         part.kind() == StagedPart.Kind.BULK || Math.abs(part.rowDelta()) > MAX_ROWS_IN_LOG;
     // What a fold leaves in memory is sent and read again by the next.

@@ -3,7 +3,7 @@ package turntable.proxy.dispatch;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.Member;
@@ -83,7 +83,9 @@ final class StagedTransaction implements Transaction {
               statement,
               invocation,
               point,
-              work.hasAlone(target.id()) ? Request.Mode.ALONE : shared,
+              work.hasAlone(target.id()) && !scopeAt(point).rechecks(target.id())
+                  ? Request.Mode.ALONE
+                  : shared,
               null);
     }
     return result;
@@ -230,6 +232,9 @@ final class StagedTransaction implements Transaction {
       if (!Scope.sameDefinitions(statement, bound, point)) {
         throw new StalePlanException();
       }
+      if (scopeAt(point).rechecks(target.id())) {
+        throw RetryBudget.refusal("could not serialize access due to concurrent update");
+      }
       return write(statement, invocation, point, Request.Mode.ALONE, null);
     } catch (RuntimeException failure) {
       rollbackTo(before);
@@ -315,14 +320,36 @@ final class StagedTransaction implements Transaction {
   }
 
   @Override
-  public boolean pastSnapshot(BooleanSupplier statements) {
+  public <T extends @Nullable Object> T pastSnapshot(Supplier<T> statements) {
     boolean was = repeatable;
     repeatable = false;
     try {
-      return statements.getAsBoolean();
+      return statements.get();
     } finally {
       repeatable = was;
     }
+  }
+
+  @Override
+  public boolean isAsAtSnapshot(long tableId) {
+    StagedTable staged = work.table(tableId);
+    if (pinned == null || (staged != null && staged.isEmptied())) {
+      return true;
+    }
+    ReadPoint point = readPoint(new long[] {ReadPoint.withLocks(tableId)});
+    TableHead head = point.tables().get(tableId);
+    return head == null
+        || Math.max(head.definedAt(), point.locksOf(tableId).any().position()) <= pinned.position();
+  }
+
+  @Override
+  public List<Long> emptiedTables() {
+    return work.emptied();
+  }
+
+  @Override
+  public @Nullable ReadPoint newestReadPoint() {
+    return work.newestReadPoint();
   }
 
   @Override

@@ -13,6 +13,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.Member;
+import turntable.catalog.api.ReadPoint;
 import turntable.catalog.api.Route;
 import turntable.catalog.api.TableHead;
 import turntable.engineapi.Grant;
@@ -58,6 +59,15 @@ final class StagedWork {
   private long bytes;
   private boolean hadIncrements;
   private @Nullable NamedLocks guard;
+  private @Nullable ReadPoint newestReadPoint;
+
+  void noteReadPoint(ReadPoint point) {
+    newestReadPoint = point;
+  }
+
+  @Nullable ReadPoint newestReadPoint() {
+    return newestReadPoint;
+  }
 
   void guardWith(NamedLocks locks) {
     guard = locks;
@@ -175,6 +185,27 @@ final class StagedWork {
   /** Whether no other transaction can be writing the table. */
   boolean hasAlone(long id) {
     return created.containsKey(id) || (tables.containsKey(id) && tables.get(id).locked());
+  }
+
+  /** Whether it locked the table after this position, and has not emptied or redefined it. */
+  boolean isOnlyLockedAfter(long id, long position) {
+    StagedTable table = tables.get(id);
+    return table != null
+        && table.isLockedAfter(position)
+        && !table.isEmptied()
+        && !latest.containsKey(id);
+  }
+
+  List<Long> emptied() {
+    List<Long> ids = new ArrayList<>(0);
+    for (StagedTable table : tables.values()) {
+      if (table.isEmptied()
+          && !created.containsKey(table.id())
+          && !(latest.get(table.id()) instanceof EntryChange.Drop)) {
+        ids.add(table.id());
+      }
+    }
+    return ids;
   }
 
   Definition.Table definitionAtCommit(StagedTable table) {

@@ -1,6 +1,7 @@
 package turntable.proxy.dispatch;
 
-import java.util.function.BooleanSupplier;
+import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.ReadPoint;
@@ -44,8 +45,17 @@ public interface Transaction extends Runner {
    */
   long rewrite(Statement insert, Invocation invocation, ReadPoint point);
 
-  /** Runs reads and locking reads as under READ COMMITTED, whatever the isolation. */
-  boolean pastSnapshot(BooleanSupplier statements);
+  /** Runs statements as under READ COMMITTED, whatever the isolation. */
+  <T extends @Nullable Object> T pastSnapshot(Supplier<T> statements);
+
+  /** Whether a table that it has locked surely has no rows that are newer than its snapshot. */
+  boolean isAsAtSnapshot(long tableId);
+
+  /** The committed tables that it has truncated or rewritten. */
+  List<Long> emptiedTables();
+
+  /** After a wait, this may be later than the one that a statement was given. */
+  @Nullable ReadPoint newestReadPoint();
 
   /** Whether this is the error of a transaction that a failure has cost a lock. */
   static boolean lostLock(RuntimeException failure) {

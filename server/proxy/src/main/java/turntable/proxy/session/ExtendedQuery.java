@@ -24,6 +24,17 @@ final class ExtendedQuery {
   /** The portal that was bound last, until a message shows whether it is run at once. */
   private @Nullable String justBound;
 
+  /**
+   * The statement that was parsed last, while all that has followed is its Bind and its portal's
+   * Describe. PostgreSQL locks its tables at the Parse and so describes it after any wait.
+   */
+  private @Nullable Planned justParsed;
+
+  /** The count of messages at which {@link #justParsed} was last followed in that way. */
+  private long followedAt;
+
+  private boolean owesDescription;
+
   ExtendedQuery(Session session, Statements statements) {
     this.session = session;
     this.statements = statements;
@@ -81,12 +92,47 @@ final class ExtendedQuery {
     if (name.isEmpty()) {
       session.statements().close(name);
     }
-    session
-        .statements()
-        .put(
-            name,
-            statements.prepare(text, List.copyOf(declared), planned -> foresee(name, planned)));
+    owesDescription = false;
+    Prepared statement =
+        statements.prepare(text, List.copyOf(declared), planned -> foresee(name, planned));
+    session.statements().put(name, statement);
+    justParsed = statement instanceof Planned planned ? planned : null;
+    followedAt = session.connection().taken();
     replies.parseComplete();
+  }
+
+  /** Whether the message at hand goes on with the statement that was just parsed. */
+  private boolean followsParse(Prepared statement) {
+    if (!statement.equals(justParsed) || session.connection().taken() != ++followedAt) {
+      justParsed = null;
+    }
+    return justParsed != null;
+  }
+
+  private boolean executeFollows(String portalName) {
+    session.connection().peek();
+    Message next = session.connection().preview();
+    try {
+      return next != null && next.type() == 'E' && next.readString().equals(portalName);
+    } catch (SqlException _) {
+      return false;
+    }
+  }
+
+  /** Runs a statement whose result may change, and then describes that if the client has asked. */
+  private Cursor startUndescribed(Planned statement, Portal portal, boolean last) {
+    boolean describe = owesDescription;
+    owesDescription = false;
+    justParsed = null;
+    statement.setResultOpen(true);
+    try {
+      return start(portal, last);
+    } finally {
+      statement.setResultOpen(false);
+      if (describe) {
+        sendDescription(fieldsOf(portal));
+      }
+    }
   }
 
   /**
@@ -134,6 +180,9 @@ final class ExtendedQuery {
             new Portal(
                 statement, statement.text(), parameters, formats, session.newCancellation()));
     justBound = portalName;
+    if (followsParse(statement) && formats.size() > 1) {
+      justParsed = null;
+    }
     replies.bindComplete();
   }
 
@@ -150,11 +199,24 @@ final class ExtendedQuery {
       }
       case 'P' -> {
         Portal portal = session.portals().get(name, "portal");
-        fields = statements.fields(portal.statement());
-        fields = fields == null ? null : Call.inFormats(fields, portal.formats());
+        if (followsParse(portal.statement()) && name.equals(justBound) && executeFollows(name)) {
+          owesDescription = true;
+          return;
+        }
+        justParsed = null;
+        fields = fieldsOf(portal);
       }
       default -> throw Message.violation("invalid DESCRIBE message subtype " + (int) kind);
     }
+    sendDescription(fields);
+  }
+
+  private @Nullable List<Field> fieldsOf(Portal portal) {
+    List<Field> fields = statements.fields(portal.statement());
+    return fields == null ? null : Call.inFormats(fields, portal.formats());
+  }
+
+  private void sendDescription(@Nullable List<Field> fields) {
     if (fields == null) {
       replies.noData();
     } else {
@@ -184,7 +246,10 @@ final class ExtendedQuery {
     try {
       Cursor cursor = portal.cursor();
       if (cursor == null) {
-        cursor = start(portal, last);
+        cursor =
+            followsParse(portal.statement())
+                ? startUndescribed((Planned) portal.statement(), portal, last)
+                : start(portal, last);
         if (limit > 0) {
           cursor.keepSnapshot();
         }

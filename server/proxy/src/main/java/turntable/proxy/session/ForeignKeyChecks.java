@@ -25,6 +25,12 @@ record ForeignKeyChecks(Session session, Planning planning, Queries queries) {
    * if a failure costs it a lock.
    */
   Result write(Confirmed confirmed, Invocation invocation, boolean last) {
+    Result result = writeChecked(confirmed, invocation, last);
+    session.transaction().noteWritten(confirmed.plan());
+    return result;
+  }
+
+  private Result writeChecked(Confirmed confirmed, Invocation invocation, boolean last) {
     List<JoinedRows> joined = JoinedRows.of(confirmed.plan().bound());
     if (!joined.isEmpty()) {
       return new JoinedLocks(session, planning, queries).run(confirmed, invocation, joined);

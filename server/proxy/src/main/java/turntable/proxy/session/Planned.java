@@ -44,6 +44,9 @@ final class Planned implements Prepared {
 
   private boolean described;
 
+  /** Whether its result may still change, as the client has yet to learn of it. */
+  private boolean resultOpen;
+
   /**
    * {@code literals} are constants of the text that the recipe has as parameters; then the text has
    * none of its own.
@@ -140,12 +143,19 @@ final class Planned implements Prepared {
     described = true;
   }
 
+  void setResultOpen(boolean open) {
+    resultOpen = open;
+  }
+
   boolean typesFixed() {
     return described;
   }
 
   void become(Planned fresh) {
-    if (described && !Objects.equals(fresh.fields, fields) && !fresh.shape().equals(shape())) {
+    if (described
+        && !resultOpen
+        && !Objects.equals(fresh.fields, fields)
+        && !fresh.shape().equals(shape())) {
       // pgJDBC and asyncpg prepare the statement again when they see this routine's name.
       throw new SqlException(
               SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type")

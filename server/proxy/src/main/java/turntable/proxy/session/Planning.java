@@ -19,6 +19,7 @@ import turntable.proxy.plan.Names;
 import turntable.proxy.plan.PlanCache;
 import turntable.proxy.session.Planned.Recipe;
 import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 import turntable.sql.bind.Binder;
 import turntable.sql.parse.Parser;
 import turntable.sql.parse.Shape;
@@ -127,6 +128,15 @@ final class Planning {
 
   /** {@code meanwhile} is given the likely plan just before a read point is asked for. */
   Confirmed confirm(Planned statement, boolean last, Consumer<CachedPlan> meanwhile) {
+    Confirmed confirmed = agree(statement, last, meanwhile);
+    ReadPoint point = confirmed.point();
+    if (point != null && !confirmed.plan().writes() && (transaction.inBlock() || !last)) {
+      transaction.reads().note(confirmed.plan(), point.position(), confirmed.entries());
+    }
+    return confirmed;
+  }
+
+  private Confirmed agree(Planned statement, boolean last, Consumer<CachedPlan> meanwhile) {
     Reusable earlier = reusable;
     reusable = null;
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
@@ -152,9 +162,7 @@ final class Planning {
       Entries entries = transaction.entriesAt(point);
       if (plan.agreesWith(entries) && plan.agreesWith(point)) {
         transaction.pin(point);
-        if (!transaction.snapshotSuits(plan)) {
-          throw Errors.definitionChanged();
-        }
+        transaction.requireSuitable(plan);
         return new Confirmed(plan, runner, point, entries);
       }
     }
@@ -174,6 +182,9 @@ final class Planning {
       return null;
     }
     Entries entries = transaction.entries();
+    if (!transaction.readsSuit(plan)) {
+      return null;
+    }
     // The engines would be compared on the assumed versions, and not on the rows that it writes.
     if (session.services().drift().verifies(plan.statement())) {
       return null;
@@ -210,8 +221,16 @@ final class Planning {
         || !held.scope().equals(session.scope())
         || !held.agreesWith(transaction.entries())) {
       CachedPlan cached = cached(statement.recipe(), transaction.entries());
-      if (cached == null || !statement.adopt(cached)) {
-        rebind(statement);
+      try {
+        if (cached == null || !statement.adopt(cached)) {
+          rebind(statement);
+        }
+      } catch (SqlException error) {
+        // PostgreSQL would have kept a table that was read, and so the result's type, as it was.
+        throw error.state() == SqlState.FEATURE_NOT_SUPPORTED
+                && transaction.entriesBeforeChange() != null
+            ? Errors.definitionChanged()
+            : error;
       }
     }
     return requireNonNull(statement.plan());
@@ -251,16 +270,22 @@ final class Planning {
         }
         return bind(recipe, tree, confirmed);
       } catch (SqlException believed) {
-        throw boundAtSnapshot(recipe, tree) ? Errors.definitionChanged() : believed;
+        throw boundEarlier(recipe, tree) ? Errors.definitionChanged() : believed;
       }
     }
   }
 
   /**
-   * Whether the statement was sound at the transaction's snapshot, so that a later change broke it.
+   * Whether the statement was sound at the transaction's snapshot or at an earlier read, so that a
+   * later change broke it.
    */
-  private boolean boundAtSnapshot(Recipe recipe, Statement.@Nullable Plannable tree) {
-    Entries older = transaction.olderEntries();
+  private boolean boundEarlier(Recipe recipe, Statement.@Nullable Plannable tree) {
+    return binds(recipe, tree, transaction.olderEntries())
+        || binds(recipe, tree, transaction.entriesBeforeChange());
+  }
+
+  private boolean binds(
+      Recipe recipe, Statement.@Nullable Plannable tree, @Nullable Entries older) {
     if (older == null) {
       return false;
     }

@@ -65,6 +65,7 @@ final class SchemaCommands {
     for (int attempt = 1; ; attempt++) {
       try {
         TableLocks.lock(lock, editor(List.of(), call));
+        transaction.requireReadsIntact();
         return Answer.done("LOCK TABLE");
       } catch (StalePlanException stale) {
         if (attempt == MAX_ATTEMPTS) {
@@ -143,10 +144,14 @@ final class SchemaCommands {
     for (int attempt = 1; ; attempt++) {
       Runnable undo = alone ? transaction::discardWork : transaction.undoPoint();
       try {
-        String tag = change.apply(editor(types, call));
         if (!alone) {
+          // As in PostgreSQL, the snapshot is from before any wait for a lock.
           transaction.pinNow();
         }
+        transaction.requireReadsIntact();
+        String tag = change.apply(editor(types, call));
+        // It may have waited for a lock.
+        transaction.requireReadsIntact();
         if (alone && transaction.atCommit().isEmpty()) {
           List<Long> indexed = transaction.newlyIndexed();
           transaction.commitWork();

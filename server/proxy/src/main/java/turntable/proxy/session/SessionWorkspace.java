@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.EntryChange;
@@ -212,16 +213,22 @@ final class SessionWorkspace implements Workspace {
 
   @Override
   public boolean anyRow(Item table, String query) {
-    requireNewestRows(table);
-    try (Answer answer =
-        queries.run(planning.plan(Recipe.of(query, List.of())), new Call(List.of(), null, false))) {
-      return answer.rows().next() != null;
-    }
+    return onNewestRows(
+        List.of(table),
+        () -> {
+          Planned check = planning.plan(Recipe.of(query, List.of()));
+          try (Answer answer = queries.run(check, new Call(List.of(), null, false))) {
+            return answer.rows().next() != null;
+          }
+        });
   }
 
   @Override
   public @Nullable String firstText(List<Item> tables, String query) {
-    tables.forEach(this::requireNewestRows);
+    return onNewestRows(tables, () -> firstText(query));
+  }
+
+  private @Nullable String firstText(String query) {
     try (Result result = runUnchecked(query)) {
       Chunk chunk = new RowReader(RowSource.of(result)).read(1);
       return chunk == null
@@ -263,7 +270,8 @@ final class SessionWorkspace implements Workspace {
                 new StatementText.InsertInto(entries.asRelation(table), query),
                 List.of(),
                 List.of(before)));
-    queries.write(insert, new Call(List.of(), null, false), null, true);
+    onNewestRows(
+        List.of(table), () -> queries.write(insert, new Call(List.of(), null, false), null, true));
   }
 
   /** No engine can run the query, so its rows are sent to one as in a COPY. */
@@ -288,13 +296,10 @@ final class SessionWorkspace implements Workspace {
   }
 
   /**
-   * Rows that an older snapshot lacks would be left unchecked. A locking read fails if there are
-   * any.
+   * Constraints are checked on a locked table's newest rows, and those are rewritten, whatever the
+   * isolation.
    */
-  private void requireNewestRows(Item table) {
-    if (transaction.repeatable()) {
-      String probe = "SELECT 1 FROM " + entries.sqlName(table) + " WHERE false FOR UPDATE";
-      runUnchecked(probe).close();
-    }
+  private <T extends @Nullable Object> T onNewestRows(List<Item> tables, Supplier<T> statement) {
+    return transaction.repeatable() ? transaction.onNewestRows(tables, statement) : statement.get();
   }
 }

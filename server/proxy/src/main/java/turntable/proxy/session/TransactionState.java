@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.ReadPoint;
 import turntable.metadata.Entries;
+import turntable.metadata.Item;
 import turntable.proxy.dispatch.Cancellation;
 import turntable.proxy.dispatch.RetryBudget;
 import turntable.proxy.dispatch.Runner;
@@ -52,6 +54,8 @@ final class TransactionState {
       Settings.State settings,
       long portals,
       int truncated,
+      int reads,
+      int pastSnapshot,
       boolean readOnly,
       DeferredChecks checks,
       int advisory) {}
@@ -63,6 +67,12 @@ final class TransactionState {
   private final List<EntryChange> staged = new ArrayList<>();
   private final List<Deferred> atCommit = new ArrayList<>();
   private final List<QualifiedName> truncated = new ArrayList<>();
+  private final RelationsRead reads = new RelationsRead();
+
+  /** The tables whose rows its schema changes checked or rewrote in a state after its snapshot. */
+  private final List<Long> pastSnapshot = new ArrayList<>();
+
+  private boolean onNewestRows;
 
   /** By sequence, the staged alterations of it, oldest first. */
   private final Map<Long, List<Long>> alterations = new HashMap<>(0);
@@ -330,9 +340,73 @@ final class TransactionState {
     }
   }
 
-  /** Whether the snapshot's rows may be read by a plan that is right for the newest entries. */
-  boolean snapshotSuits(CachedPlan plan) {
-    return snapshot == null || snapshot.suit(plan, services.mirror().current());
+  RelationsRead reads() {
+    return reads;
+  }
+
+  /** Refuses a plan that is right for the newest entries, but not for what this has seen. */
+  void requireSuitable(CachedPlan plan) {
+    if (onNewestRows) {
+      return;
+    }
+    if (!readsSuit(plan)
+        || (snapshot != null && !snapshot.suit(plan, services.mirror().current()))) {
+      throw Errors.definitionChanged();
+    }
+    if (!pastSnapshot.isEmpty()
+        && LongStream.of(plan.statement().tableIds()).anyMatch(pastSnapshot::contains)) {
+      throw new SqlException(
+              SqlState.SERIALIZATION_FAILURE, "could not serialize access due to concurrent update")
+          .with('H', "Lock the table before the transaction's first query.");
+    }
+  }
+
+  boolean readsSuit(CachedPlan plan) {
+    Entries committed = services.mirror().current();
+    return reads.count() == 0
+        || plan.statement().tableIds().length == 0
+        || ((repeatable() || reads.areIntact(committed)) && reads.suit(plan, committed));
+  }
+
+  void requireReadsIntact() {
+    if (!repeatable()
+        && reads.count() > 0
+        && !reads.areIntact(RetryBudget.waitFor(services.mirror()::confirmed))) {
+      throw Errors.definitionChanged();
+    }
+  }
+
+  /** A write may have waited for a table that was then emptied, and gone on at a later point. */
+  void noteWritten(CachedPlan plan) {
+    ReadPoint point = work == null ? null : work.newestReadPoint();
+    if (point != null) {
+      Entries entries = entriesAt(point);
+      if (!onNewestRows && !readsSuit(plan)) {
+        throw Errors.definitionChanged();
+      }
+      reads.note(plan, point.position(), entries);
+    }
+  }
+
+  /** Those under which it read a relation that another has since changed, or null. */
+  @Nullable Entries entriesBeforeChange() {
+    return reads.entriesBeforeChange(services.mirror().current());
+  }
+
+  /** For a schema change's own statements on tables that it has locked. */
+  <T extends @Nullable Object> T onNewestRows(List<Item> tables, Supplier<T> statements) {
+    for (Item table : tables) {
+      if (!work().isAsAtSnapshot(table.id())) {
+        // The snapshot's rows may not fit the new definition.
+        pastSnapshot.add(table.id());
+      }
+    }
+    onNewestRows = true;
+    try {
+      return work().pastSnapshot(statements);
+    } finally {
+      onNewestRows = false;
+    }
   }
 
   /** The snapshot's entries with this transaction's changes; null if those are the newest. */
@@ -478,6 +552,7 @@ final class TransactionState {
     try {
       portals.beforeCommit();
       if (work != null || (advisory != null && advisory.locks().needTrace())) {
+        recordTruncations();
         work().commit();
       }
       committed = true;
@@ -506,14 +581,24 @@ final class TransactionState {
   /** Commits what a lone statement has staged, and leaves its portal open. */
   void commitWork() {
     if (work != null) {
+      recordTruncations();
       work.commit();
       discardWork();
+    }
+  }
+
+  private void recordTruncations() {
+    List<Long> emptied = work().emptiedTables();
+    if (!emptied.isEmpty() || !staged.isEmpty()) {
+      Truncations.recording(emptied, staged, services).forEach(work()::stage);
     }
   }
 
   void discardWork() {
     checks = DeferredChecks.NONE;
     timingBefore.clear();
+    reads.forgetAfter(0);
+    pastSnapshot.clear();
     if (work != null) {
       work.rollback();
       work = null;
@@ -538,6 +623,8 @@ final class TransactionState {
         settings.save(),
         portals.mark(),
         truncated.size(),
+        reads.count(),
+        pastSnapshot.size(),
         readOnly,
         checks,
         advisory == null ? 0 : advisory.mark());
@@ -549,6 +636,8 @@ final class TransactionState {
     unstageFrom(savepoint.staged());
     atCommit.subList(savepoint.deferred(), atCommit.size()).clear();
     truncated.subList(savepoint.truncated(), truncated.size()).clear();
+    reads.forgetAfter(savepoint.reads());
+    pastSnapshot.subList(savepoint.pastSnapshot(), pastSnapshot.size()).clear();
     settings.restore(savepoint.settings());
     checks = savepoint.checks();
     if (advisory != null) {

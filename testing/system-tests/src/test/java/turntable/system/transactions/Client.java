@@ -1,5 +1,7 @@
 package turntable.system.transactions;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -45,6 +47,14 @@ final class Client implements AutoCloseable {
   CompletableFuture<String> start(String sql) {
     return CompletableFuture.supplyAsync(() -> run(sql), Thread::startVirtualThread)
         .orTimeout(MAX_WAIT_SECONDS, TimeUnit.SECONDS);
+  }
+
+  /** Returns once another session's statement waits for a lock in this schema. */
+  void awaitLockWaitOf(CompletableFuture<String> statement) {
+    String waits = "SELECT count(*) FROM turntable.lock_waits WHERE table_schema = current_schema";
+    while (must(waits).equals("0")) {
+      assertThat(statement).isNotDone();
+    }
   }
 
   private String execute(String sql) throws SQLException {

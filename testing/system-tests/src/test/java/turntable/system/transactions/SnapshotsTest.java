@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A snapshot keeps its meaning, whatever happens to its tables' definitions. */
@@ -81,19 +82,50 @@ class SnapshotsTest extends TwoClients {
     assertThat(one.run("UPDATE t SET amount = amount + 1")).isEqualTo(REFUSED);
   }
 
+  @Test
+  void underItsOwnLockItWritesTheRowsThatOthersLeftAlone() {
+    other.must("UPDATE t SET amount = 13 WHERE id = 1", "INSERT INTO t VALUES (3, 3)");
+    one.must("LOCK TABLE t", "UPDATE t SET amount = 14 WHERE id = 2", "SAVEPOINT s");
+    assertThat(one.run("INSERT INTO t VALUES (3, 0)")).isEqualTo("error 23505");
+    assertThat(one.must("ROLLBACK TO s", READ)).isEqualTo("1|12.00|7, 2|14.00|7");
+    assertThat(one.must("COMMIT", READ)).isEqualTo("1|13.00|7, 2|14.00|7, 3|3.00|7");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "ADD CHECK (amount > 0); 23514",
+        "ALTER spare SET NOT NULL; 23502",
+        "ADD UNIQUE (amount, spare), ADD UNIQUE (late); 23505",
+        "ALTER amount TYPE numeric(4,2); 22003"
+      })
+  void itsOwnChangeChecksTheNewestRows(String change, String state) {
+    other.must("UPDATE t SET late = id, spare = id", "ALTER TABLE t SET ENGINE b");
+    one.must("SAVEPOINT s", "ALTER TABLE t " + change, "ROLLBACK TO s");
+    other.must("INSERT INTO t VALUES (3, -100, NULL, 1)");
+    assertThat(one.run("ALTER TABLE t " + change)).isEqualTo("error " + state);
+  }
+
+  @Test
+  void itsOwnRewriteKeepsTheNewestRowsAndDoesNotShowThem() {
+    other.must("INSERT INTO t VALUES (3, 3)");
+    one.must("ALTER TABLE t ALTER amount TYPE bigint", "SAVEPOINT s");
+    assertThat(one.run(READ)).isEqualTo(REFUSED);
+    assertThat(one.must("ROLLBACK TO s", "COMMIT", READ)).isEqualTo("1|12|7, 2|12|7, 3|3|7");
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "ADD CHECK (amount > 0)",
-        "ALTER spare SET NOT NULL",
-        "ADD UNIQUE (late, id)",
-        "ALTER amount TYPE text"
+        "INSERT INTO t VALUES (1, 0)",
+        "INSERT INTO t VALUES (1, 0) ON CONFLICT DO NOTHING",
+        "UPDATE t SET id = 1 WHERE id = 2",
+        "INSERT INTO t SELECT g, 0 FROM generate_series(-5000, 1) AS g"
       })
-  void rowsAreCheckedOrRewrittenOnlyIfTheSnapshotHasThemAll(String change) {
-    other.must("ALTER TABLE t SET ENGINE b");
-    one.must("SAVEPOINT s", "ALTER TABLE t " + change, "ROLLBACK TO s");
-    other.must("INSERT INTO t VALUES (3, -1, NULL)");
-    assertThat(one.run("ALTER TABLE t " + change)).isEqualTo(REFUSED);
+  void aKeyThatAnotherHasFreedDoesNotHideTheOldRow(String write) {
+    other.must("DELETE FROM t WHERE id = 1");
+    assertThat(one.run(write)).isEqualTo(REFUSED);
   }
 
   @Test

@@ -15,7 +15,10 @@ import turntable.engine.write.Constraints;
 import turntable.engine.write.Layout;
 import turntable.engine.write.Proposal;
 import turntable.engine.write.WriteRun;
+import turntable.engine.write.chain.Version;
+import turntable.engine.write.lock.LockedRows;
 import turntable.engine.write.lock.RowKey;
+import turntable.engineapi.Request;
 import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.BatchStream;
 import turntable.kernel.vector.Batches;
@@ -127,6 +130,7 @@ public final class BulkDraft implements AutoCloseable {
       if (uniqueKeys != null) {
         Snapshot target = run.view().own();
         if (!sortsStoredValues
+            && !isBehind()
             && layout.constraints() > 1
             && rows > Math.min(MAX_ROWS_LOOKED_UP, target.estimatedRows())) {
           sortsStoredValues = true;
@@ -176,12 +180,23 @@ public final class BulkDraft implements AutoCloseable {
     return error.state() == SqlState.UNIQUE_VIOLATION ? blame(error, sorter.duplicateId()) : error;
   }
 
+  /** Whether its snapshot may show keys that were freed before the statement began. */
+  private boolean isBehind() {
+    return run.request().mode() == Request.Mode.REPEATABLE_READ
+        && run.view().committed().version() < run.request().target().head().version();
+  }
+
   private void requireVacant(Batch fields) {
     boolean mayCollide = !targetEmpty && (layout.constraints() > 1 || layout.hasPrimaryKey());
     for (int i = 0; mayCollide && i < fields.size(); i++) {
       for (RowKey key : layout.keys(layout.row(fields, i, false))) {
         if ((key.primary() ? layout.hasPrimaryKey() : !sortsStoredValues)
             && key.findIn(run.view().own()) != null) {
+          if (isBehind()
+              && LockedRows.ownViewAt(key, run.view()) == null
+              && key.findIn(run.changes().at(Version.of(run.request().target()))) == null) {
+            run.noteConcurrentChange();
+          }
           throw run.blame(Constraints.duplicate(run, key), rows + i);
         }
       }

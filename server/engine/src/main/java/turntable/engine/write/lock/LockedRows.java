@@ -306,6 +306,13 @@ public final class LockedRows {
     if (occupant(key) != null) {
       throw Constraints.duplicate(run, key);
     }
+    if (key.primary()
+        && run.request().mode() == Request.Mode.REPEATABLE_READ
+        && !requireNonNull(slots.get(key)).written
+        && key.findIn(run.view().own()) != null) {
+      // Another has freed the key since the snapshot, whose row the new one would hide.
+      run.noteConcurrentChange();
+    }
     take(key, LockMode.CHANGE_KEY).put(row, LockMode.CHANGE_KEY);
   }
 

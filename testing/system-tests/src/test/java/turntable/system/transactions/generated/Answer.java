@@ -11,7 +11,6 @@ import org.postgresql.core.TransactionState;
 record Answer(String text, TransactionState state, String message) {
   static final String REFUSED = "40001";
   static final String DEADLOCK = "40P01";
-  static final String UNSUPPORTED = "0A000";
   static final String LOCK_NOT_AVAILABLE = "55P03";
   static final String ALREADY_FAILED = "25P02";
   static final String CHECK_VIOLATION = "23514";

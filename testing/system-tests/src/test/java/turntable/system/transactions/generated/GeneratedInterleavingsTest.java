@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import turntable.system.Postgres;
@@ -48,8 +50,13 @@ class GeneratedInterleavingsTest {
   private static LongFunction<Script> scripts() throws IOException {
     String file = System.getProperty("interleavings.script");
     if (file != null) {
-      Script script = Script.parse(Files.readAllLines(Path.of(file)));
-      return _ -> script;
+      List<Script> scripts = new ArrayList<>();
+      try (Stream<Path> paths = Files.walk(Path.of(file))) {
+        for (Path path : paths.filter(Files::isRegularFile).sorted().toList()) {
+          scripts.add(Script.parse(Files.readAllLines(path)));
+        }
+      }
+      return seed -> scripts.get((int) (seed % scripts.size()));
     }
     List<String> themes = list("themes", String.join(",", Generator.THEMES.keySet()));
     List<Generator.Upset> upsets =

@@ -128,7 +128,6 @@ final class Play {
     settle();
     if (session.isBusy()) {
       tally.add("waits");
-      session.transaction.snapshotMayBeLater |= !hadSnapshot && statement.redefines();
       referee.note("#   " + statement.session() + " waits");
       if (rivals.stream().anyMatch(Session::isBusy)) {
         cancel(session);
@@ -252,7 +251,7 @@ final class Play {
     Optional<Session> victim =
         cycle.stream()
             .filter(session -> ends(session.actual(), Duration.ofSeconds(1)))
-            .filter(referee::gaveWay)
+            .filter(session -> session.actual().join().isError(Answer.DEADLOCK))
             .findFirst();
     victim.ifPresent(session -> {
       session.cancelOnOracle();
@@ -269,12 +268,9 @@ final class Play {
     return reached.contains(session);
   }
 
-  /**
-   * Turntable does not list a wait for a sequence, nor one for an advisory lock under this schema.
-   */
+  /** Turntable does not list a wait for an advisory lock under this schema. */
   private boolean waitsUnlisted(Session session) {
-    return (referee.meetsOpenRestart(session) || session.statement().contains("_advisory_"))
-        && !ends(session.actual(), UNLISTED_WAIT);
+    return session.statement().contains("_advisory_") && !ends(session.actual(), UNLISTED_WAIT);
   }
 
   /** Returns once each statement has answered or is listed as waiting. */

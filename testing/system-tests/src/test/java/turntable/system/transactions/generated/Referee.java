@@ -1,6 +1,5 @@
 package turntable.system.transactions.generated;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -23,11 +22,10 @@ final class Referee {
     }
   }
 
-  /** Turntable waits a little longer than this for an open ALTER SEQUENCE, and then refuses. */
-  private static final Duration LONGEST_SEQUENCE_WAIT = Duration.ofSeconds(7);
-
   private static final String STARTED_OVER =
       "a write that waited through a flip or a crash ran on a newer snapshot";
+
+  private static final String READERS = "readers take no lock";
 
   private static final String LOST_PLACE =
       "a wait for a table lost its place in the queue at a flip";
@@ -105,9 +103,7 @@ final class Referee {
     }
     for (Session blocker : blockers) {
       if (involvesReader(statement, blocker.transaction)) {
-        throw parted("readers take no lock");
-      } else if (statement.startsWith("ALTER SEQUENCE") && !blocker.transaction.altersSequence()) {
-        throw parted("a sequence was restarted without waiting for those that had drawn");
+        throw parted(READERS);
       } else if (statement.contains("KEY SHARE")
           && statement.neverWaits()
           && !blocker.transaction.locksWhole(statement.targets().getFirst())) {
@@ -153,7 +149,7 @@ final class Referee {
 
   private static boolean involvesReader(Statement statement, Transaction blocker) {
     return statement.sources().stream().anyMatch(blocker::locksWhole)
-        || (statement.locksTable()
+        || (statement.keepsReadersOff()
             && statement.targets().stream().anyMatch(blocker::holdsAsReader));
   }
 
@@ -184,13 +180,6 @@ final class Referee {
         && (!session.actual().isDone() || session.actual().join().isError(Answer.DEADLOCK));
   }
 
-  /** Whether its statement draws from a sequence that another transaction has altered. */
-  boolean meetsOpenRestart(Session session) {
-    return session.statement().targets().contains("orders")
-        && sessions.stream()
-            .anyMatch(other -> other != session && other.transaction.altersSequence());
-  }
-
   /** PostgreSQL has rolled this transaction back, to let the one that took its lock go on. */
   private void answeredAfterLosingLock(Session session, Answer actual) {
     Statement statement = session.statement();
@@ -198,7 +187,6 @@ final class Referee {
     if (actual.isError(Answer.REFUSED)
         || actual.isError(Answer.ALREADY_FAILED)
         || actual.isBadSql()
-        || actual.isError(Answer.UNSUPPORTED)
         || statement.sql().equals("ROLLBACK")
         || statement.startsWith("SAVEPOINT", "RELEASE", "CREATE TABLE")
         || (hadFailed && statement.startsWith("COMMIT"))) {
@@ -241,36 +229,12 @@ final class Referee {
   }
 
   private boolean isAllowedRefusal(Session session, Answer actual) {
-    if (actual.isError(Answer.UNSUPPORTED)
-        && actual.message().contains("must not change result type")) {
-      tally.add("described before a wait, during which a column changed its type");
-      return true;
-    }
     boolean allowed =
-        actual.isError(Answer.REFUSED)
-            && (session.transaction.mayBeRefused(session.statement())
-                || waitedLongForSequence(session));
+        actual.isError(Answer.REFUSED) && session.transaction.mayBeRefused(session.statement());
     if (allowed) {
       tally.add("40001 where it is allowed");
     }
     return allowed;
-  }
-
-  /**
-   * Whether its answer ends a deadlock. The detector does not see a wait for a sequence, which ends
-   * by its own limit.
-   */
-  boolean gaveWay(Session session) {
-    Answer actual = session.actual().join();
-    return actual.isError(Answer.DEADLOCK)
-        || (actual.isError(Answer.REFUSED)
-            && meetsOpenRestart(session)
-            && waitedLongForSequence(session));
-  }
-
-  private boolean waitedLongForSequence(Session session) {
-    return session.statement().targets().contains("orders")
-        && session.waited().compareTo(LONGEST_SEQUENCE_WAIT) >= 0;
   }
 
   /** Takes Turntable's answer as right. Both servers are now in the same state. */
@@ -278,6 +242,9 @@ final class Referee {
     Answer actual = session.actual().join();
     Statement statement = session.statement();
     Transaction transaction = session.transaction;
+    if (!actual.isError() && transaction.mustBeRefused(statement)) {
+      throw wrong(session, "40001, as a table that it has read was emptied or replaced");
+    }
     note("#   " + statement.session() + " gets " + actual);
     tally.add(actual.isError() ? "answers: " + actual.text() : "answers: no error");
     boolean undone = actual.isError() || statement.undoes() || transaction.failed;
@@ -290,7 +257,8 @@ final class Referee {
     if (actual.state() == TransactionState.IDLE) {
       session.transaction = new Transaction();
       if (!undone) {
-        sessions.forEach(other -> other.transaction.sawCommit(transaction));
+        sessions.forEach(
+            other -> other.transaction.sawCommit(transaction, other != session && other.isBusy()));
       }
     }
     session.answered();
@@ -312,6 +280,15 @@ final class Referee {
             .anyMatch(each -> statement.tables().stream().anyMatch(each.transaction::indexes))) {
       return parted("CREATE INDEX took an exclusive lock");
     }
+    if ((expected.startsWith("error " + Answer.LOCK_NOT_AVAILABLE)
+            || expected.startsWith("error " + Answer.DEADLOCK))
+        && statement.keepsReadersOff()
+        && sessions.stream()
+            .anyMatch(other ->
+                other != session
+                    && statement.targets().stream().anyMatch(other.transaction::holdsAsReader))) {
+      return parted(READERS);
+    }
     if (failsBeforeLocking(session)) {
       return parted("a write waited for a row where PostgreSQL fails first");
     }
@@ -331,12 +308,6 @@ final class Referee {
     }
     if (expected.startsWith("error XX000")) {
       return parted("PostgreSQL had an internal error");
-    }
-    if (session.transaction.maySeeKeyTwice(statement)) {
-      return parted("PostgreSQL showed a key twice, as the snapshot had it and as added since");
-    }
-    if (session.transaction.snapshotMayBeLater && session.transaction.keepsSnapshot()) {
-      return parted("DDL that waited took its snapshot afterwards");
     }
     if (rowsMayDiffer && (actual == null || !actual.isError(Answer.REFUSED))) {
       return parted(STARTED_OVER);

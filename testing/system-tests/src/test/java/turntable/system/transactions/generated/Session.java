@@ -2,7 +2,6 @@ package turntable.system.transactions.generated;
 
 import static java.util.Objects.requireNonNull;
 
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -52,10 +51,6 @@ final class Session {
 
   long sentAt() {
     return sentAt;
-  }
-
-  Duration waited() {
-    return Duration.ofNanos(System.nanoTime() - sentAt);
   }
 
   boolean isBusy() {

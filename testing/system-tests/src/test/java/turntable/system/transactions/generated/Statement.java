@@ -56,6 +56,17 @@ record Statement(int session, String sql) implements Step {
     return startsWith("ALTER TABLE", "TRUNCATE", "DROP", "CREATE INDEX");
   }
 
+  /** As it does in PostgreSQL. */
+  boolean keepsReadersOff() {
+    return startsWith("LOCK")
+        ? !contains(" MODE") || contains("ACCESS EXCLUSIVE")
+        : redefines() && !startsWith("CREATE INDEX");
+  }
+
+  boolean emptiesOrReplaces() {
+    return startsWith("TRUNCATE", "DROP") || contains(" RENAME TO ");
+  }
+
   boolean mayAddKey() {
     return contains("INSERT", "SET id");
   }

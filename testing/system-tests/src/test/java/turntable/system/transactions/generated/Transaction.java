@@ -31,13 +31,13 @@ final class Transaction {
   /** Whether an error has ended it, so that COMMIT rolls back. */
   boolean failed;
 
-  /** If its first statement is DDL that waits, Turntable takes the snapshot after the wait. */
-  boolean snapshotMayBeLater;
-
   private final List<Transaction> passed = new ArrayList<>();
   private final Set<String> lostKeysSinceSnapshot = new HashSet<>();
   private final Set<String> changedSinceSnapshot = new HashSet<>();
   private final Set<String> redefinedSinceSnapshot = new HashSet<>();
+  private final Set<String> redefinedSinceRead = new HashSet<>();
+  private boolean mayHaveLostRead;
+  private boolean hasLostRead;
   private boolean mayHaveLostLocks;
 
   boolean keepsSnapshot() {
@@ -59,10 +59,6 @@ final class Transaction {
 
   boolean locks(String table) {
     return statements.stream().anyMatch(statement -> statement.targets().contains(table));
-  }
-
-  boolean altersSequence() {
-    return lastStarting("ALTER SEQUENCE") > lastStarting("ROLLBACK TO");
   }
 
   /** PostgreSQL's waiters for the rows of a released savepoint go on to wait for the whole. */
@@ -108,7 +104,22 @@ final class Transaction {
     passed.forEach(holder -> holder.overtaken = Overtaken.PERHAPS);
   }
 
-  void sawCommit(Transaction other) {
+  /** With {@code waiting}, its last statement has yet to be answered. */
+  void sawCommit(Transaction other, boolean waiting) {
+    List<String> read =
+        statements.subList(0, statements.size() - (waiting ? 1 : 0)).stream()
+            .filter(statement -> !statement.startsWith("CREATE TABLE"))
+            .flatMap(statement -> statement.sources().stream())
+            .toList();
+    for (Statement statement : other.statements) {
+      if (statement.redefines()
+          && statement.keepsReadersOff()
+          && !Collections.disjoint(read, statement.targets())) {
+        redefinedSinceRead.addAll(statement.targets());
+        mayHaveLostRead |= statement.emptiesOrReplaces() || statement.contains(" TYPE ");
+        hasLostRead |= statement.emptiesOrReplaces() && other.lastStarting("ROLLBACK TO") < 0;
+      }
+    }
     if (keepsSnapshot()) {
       for (Statement statement : other.statements) {
         changedSinceSnapshot.addAll(statement.targets());
@@ -122,15 +133,18 @@ final class Transaction {
     }
   }
 
-  /**
-   * Whether it has added a key to a table from which another has removed one since the snapshot.
-   */
-  boolean maySeeKeyTwice(Statement statement) {
-    return statements.subList(0, statements.size() - 1).stream()
-        .filter(Statement::mayAddKey)
-        .flatMap(earlier -> earlier.targets().stream())
-        .anyMatch(
-            table -> lostKeysSinceSnapshot.contains(table) && statement.tables().contains(table));
+  /** Under READ COMMITTED, PostgreSQL would have kept the tables that it has read as they were. */
+  boolean mustBeRefused(Statement statement) {
+    return hasLostRead
+        && !keepsSnapshot()
+        && lastStarting("ROLLBACK TO") < 0
+        && usesTables(statement);
+  }
+
+  private static boolean usesTables(Statement statement) {
+    return !statement.tables().isEmpty()
+        && !statement.contains("_advisory_")
+        && !(statement.startsWith("SELECT") && statement.contains("_seq"));
   }
 
   boolean meetsNewDefinition(Statement statement) {
@@ -143,14 +157,27 @@ final class Transaction {
   }
 
   /**
-   * Whether 40001 is allowed where PostgreSQL goes on: after a lock may have been lost, and under
-   * REPEATABLE READ where a table's rows and its definition are of different times. A planned flip
-   * is no reason.
+   * Whether 40001 is allowed where PostgreSQL goes on: after a lock may have been lost, after a
+   * change that a reader's lock would have held off, and under REPEATABLE READ where a table's rows
+   * and its definition or a key are of different times. A planned flip is no reason.
    */
   boolean mayBeRefused(Statement statement) {
     return mayHaveLostLocks
+        || (mayHaveLostRead
+            && !keepsSnapshot()
+            && !statement.startsWith("FETCH", "ROLLBACK", "SAVEPOINT", "RELEASE"))
+        || !Collections.disjoint(redefinedSinceRead, statement.tables())
         || meetsNewDefinition(statement)
-        || (statement.redefines()
-            && !Collections.disjoint(changedSinceSnapshot, statement.targets()));
+        || (statement.mayAddKey()
+            && !Collections.disjoint(lostKeysSinceSnapshot, statement.targets()))
+        || (!statement.redefines() && followsOwnChangeOfNewerRows(statement));
+  }
+
+  private boolean followsOwnChangeOfNewerRows(Statement statement) {
+    return statements.stream()
+        .filter(Statement::redefines)
+        .flatMap(change -> change.targets().stream())
+        .anyMatch(
+            table -> changedSinceSnapshot.contains(table) && statement.tables().contains(table));
   }
 }

@@ -1,0 +1,102 @@
+package turntable.system.transactions;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A transaction never sees a change that PostgreSQL's lock on a table it has read would stop. */
+class EarlierReadsTest extends TwoClients {
+  private static final String READ = "SELECT * FROM t ORDER BY id";
+  private static final String ROWS = "1|10, 2|20";
+  private static final String REFUSED = "error 40001";
+
+  @BeforeEach
+  void read() {
+    other.must(
+        "CREATE TABLE t (id int PRIMARY KEY, v int CHECK (v > 0))",
+        "CREATE TABLE archive (LIKE t)",
+        "TRUNCATE t",
+        "INSERT INTO t VALUES (1, 10), (2, 20)");
+    assertThat(one.must("BEGIN", "SAVEPOINT unread", READ)).isEqualTo(ROWS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TRUNCATE t",
+        "TRUNCATE t; CREATE INDEX ON t (v)",
+        "DROP TABLE t",
+        "ALTER TABLE t RENAME TO u",
+        "DROP TABLE t; ALTER TABLE archive RENAME TO t",
+        "ALTER TABLE t ALTER v TYPE int USING v * 100",
+        "ALTER TABLE t ALTER v TYPE numeric(9,2)",
+        "ALTER TABLE t DROP v",
+        "ALTER TABLE t RENAME v TO w",
+        "ALTER TABLE t ADD w int"
+      })
+  void aChangeThatWouldShowIsRefused(String change) {
+    other.must(change);
+    assertThat(one.run(READ)).isEqualTo(REFUSED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE t ADD w int",
+        "CREATE INDEX ON t (v); COMMENT ON TABLE t IS 'x'; GRANT SELECT ON t TO PUBLIC",
+        "ALTER TABLE t SET ENGINE b",
+        "BEGIN; TRUNCATE t; ROLLBACK",
+        "TRUNCATE archive"
+      })
+  void anyOtherIsNot(String change) {
+    other.must(change);
+    assertThat(one.run("SELECT id, v FROM t ORDER BY id")).isEqualTo(ROWS);
+  }
+
+  @Test
+  void movedRowsAreNotSeenTwice() {
+    other.must("INSERT INTO archive TABLE t; TRUNCATE t");
+    assertThat(one.run("TABLE archive")).isEqualTo(REFUSED);
+  }
+
+  @Test
+  void aWriteDoesNotEscapeADroppedCheck() {
+    other.must("ALTER TABLE t DROP CONSTRAINT t_v_check");
+    assertThat(one.run("UPDATE t SET v = -1 WHERE id = 1")).isEqualTo(REFUSED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UPDATE t SET v = 1", "INSERT INTO t VALUES (1, 1)"})
+  void norDoesAWriteThatWaitedSeeTheTableEmptied(String write) {
+    one.must("INSERT INTO t VALUES (3, 30)", "ROLLBACK TO unread", READ);
+    other.must("BEGIN", "TRUNCATE t");
+    CompletableFuture<String> written = one.start(write);
+    other.awaitLockWaitOf(written);
+    other.must("COMMIT");
+    assertThat(written.join()).isEqualTo(REFUSED);
+  }
+
+  @Test
+  void itsOwnChangesAreSeen() {
+    assertThat(one.must("TRUNCATE t", "ALTER TABLE t DROP v", "INSERT INTO t VALUES (5)", READ))
+        .isEqualTo("5");
+  }
+
+  @Test
+  void aReadIsForgottenWithItsSavepoint() {
+    other.must("TRUNCATE t");
+    assertThat(one.must("ROLLBACK TO unread", "SELECT count(*) FROM t")).isEqualTo("0");
+  }
+
+  @Test
+  void aReplacedViewIsRefused() {
+    other.must("CREATE VIEW w AS TABLE t");
+    one.must("TABLE w");
+    other.must("CREATE OR REPLACE VIEW w AS SELECT * FROM t WHERE false");
+    assertThat(one.run("TABLE w")).isEqualTo(REFUSED);
+  }
+}
