@@ -47,6 +47,7 @@ statements had 10 differences after the first remedy below, 6 after the second, 
 | B's text has more nodes, so a value crossed the size up to which it is computed where it is used | The size went from 32 nodes to 256 |
 | B's row numbers for a `LIMIT`, and its arrays for a recursive `UNION`, were estimated differently | The same estimates. An unsorted limit, an offset and ties now stop the rows early on B too. |
 | A correlated subquery read every row on its first run, and only the matches later | With a term that may fail, it reads only the matches |
+| Even with the same estimate of rows, B's row numbers cost a sort more, which changed the side of a join that was read first. This was the one difference in a later 400,000. | `NumberedLimit` turns them back into A's limit |
 
 We did not refuse these rewrites: nearly all such statements never fail, and each would have kept engine A running. Nor does the proxy
 retry B's errors on A, since a write would have to move its table back. `ConstantColumns` removed the one wrong error of that million,

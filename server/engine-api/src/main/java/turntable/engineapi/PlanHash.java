@@ -24,6 +24,7 @@ import turntable.sql.plan.Expr;
 import turntable.sql.plan.Program;
 import turntable.sql.plan.Rewritten;
 import turntable.sql.type.SqlType;
+import turntable.sql.type.Types;
 
 /**
  * Names what a statement computes over its slots, whichever tables are in them, so that thousands
@@ -45,6 +46,11 @@ public record PlanHash(long high, long low) {
   public static PlanHash of(BoundStatement statement) {
     ByteBuf out = Unpooled.buffer(4096);
     write(List.of(statement.program(), statement.sources(), statement.parameters()), out);
+    // The binary form of an array names the type of its elements.
+    statement.results().stream()
+        .map(BoundStatement.ResultColumn::type)
+        .filter(type -> type.array() && type.named() != null)
+        .forEach(type -> out.writeInt(Types.oid(type)));
     return digest(out.nioBuffer());
   }
 

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -34,6 +35,9 @@ final class Normalizer {
 
   /** The values of the columns whose assignments were dissolved. */
   private final Int2ObjectMap<Expr> dissolved = new Int2ObjectOpenHashMap<>();
+
+  /** Each filter as it was before it gained a limit. */
+  private final IdentityHashMap<Plan, Plan.Filter> filters = new IdentityHashMap<>();
 
   private int highestId;
 
@@ -100,16 +104,33 @@ final class Normalizer {
         aggregate.keys().forEach(key -> dissolved.remove(key.column().id()));
         yield result;
       }
-      case Plan.Filter _ -> PlainForms.withLimit((Plan.Filter) inPlace(plan));
+      case Plan.Filter _ -> {
+        Plan.Filter filter = (Plan.Filter) inPlace(plan);
+        Plan limited = PlainForms.withLimit(filter);
+        filters.put(limited, filter);
+        yield limited;
+      }
       case Plan.Sort _ -> {
         Plan.Sort sort = (Plan.Sort) inPlace(plan);
         List<SortKey> keys =
             sort.keys().stream().filter(key -> !(key.value() instanceof Expr.Constant)).toList();
-        yield keys.isEmpty() ? sort.input() : belowProjection(new Plan.Sort(sort.input(), keys));
+        Plan.Filter rows = filters.get(sort.input());
+        Plan limit = rows == null ? null : NumberedLimit.of(rows, keys, this::isUnread);
+        yield limit != null
+            ? limit
+            : keys.isEmpty() ? sort.input() : belowProjection(new Plan.Sort(sort.input(), keys));
       }
       case Plan.Limit _ -> belowProjection((Plan.SameColumns) inPlace(plan));
       default -> inPlace(plan);
     };
+  }
+
+  /** Whether no expression that is yet to be rewritten reads it, under any name. */
+  private boolean isUnread(Column column) {
+    return uses.get(column.id()) == 0
+        && dissolved.int2ObjectEntrySet().stream()
+            .noneMatch(
+                it -> uses.get(it.getIntKey()) > 0 && Terms.reads(it.getValue()).get(column.id()));
   }
 
   private Plan inPlace(Plan plan) {

@@ -18,13 +18,14 @@ import turntable.sql.plan.BoundStatement.ResultColumn;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
+import turntable.sql.plan.FoldedModifiers;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
 import turntable.sql.plan.Program;
 import turntable.sql.plan.WindowCall;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Namespace;
-import turntable.sql.schema.Relation;
+import turntable.sql.type.NamedType;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 
@@ -34,7 +35,8 @@ final class Binding {
   private final Parameters parameters;
   private final Map<Integer, Origin> origins = new HashMap<>();
   private final Map<Expr, List<Column>> recordFields = new HashMap<>();
-  private final Map<Expr, Relation> wholeRows = new HashMap<>();
+
+  private final Map<NamedType.Row, List<Column>> rowFields = new HashMap<>();
   private Volatility volatility = Volatility.IMMUTABLE;
   private @Nullable Claim claim;
   private @Nullable TimeLiterals timeLiterals;
@@ -137,27 +139,6 @@ final class Binding {
     if (fields != null) {
       recordFields.put(other, fields);
     }
-    Relation relation = relationOf(value);
-    if (relation != null) {
-      wholeRows.put(other, relation);
-    }
-  }
-
-  /** The table or view whose row type this value has, if it has one. */
-  @Nullable Relation relationOf(Expr value) {
-    if (!value.type().equals(SqlType.of(TypeKind.RECORD))) {
-      return null;
-    }
-    return switch (value) {
-      case Expr.ScalarSubquery subquery ->
-          relationOf(new Expr.Reference(subquery.query().output().getFirst()));
-      case Expr.Coalesce coalesce -> relationOf(coalesce.operands().getFirst());
-      default -> wholeRows.get(value);
-    };
-  }
-
-  void noteWholeRow(Expr row, Relation relation) {
-    wholeRows.put(row, relation);
   }
 
   List<Column> columns(List<Definition.TableColumn> definitions) {
@@ -229,19 +210,29 @@ final class Binding {
   }
 
   /** Builds a record, and remembers its fields. */
-  Expr row(List<Field> fields) {
+  Expr row(List<Field> fields, SqlType type) {
     List<Column> shape = fields.stream().map(field -> column(field.name(), field.value())).toList();
     Expr row =
         call(
-            Functions.row(shape.stream().map(Column::name).toList(), Plans.types(shape)),
+            Functions.row(shape.stream().map(Column::name).toList(), Plans.types(shape), type),
             Field.values(fields));
-    recordFields.put(row, shape);
+    if (type.named() instanceof NamedType.Row named) {
+      rowFields.put(named, shape);
+    } else {
+      recordFields.put(row, shape);
+    }
     return row;
   }
 
   /** The names and types of a record's fields, if they are known. */
   @Nullable List<Column> fieldsOf(Expr value) {
-    return value.type().kind() == TypeKind.RECORD ? recordFields.get(value) : null;
+    if (value.type().kind() != TypeKind.RECORD || value.type().array()) {
+      return null;
+    }
+    List<Column> known = recordFields.get(value);
+    return known == null && value.type().named() instanceof NamedType.Row row
+        ? rowFields.get(row)
+        : known;
   }
 
   void descend(int levels) {
@@ -267,27 +258,25 @@ final class Binding {
   }
 
   BoundStatement read(Plan query) {
-    return finish(new Program.Read<>(query), query.output());
+    return finish(new Program.Read<>(query), query);
   }
 
   BoundStatement write(Program.Write<Plan> write) {
-    return finish(write, write.returning() == null ? List.of() : write.returning().output());
+    return finish(write, write.returning() == null ? FromBinder.ONE_ROW : write.returning());
   }
 
-  private BoundStatement finish(Program<Plan> program, List<Column> output) {
-    List<ResultColumn> results = new ArrayList<>(output.size());
-    for (Column column : output) {
+  private BoundStatement finish(Program<Plan> program, Plan answer) {
+    List<Integer> modifiers = FoldedModifiers.of(answer);
+    List<ResultColumn> results = new ArrayList<>(modifiers.size());
+    for (Column column : answer.output()) {
       Origin origin = origins.getOrDefault(column.id(), new Origin(-1, 0));
-      Relation rowOf = relationOf(new Expr.Reference(column));
       results.add(
           new ResultColumn(
               column.name(),
               column.type(),
               origin.slot(),
               origin.columnId(),
-              rowOf == null
-                  ? -1
-                  : slots.dependencies().stream().map(Relation::id).toList().indexOf(rowOf.id())));
+              modifiers.get(results.size())));
     }
     program.queries().forEach(query -> Plans.forEach(query, this::noteFunctionsOf));
     return new BoundStatement(

@@ -84,13 +84,13 @@ final class CallBinder {
     }
     if (name.equals("pg_typeof")
         && arguments.size() == 1
-        && binding.relationOf(arguments.getFirst()) != null) {
-      throw SqlException.unsupported("pg_typeof of a table's whole row");
+        && arguments.getFirst().type().named() != null) {
+      return namedTypeOf(arguments.getFirst(), binding);
     }
     if (!exists
         && arguments.size() == 1
         && Types.exists(name)
-        && !arguments.getFirst().type().equals(SqlType.of(TypeKind.RECORD))) {
+        && !arguments.getFirst().type().plain().equals(SqlType.of(TypeKind.RECORD))) {
       Expr cast =
           Coercions.attempt(
               binding, arguments.getFirst(), Types.named(name, List.of()), Casts.Context.EXPLICIT);
@@ -99,6 +99,16 @@ final class CallBinder {
       }
     }
     return scalar(binding, name, withoutGuesses(name, arguments, binding));
+  }
+
+  /** The id is read as text, which takes the statement to where the type's name is known. */
+  private static Expr namedTypeOf(Expr value, Binding binding) {
+    Expr id =
+        Coercions.exact(
+            binding,
+            new Expr.Constant(Integer.toUnsignedString(Types.oid(value.type())), SqlType.UNKNOWN),
+            SqlType.of(TypeKind.REGTYPE));
+    return new Expr.Case(List.of(new Expr.When(new Expr.IsNull(value), id)), id, id.type());
   }
 
   /** An argument of any type says nothing of a parameter's, so the statement will fail. */

@@ -127,7 +127,9 @@ final class Coercions {
 
   /** Converts an argument, which may keep its own modifier. */
   static Expr argument(Binding binding, Expr value, SqlType type) {
-    return value.type().unmodified().equals(type) ? value : exact(binding, value, type);
+    return value.type().unmodified().plain().equals(type.plain())
+        ? value
+        : exact(binding, value, type);
   }
 
   static List<Expr> arguments(Binding binding, List<Expr> values, List<SqlType> types) {

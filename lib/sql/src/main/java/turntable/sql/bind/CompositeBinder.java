@@ -199,7 +199,7 @@ final class CompositeBinder {
             new Field("f" + (fields.size() + 1), Coercions.typed(scope.binding(), field.value())));
       }
     }
-    return scope.binding().row(fields);
+    return scope.binding().row(fields, SqlType.of(TypeKind.RECORD));
   }
 
   static Expr wholeRow(Range range, Binding binding) {
@@ -208,10 +208,10 @@ final class CompositeBinder {
       return range.readAll().getFirst().value();
     }
     range.onRead().run();
-    Expr row = binding.row(range.own());
-    if (whole.relation() != null) {
-      binding.noteWholeRow(row, whole.relation());
-    }
+    Expr row =
+        binding.row(
+            range.own(),
+            whole.relation() == null ? SqlType.of(TypeKind.RECORD) : whole.relation().rowType());
     if (!whole.optional()) {
       return row;
     }
@@ -266,7 +266,7 @@ final class CompositeBinder {
       fields.add(
           new Field(
               column.name(),
-              row instanceof Expr.Call constructor
+              row instanceof Expr.Call constructor && Functions.isRow(constructor.function())
                   ? constructor.arguments().get(index)
                   : binding.call(
                       Functions.field(column.type()), List.of(row, Coercions.int4(index)))));

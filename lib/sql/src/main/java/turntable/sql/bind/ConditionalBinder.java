@@ -1,13 +1,17 @@
 package turntable.sql.bind;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import turntable.sql.SqlException;
+import turntable.sql.function.Casts;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
+import turntable.sql.plan.FoldedModifiers;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.Expression.Branch;
 import turntable.sql.syntax.Expression.CaseWhen;
@@ -39,7 +43,7 @@ final class ConditionalBinder {
             : scope.bind(choice.otherwise()));
     scope.block().rejectSetFunctions(conditions, "CASE", choice.position());
     scope.block().rejectSetFunctions(results, "CASE", choice.position());
-    List<Expr> unified = Coercions.unify(binding, results, "CASE");
+    List<Expr> unified = branches(binding, results, "CASE");
     Expr otherwise = unified.removeFirst();
     if (operand != null
         && conditions.size() > 1
@@ -64,7 +68,9 @@ final class ConditionalBinder {
     List<Expr> keys = Exprs.map(conditions, condition -> ((Expr.Compare) condition).right());
     List<Expr> values = Stream.concat(results.stream(), Stream.of(otherwise)).toList();
     if (otherwise.type().array()
-        || !values.stream().allMatch(Expr.Constant.class::isInstance)
+        || !values.stream()
+            .map(FoldedModifiers::asWritten)
+            .allMatch(Expr.Constant.class::isInstance)
         || !keys.stream()
             .allMatch(key ->
                 key instanceof Expr.Constant(var value, var type)
@@ -81,17 +87,36 @@ final class ConditionalBinder {
         binding, "[]", List.of(CallBinder.scalar(binding, "array", values), index));
   }
 
+  /** Converts to the common type so that {@link FoldedModifiers} can tell each one's own. */
+  private static List<Expr> branches(Binding binding, List<Expr> written, String construct) {
+    List<Expr> unified = Coercions.unify(binding, written, construct);
+    for (int i = 0; i < unified.size(); i++) {
+      Expr own = written.get(i);
+      SqlType common = unified.get(i).type();
+      if (!common.hasModifier()
+          && own.type().unmodified().equals(common)
+          && (own.type().hasModifier()
+              || !FoldedModifiers.asWritten(own).type().equals(own.type()))) {
+        unified.set(
+            i,
+            binding.call(
+                requireNonNull(Casts.find(own.type(), common, Casts.Context.IMPLICIT)),
+                List.of(own)));
+      }
+    }
+    return unified;
+  }
+
   static Expr specialForm(SpecialForm form, Scope scope) {
     return switch (form.form()) {
       case COALESCE -> {
-        List<Expr> operands =
-            Coercions.unify(scope.binding(), scope.bind(form.arguments()), "COALESCE");
+        List<Expr> operands = branches(scope.binding(), scope.bind(form.arguments()), "COALESCE");
         scope.block().rejectSetFunctions(operands, "COALESCE", form.position());
         yield new Expr.Coalesce(operands, operands.getFirst().type());
       }
       case GREATEST, LEAST -> {
         List<Expr> operands =
-            Coercions.unify(scope.binding(), scope.bind(form.arguments()), form.form().name());
+            branches(scope.binding(), scope.bind(form.arguments()), form.form().name());
         Expr extreme =
             CallBinder.scalar(
                 scope.binding(), form.form().name().toLowerCase(Locale.ROOT), operands);

@@ -5,6 +5,7 @@ import java.util.List;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.plan.Expr;
+import turntable.sql.type.NamedType;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Types;
 
@@ -35,7 +36,8 @@ final class Parameters {
         .at(position);
   }
 
-  Expr infer(int index, SqlType type) {
+  Expr infer(int index, SqlType wanted) {
+    SqlType type = wanted.named() instanceof NamedType.Row ? wanted.plain() : wanted;
     SqlType known = types.set(index, type);
     if (!known.equals(SqlType.UNKNOWN) && !known.equals(type)) {
       throw new SqlException(

@@ -22,6 +22,7 @@ import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.Expression.FunctionCall;
 import turntable.sql.syntax.FromItem;
 import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeKind;
 
 /** Functions as sources of rows, in FROM and in the select list. */
 final class SetFunctions {
@@ -51,7 +52,7 @@ final class SetFunctions {
     }
     return scan.output().size() == 1
         ? new Expr.Reference(scan.output().getFirst())
-        : scope.binding().row(Field.of(scan.output()));
+        : scope.binding().row(Field.of(scan.output()), SqlType.of(TypeKind.RECORD));
   }
 
   /** The calls whose rows these values need, directly or through other calls' arguments. */

@@ -6,6 +6,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.type.NamedType;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
@@ -31,7 +32,7 @@ final class CommonTypes {
             SqlState.DATATYPE_MISMATCH,
             construct + " types " + name(chosen) + " and " + name(type) + " cannot be matched");
       }
-      if (!Casts.isImplicit(type, chosen)) {
+      if (!Casts.isImplicit(type, chosen) || isAnotherRow(type, chosen)) {
         throw new SqlException(
             SqlState.CANNOT_COERCE,
             construct + " could not convert type " + name(type) + " to " + name(chosen));
@@ -57,6 +58,12 @@ final class CommonTypes {
     return chosen.kind() == TypeKind.UNKNOWN ? SqlType.TEXT : chosen;
   }
 
+  private static boolean isAnotherRow(SqlType type, SqlType chosen) {
+    return type.named() instanceof NamedType.Row row
+        && chosen.named() != null
+        && !row.equals(chosen.named());
+  }
+
   private static boolean fitsCategory(SqlType type, SqlType chosen) {
     return type.kind() == TypeKind.UNKNOWN || Types.category(type) == Types.category(chosen);
   }
@@ -65,7 +72,7 @@ final class CommonTypes {
    * The type at which PostgreSQL's comparison operators meet, or null if there is no such operator.
    */
   static @Nullable SqlType forComparison(SqlType left, SqlType right) {
-    SqlType common = meet(left.unmodified(), right.unmodified());
+    SqlType common = meet(left.unmodified().plain(), right.unmodified().plain());
     if (common == null || common.kind() == TypeKind.JSON || common.kind() == TypeKind.VOID) {
       return null;
     }

@@ -193,7 +193,8 @@ public final class Functions {
                   .skip(1)
                   .map(field -> URLDecoder.decode(field, UTF_8))
                   .toList(),
-          parameters);
+          parameters,
+          result);
     }
     if (name.endsWith(" any") || name.endsWith(" all")) {
       return quantified(
@@ -210,6 +211,11 @@ public final class Functions {
    * default ones.
    */
   public static ScalarFunction row(List<String> names, List<SqlType> types) {
+    return row(names, types, SqlType.of(TypeKind.RECORD));
+  }
+
+  /** As {@link #row(List, List)}, for a row of a table or a view. */
+  public static ScalarFunction row(List<String> names, List<SqlType> types, SqlType result) {
     String name =
         names.equals(RowValue.defaultNames(types.size()))
             ? "row"
@@ -219,11 +225,12 @@ public final class Functions {
     return new ScalarFunction(
         name,
         types,
-        SqlType.of(TypeKind.RECORD),
+        result,
         Volatility.IMMUTABLE,
         false,
         Intrinsic.NONE,
-        new RowBody(names, types));
+        // Similar tables share a plan, so its values must name none of them.
+        new RowBody(names, types.stream().map(SqlType::plain).toList()));
   }
 
   /**
@@ -239,6 +246,10 @@ public final class Functions {
         true,
         Intrinsic.NONE,
         Functions::fieldValue);
+  }
+
+  public static boolean isRow(ScalarFunction function) {
+    return function.body() instanceof RowBody;
   }
 
   private static @Nullable Object fieldValue(

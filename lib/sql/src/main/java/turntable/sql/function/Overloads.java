@@ -102,7 +102,7 @@ final class Overloads {
   }
 
   private static boolean isExact(Slot slot, SqlType argument) {
-    return slot instanceof Fixed(SqlType type) && type.equals(argument.unmodified());
+    return slot instanceof Fixed(SqlType type) && type.equals(argument.unmodified().plain());
   }
 
   private static boolean isPreferredIn(Slot slot, char category) {

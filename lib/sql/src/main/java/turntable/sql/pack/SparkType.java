@@ -25,7 +25,7 @@ public sealed interface SparkType {
   /** The carrier of a parameter or a pack function's result, where a numeric may be NaN. */
   static SparkType computed(SqlType type) {
     if (type.array()) {
-      return new Packed(type.unmodified());
+      return new Packed(type.unmodified().plain());
     }
     return switch (type.kind()) {
       case BOOL -> Simple.BOOLEAN;
@@ -39,7 +39,7 @@ public sealed interface SparkType {
       case DATE -> Simple.DATE;
       case TIMESTAMP -> Simple.TIMESTAMP_NTZ;
       case TIMESTAMPTZ -> Simple.TIMESTAMP;
-      default -> new Packed(type.unmodified());
+      default -> new Packed(type.unmodified().plain());
     };
   }
 

@@ -1,7 +1,5 @@
 package turntable.sql.parse;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.StatementLimits;
@@ -9,7 +7,7 @@ import turntable.sql.parse.Token.Kind;
 
 /** Splits text into tokens, one at a time, dropping white space and comments. */
 final class Lexer {
-  private static final int MAX_NAME_BYTES = 63;
+
   private static final String OPERATOR_CHARS = "+-*/<>=~!@#%^&|`?";
   private static final String STANDARD_OPERATOR_CHARS = "+-*/<>=";
 
@@ -46,7 +44,7 @@ final class Lexer {
     }
     return switch (c) {
       case '\'' -> token(Kind.STRING, string(false));
-      case '"' -> token(Kind.QUOTED_NAME, truncate(quotedName()));
+      case '"' -> token(Kind.QUOTED_NAME, Identifiers.truncate(quotedName()));
       case '$' -> isDigit(peek(1)) ? parameter() : dollarQuoted();
       case '(' -> punctuation("(");
       case ')' -> punctuation(")");
@@ -134,7 +132,7 @@ final class Lexer {
     if ((first == 'u' || first == 'U') && peek(1) == '&' && (peek(2) == '\'' || peek(2) == '"')) {
       at += 2;
       return peek(0) == '"'
-          ? token(Kind.QUOTED_NAME, truncate(Escapes.unicode(quotedName())))
+          ? token(Kind.QUOTED_NAME, Identifiers.truncate(Escapes.unicode(quotedName())))
           : token(Kind.STRING, Escapes.unicode(string(false)));
     }
     while (isNameStart(peek(0)) || isDigit(peek(0)) || peek(0) == '$') {
@@ -145,22 +143,7 @@ final class Lexer {
       char c = source.charAt(start + i);
       letters[i] = c >= 'A' && c <= 'Z' ? (char) (c + 'a' - 'A') : c;
     }
-    return token(Kind.WORD, truncate(new String(letters)));
-  }
-
-  private static String truncate(String name) {
-    if (name.length() * 3L <= MAX_NAME_BYTES) {
-      return name;
-    }
-    byte[] bytes = name.getBytes(UTF_8);
-    if (bytes.length <= MAX_NAME_BYTES) {
-      return name;
-    }
-    int length = MAX_NAME_BYTES;
-    while ((bytes[length] & 0xc0) == 0x80) {
-      length--;
-    }
-    return new String(bytes, 0, length, UTF_8);
+    return token(Kind.WORD, Identifiers.truncate(new String(letters)));
   }
 
   private Token number() {
@@ -279,7 +262,7 @@ final class Lexer {
     while (standard && at - start > 1 && (peek(-1) == '+' || peek(-1) == '-')) {
       at--;
     }
-    if (at - start > MAX_NAME_BYTES) {
+    if (at - start > Identifiers.MAX_BYTES) {
       throw error("operator too long");
     }
     String text = source.substring(start, at);

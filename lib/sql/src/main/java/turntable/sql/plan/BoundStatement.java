@@ -66,8 +66,8 @@ public record BoundStatement(
 
   /**
    * {@code slot} and {@code columnId} name the stored column that this one merely repeats, or are
-   * -1 and 0. For the whole row of a table or a view, {@code rowOf} is its index among the
-   * dependencies, and else -1.
+   * -1 and 0. {@code foldedModifier} is its type modifier once constants are worked out.
    */
-  public record ResultColumn(String name, SqlType type, int slot, int columnId, int rowOf) {}
+  public record ResultColumn(
+      String name, SqlType type, int slot, int columnId, int foldedModifier) {}
 }

@@ -53,6 +53,6 @@ public final class PlanningTime {
   }
 
   private static boolean hasStableText(SqlType type) {
-    return "ADTP".indexOf(Types.category(type)) >= 0;
+    return "ACDTP".indexOf(Types.category(type)) >= 0;
   }
 }

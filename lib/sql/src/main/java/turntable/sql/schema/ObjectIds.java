@@ -23,4 +23,9 @@ public final class ObjectIds {
   public static long relationOf(long oid) {
     return (oid & PART) == 0 ? oid : (oid - PART) >> NUMBER_BITS;
   }
+
+  /** The type of an array of what this entry defines. */
+  public static long arrayType(long entryId) {
+    return part(entryId, NUMBER_MASK);
+  }
 }

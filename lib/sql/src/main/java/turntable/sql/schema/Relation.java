@@ -1,5 +1,9 @@
 package turntable.sql.schema;
 
+import turntable.sql.type.NamedType;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeKind;
+
 /** A named relation. Its id is never reused. */
 public record Relation(long id, String schema, String name, Definition definition) {
   /** The id of the type of its rows, which only a table or a view has; else zero. */
@@ -7,5 +11,10 @@ public record Relation(long id, String schema, String name, Definition definitio
     return definition instanceof Definition.Table || definition instanceof Definition.View
         ? ObjectIds.part(id, 0)
         : 0;
+  }
+
+  /** A mere record if there is no id for it. */
+  public SqlType rowType() {
+    return SqlType.of(TypeKind.RECORD).as(rowTypeId() == 0 ? null : new NamedType.Row(id, name));
   }
 }

@@ -4,6 +4,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import turntable.net.Codec;
 import turntable.sql.SqlException;
@@ -11,15 +13,19 @@ import turntable.sql.SqlState;
 
 /** A version byte, the object, and a checksum of both. */
 final class StoredObjectFormat {
-  private static final int VERSION = 2;
-  private static final Codec<StoredObject> CODEC = Codec.of(StoredObject.class);
-  private static final Codec<StoredObject> FIRST = Codec.of(StoredObject.class, 1);
+  private static final int VERSION = 3;
+
+  /** For each version, from the first. */
+  private static final List<Codec<StoredObject>> CODECS =
+      IntStream.rangeClosed(1, VERSION)
+          .mapToObj(each -> Codec.of(StoredObject.class, each))
+          .toList();
 
   private StoredObjectFormat() {}
 
   static byte[] encode(StoredObject object) {
     ByteBuf out = Unpooled.buffer().writeByte(VERSION);
-    CODEC.write(object, out);
+    CODECS.getLast().write(object, out);
     return ByteBufUtil.getBytes(out.writeInt(checksum(out.nioBuffer())));
   }
 
@@ -36,7 +42,7 @@ final class StoredObjectFormat {
               + ", and this release reads up to version "
               + VERSION);
     }
-    return (bytes[0] == 1 ? FIRST : CODEC).read(Unpooled.wrappedBuffer(bytes, 1, end - 1));
+    return CODECS.get(bytes[0] - 1).read(Unpooled.wrappedBuffer(bytes, 1, end - 1));
   }
 
   private static int checksum(ByteBuffer bytes) {

@@ -1,7 +1,15 @@
 package turntable.sql.type;
 
-/** A type with PostgreSQL's type modifier, which is -1 when there is none. */
-public record SqlType(TypeKind kind, int typmod, boolean array) {
+import org.jspecify.annotations.Nullable;
+import turntable.net.Since;
+
+/**
+ * A type with PostgreSQL's type modifier, which is -1 when there is none.
+ *
+ * @param named the type of a schema that this is, or is an array of.
+ */
+public record SqlType(
+    TypeKind kind, int typmod, boolean array, @Since(3) @Nullable NamedType named) {
   private static final int HEADER = 4;
 
   /**
@@ -25,6 +33,10 @@ public record SqlType(TypeKind kind, int typmod, boolean array) {
   public static final SqlType OID = of(TypeKind.OID);
   public static final SqlType INT2VECTOR = new SqlType(TypeKind.INT2, VECTOR, true);
   public static final SqlType OIDVECTOR = new SqlType(TypeKind.OID, VECTOR, true);
+
+  public SqlType(TypeKind kind, int typmod, boolean array) {
+    this(kind, typmod, array, null);
+  }
 
   public static SqlType of(TypeKind kind) {
     return new SqlType(kind, -1, false);
@@ -56,11 +68,11 @@ public record SqlType(TypeKind kind, int typmod, boolean array) {
   }
 
   public SqlType unmodified() {
-    return new SqlType(kind, -1, array);
+    return new SqlType(kind, -1, array, named);
   }
 
   public SqlType element() {
-    return new SqlType(kind, isVector() ? -1 : typmod, false);
+    return new SqlType(kind, isVector() ? -1 : typmod, false, named);
   }
 
   public boolean isVector() {
@@ -68,6 +80,19 @@ public record SqlType(TypeKind kind, int typmod, boolean array) {
   }
 
   public SqlType asArray() {
-    return new SqlType(kind, typmod, true);
+    return new SqlType(kind, typmod, true, named);
+  }
+
+  public SqlType withModifier(int modifier) {
+    return new SqlType(kind, modifier, array, named);
+  }
+
+  public SqlType as(@Nullable NamedType other) {
+    return new SqlType(kind, typmod, array, other);
+  }
+
+  /** Without a name that changes only what clients are told, and not how values behave. */
+  public SqlType plain() {
+    return named == null ? this : as(null);
   }
 }

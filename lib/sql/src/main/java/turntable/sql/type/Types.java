@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.parse.Identifiers;
 
 /** The catalog of types: their object ids, names and codecs. */
 public final class Types {
@@ -86,6 +87,9 @@ public final class Types {
   }
 
   public static int oid(SqlType type) {
+    if (type.named() != null) {
+      return (int) (type.array() ? type.named().arrayOid() : type.named().oid());
+    }
     if (type.isVector()) {
       return type.kind() == TypeKind.INT2 ? INT2VECTOR_OID : OIDVECTOR_OID;
     }
@@ -103,7 +107,9 @@ public final class Types {
 
   /** PostgreSQL's typcategory, which steers implicit conversion. */
   public static char category(SqlType type) {
-    return type.array() ? 'A' : facts(type).category();
+    return type.array()
+        ? 'A'
+        : type.named() instanceof NamedType.Row ? 'C' : facts(type).category();
   }
 
   /** Whether ambiguous calls lean toward this type within its category. */
@@ -131,6 +137,9 @@ public final class Types {
     }
     if (type.array()) {
       return displayName(type.element()) + "[]";
+    }
+    if (type.named() != null) {
+      return Identifiers.quote(type.named().name());
     }
     String name = facts(type).displayName();
     if (!type.hasModifier()) {

@@ -90,7 +90,9 @@ final class NewTables {
     TableDraft draft =
         TableDraft.fresh(editor, schema, hides ? "pg_new_" + editor.workspace().newId() : name);
     for (TableColumn column : Views.columns(query, create.columns())) {
-      draft.addColumn(column.name(), column.type());
+      int folded = query.results().get(column.id() - 1).foldedModifier();
+      draft.addColumn(
+          column.name(), create.withData() ? column.type().withModifier(folded) : column.type());
     }
     Item table = finish(draft, header);
     String tag =

@@ -25,7 +25,6 @@ import turntable.sql.plan.Source;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
 import turntable.sql.type.SqlType;
-import turntable.sql.type.Types;
 
 /** A bound statement, with what must hold for it to be used. Safe for several threads. */
 public final class CachedPlan {
@@ -97,7 +96,7 @@ public final class CachedPlan {
                 new Field(
                     column.name(),
                     column.type(),
-                    typeOid(column, bound),
+                    column.foldedModifier(),
                     column.slot() < 0 ? 0 : (int) bound.relations().get(column.slot()).id(),
                     column.columnId(),
                     false))
@@ -211,11 +210,6 @@ public final class CachedPlan {
       BoundStatement read, Resources resources, IntToLongFunction estimatedRows) {
     return Planner.prepare(
         ((Program.Read<Plan>) read.program()).query(), read.sources(), estimatedRows, resources);
-  }
-
-  private static int typeOid(BoundStatement.ResultColumn column, BoundStatement bound) {
-    long rowType = column.rowOf() < 0 ? 0 : bound.dependencies().get(column.rowOf()).rowTypeId();
-    return rowType == 0 ? Types.oid(column.type()) : (int) rowType;
   }
 
   private boolean reads(long tableId) {

@@ -195,6 +195,7 @@ final class ExtendedQuery {
       case 'S' -> {
         Prepared statement = session.statements().get(name);
         fields = statements.fields(statement);
+        fields = fields == null ? null : fields.stream().map(Field::asPrepared).toList();
         replies.parameterDescription(statement.parameters());
       }
       case 'P' -> {

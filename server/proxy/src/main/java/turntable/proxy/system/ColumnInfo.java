@@ -52,9 +52,9 @@ record ColumnInfo(RelationInfo relation, TableColumn column) {
                         null))));
   }
 
-  int typeId() {
+  long typeId() {
     SystemColumn system = SystemColumn.of(this);
-    return system != null ? system.typeId : dropped() ? 0 : Types.oid(type());
+    return system != null ? system.typeId : dropped() ? 0 : TypeInfo.oid(type());
   }
 
   int bytes() {

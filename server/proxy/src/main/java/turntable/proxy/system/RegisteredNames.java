@@ -9,7 +9,6 @@ import turntable.sql.bind.Binder;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.parse.Parser;
 import turntable.sql.schema.MissingRelations;
-import turntable.sql.schema.ObjectIds;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.TypeName;
 import turntable.sql.type.ObjectNames;
@@ -31,9 +30,8 @@ record RegisteredNames(Directory directory) implements ObjectNames {
               ? Identifiers.quote(schema.name())
               : null;
       case REGTYPE ->
-          directory.relation(ObjectIds.relationOf(oid)) instanceof RelationInfo relation
-                  && TypeCatalogs.rowType(relation) == oid
-              ? directory.shortestName(relation)
+          TypeInfo.find(oid, directory) instanceof TypeInfo type
+              ? type.shortestName(directory)
               : null;
       case REGPROC ->
           TypeCatalogs.ARRAY_FUNCTIONS.entrySet().stream()
@@ -63,12 +61,15 @@ record RegisteredNames(Directory directory) implements ObjectNames {
 
   private long typeId(TypeName name) {
     RelationInfo relation =
-        name.array() || Types.exists(name.name().name())
+        Types.exists(name.name().name())
             ? null
             : directory.resolve(name.name().schema(), name.name().name());
     return relation != null && TypeCatalogs.rowType(relation) != 0
-        ? TypeCatalogs.rowType(relation)
-        : Types.oid(Binder.resolveType(name, directory.session().namespace()));
+        ? TypeInfo.oid(
+            name.array()
+                ? relation.asRelation().rowType().asArray()
+                : relation.asRelation().rowType())
+        : TypeInfo.oid(Binder.resolveType(name, directory.session().namespace()));
   }
 
   /** Null where {@link #oidOf} would say that there is no such object. */

@@ -1,17 +1,23 @@
 package turntable.proxy.system;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.ReadPoint;
 import turntable.kernel.Restriction;
 import turntable.sql.function.LikePrefix;
+import turntable.sql.parse.Identifiers;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Texts;
 import turntable.sql.type.TypeCodec;
@@ -48,6 +54,32 @@ final class Seek {
         new Directory(
             directory.session(), directory.session().entriesAt(point), directory.layouts()),
         restrictions);
+  }
+
+  /** The search that also finds the relations whose array types have the names asked for. */
+  Seek withoutArrayPrefix() {
+    Map<Key, Restriction> wider = new HashMap<>(restrictions);
+    wider.computeIfPresent(Key.NAME, (_, name) -> withElementNames(name));
+    return new Seek(directory, wider);
+  }
+
+  private static @Nullable Restriction withElementNames(Restriction restriction) {
+    if (restriction instanceof Restriction.Range range) {
+      return range.like() != null && LikePrefix.of(range.like()).literal().matches("(?s)[^_].*")
+          ? range
+          : null;
+    }
+    Set<Object> names = new TreeSet<>(Types.codec(SqlType.TEXT)::compare);
+    for (Object value : ((Restriction.OneOf) restriction).values()) {
+      String name = (String) value;
+      if (name.startsWith("_") && name.getBytes(UTF_8).length >= Identifiers.MAX_BYTES) {
+        return null;
+      }
+      for (names.add(name); name.startsWith("_"); names.add(name)) {
+        name = name.substring(1);
+      }
+    }
+    return new Restriction.OneOf(restriction.field(), List.copyOf(names));
   }
 
   /** Whether the scan names its relations, so that they are few. */

@@ -1,12 +1,11 @@
 package turntable.proxy.system;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.ZonedDateTime;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.function.BiConsumer;
-import java.util.function.Function;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import turntable.sql.type.DateTimes;
 import turntable.sql.type.Interval;
 import turntable.sql.type.SqlType;
@@ -104,58 +103,37 @@ final class TypeCatalogs {
         .with(nameColumn, Map.Entry::getKey);
   }
 
-  /** A built-in type, or else the type of a table's or a view's rows, which is a record. */
-  private record TypeInfo(SqlType type, @Nullable RelationInfo relation) {
-    <T> T either(Function<SqlType, T> ofBuiltIn, Function<RelationInfo, T> ofRows) {
-      return relation == null ? ofBuiltIn.apply(type) : ofRows.apply(relation);
-    }
-  }
-
   /** Zero for a relation that has none. */
   static long rowType(RelationInfo relation) {
     return relation.kind() == 'i' ? 0 : relation.asRelation().rowTypeId();
   }
 
-  private static Stream<TypeInfo> typesIn(Seek seek) {
-    return Stream.concat(
-        Types.all().stream().map(type -> new TypeInfo(type, null)),
-        seek.relations()
-            .filter(relation -> rowType(relation) != 0)
-            .map(relation -> new TypeInfo(SqlType.of(TypeKind.RECORD), relation)));
-  }
-
   private static Contents<TypeInfo> types() {
     Contents<TypeInfo> types =
-        new Contents<>(Contents.PER_RELATION, TypeCatalogs::typesIn)
-            .key(
-                "oid",
-                Seek.Key.ID,
-                t -> t.either(type -> (long) Types.oid(type), TypeCatalogs::rowType))
-            .key("typname", Seek.Key.NAME, t -> t.either(Types::catalogName, RelationInfo::name))
+        new Contents<>(Contents.PER_RELATION, TypeInfo::in)
+            .key("oid", Seek.Key.ID, t -> TypeInfo.oid(t.type()))
+            .with("typname", TypeInfo::name)
+            .seeking("typname", Seek.Key.NAME)
             .key(
                 "typnamespace",
                 Seek.Key.SCHEMA_ID,
-                t -> t.either(_ -> SchemaInfo.CATALOG_ID, relation -> relation.schema().id()))
-            .key("typrelid", Seek.Key.ID, t -> t.either(_ -> 0L, RelationInfo::id))
+                t -> t.definer() == null ? SchemaInfo.CATALOG_ID : t.definer().schema().id())
+            .key(
+                "typrelid",
+                Seek.Key.ID,
+                t -> t.kind() == 'c' ? requireNonNull(t.definer()).id() : 0L)
             .with(
                 "typowner",
                 (t, directory) ->
-                    t.either(
-                        _ -> Directory.SYSTEM_ROLE,
-                        relation -> Directory.ownerId(directory.access(relation))))
-            .with("typcategory", t -> t.either(Types::category, _ -> 'C'))
-            .with(
-                "typtype",
-                t ->
-                    t.either(
-                        type -> "PX".indexOf(Types.category(type.element())) >= 0 ? 'p' : 'b',
-                        _ -> 'c'))
-            .with(
-                "typarray",
-                t -> t.either(type -> type.array() ? 0 : Types.oid(type.asArray()), _ -> 0))
+                    t.definer() == null
+                        ? Directory.SYSTEM_ROLE
+                        : Directory.ownerId(directory.access(t.definer())))
+            .with("typcategory", t -> Types.category(t.type()))
+            .with("typtype", TypeInfo::kind)
+            .with("typarray", t -> t.type().array() ? 0 : TypeInfo.oid(t.type().asArray()))
             .with("typlen", t -> Types.length(t.type()))
             .with("typispreferred", t -> Types.isPreferred(t.type()))
-            .with("typelem", t -> t.type().array() ? Types.oid(t.type().element()) : 0)
+            .with("typelem", t -> t.type().array() ? TypeInfo.oid(t.type().element()) : 0)
             .with("typbyval", t -> isByValue(t.type()))
             .with("typalign", t -> alignment(t.type()))
             .with("typstorage", t -> storage(t.type()))

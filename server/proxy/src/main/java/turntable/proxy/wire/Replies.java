@@ -13,15 +13,20 @@ import turntable.sql.type.Types;
 
 /** Writes the server's messages. They are held until a flush, or until enough have gathered. */
 public final class Replies {
-  /** One column of a RowDescription. */
+  /** One column of a RowDescription. {@code modifier} may say more than that of its type. */
   public record Field(
-      String name, SqlType type, int typeOid, int tableOid, int columnNumber, boolean binary) {
+      String name, SqlType type, int modifier, int tableOid, int columnNumber, boolean binary) {
     public static Field of(String name, SqlType type) {
-      return new Field(name, type, Types.oid(type), 0, 0, false);
+      return new Field(name, type, type.typmod(), 0, 0, false);
     }
 
     public Field inFormat(boolean isBinary) {
-      return new Field(name, type, typeOid, tableOid, columnNumber, isBinary);
+      return new Field(name, type, modifier, tableOid, columnNumber, isBinary);
+    }
+
+    /** As a statement describes it, before its constants are worked out for a run. */
+    public Field asPrepared() {
+      return new Field(name, type, type.typmod(), tableOid, columnNumber, binary);
     }
   }
 
@@ -110,9 +115,9 @@ public final class Replies {
       string(field.name());
       out.writeInt(field.tableOid())
           .writeShort(field.columnNumber())
-          .writeInt(field.typeOid())
+          .writeInt(Types.oid(field.type()))
           .writeShort(Types.length(field.type()))
-          .writeInt(Math.max(-1, field.type().typmod()))
+          .writeInt(Math.max(-1, field.modifier()))
           .writeShort(field.binary() ? 1 : 0);
     }
     end();

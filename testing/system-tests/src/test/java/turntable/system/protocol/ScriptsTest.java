@@ -50,7 +50,8 @@ final class ScriptsTest {
         "zones",
         "modes",
         "generated",
-        "foreign_keys"
+        "foreign_keys",
+        "row_types"
       })
   void printsWhatPostgresPrints(String script) {
     String expected = transcript(postgres, script);

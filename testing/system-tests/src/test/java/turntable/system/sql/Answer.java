@@ -7,7 +7,6 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.StringJoiner;
 import org.postgresql.jdbc.PgResultSet;
 
@@ -22,13 +21,6 @@ record Answer(String state, String head, List<String> rows) {
 
   private static final int TIMEOUT_SECONDS = 60;
   private static final int MAX_SHOWN = 400;
-
-  /**
-   * PostgreSQL gives these one type modifier when it describes a statement, and may give another
-   * once it has folded their constants.
-   */
-  private static final Set<String> FOLDED_AWAY =
-      Set.of("case", "coalesce", "nullif", "greatest", "least");
 
   static Answer of(Connection connection, String sql, boolean ordered) {
     try (var statement = connection.createStatement()) {
@@ -70,10 +62,7 @@ record Answer(String state, String head, List<String> rows) {
   }
 
   static String column(String label, int oid, int precision, int scale) {
-    return label
-        + " "
-        + oid
-        + (FOLDED_AWAY.contains(label) ? "" : "(" + precision + "," + scale + ")");
+    return label + " " + oid + "(" + precision + "," + scale + ")";
   }
 
   boolean failed() {

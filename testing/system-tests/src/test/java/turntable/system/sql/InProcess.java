@@ -159,7 +159,7 @@ final class InProcess implements Namespace {
 
   private String describe(BoundStatement.ResultColumn column) {
     int oid = Types.oid(column.type());
-    int modifier = column.type().typmod();
+    int modifier = column.foldedModifier();
     return Answer.column(
         column.name(), oid, typeInfo.getPrecision(oid, modifier), typeInfo.getScale(oid, modifier));
   }

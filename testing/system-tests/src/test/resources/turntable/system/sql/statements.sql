@@ -260,3 +260,19 @@ CREATE TABLE numbered (id serial PRIMARY KEY, v smallint)
 INSERT INTO numbered (v) VALUES (70000)
 INSERT INTO numbered (v) VALUES (1), (70000)
 INSERT INTO numbered (v) VALUES (7) RETURNING id
+-- A branch that constants choose keeps its modifier.
+SELECT CASE WHEN true THEN n ELSE w END, CASE WHEN 1 > 2 THEN n ELSE w END, CASE WHEN b THEN n WHEN true THEN n ELSE w END, CASE WHEN b THEN n ELSE w END FROM t
+SELECT CASE WHEN true THEN n::numeric ELSE w END, CASE WHEN true THEN 1.5::numeric(4,1) ELSE w END, CASE WHEN true THEN k ELSE w END, CASE 1 WHEN 1 THEN v END FROM t
+SELECT coalesce(NULL, n), coalesce(NULL, n, w), coalesce(n, 1::numeric(12,2), w), coalesce(NULL::numeric(5,2), NULL::numeric(5,2)), greatest(CASE WHEN true THEN n END, n) FROM t
+SELECT coalesce(CASE WHEN true THEN n END, n), CASE WHEN true THEN coalesce(NULL, v) END FROM t ORDER BY id LIMIT 3
+SELECT CASE WHEN true THEN n END, count(*), CASE WHEN true THEN n END AS again FROM t GROUP BY 1 HAVING count(*) > 0
+SELECT DISTINCT CASE WHEN true THEN n END FROM t
+SELECT c, id, CASE WHEN flag THEN n ELSE w END FROM (SELECT *, CASE WHEN true THEN n END AS c, true AS flag FROM t) s
+SELECT c, 1 FROM (SELECT CASE WHEN true THEN n END AS c FROM t ORDER BY id LIMIT 3) s
+SELECT CASE WHEN true THEN n END FROM t UNION ALL SELECT CASE WHEN true THEN n END FROM u
+UPDATE t SET k = 1 WHERE id = 3 RETURNING CASE WHEN true THEN n END
+-- Row numbers that only stand for a limit.
+SELECT a.id, b.id FROM t a, LATERAL (SELECT id FROM u y WHERE y.k <= a.k ORDER BY y.id DESC LIMIT 2 OFFSET 1) b
+SELECT id FROM (SELECT id, row_number() OVER (ORDER BY id DESC) r FROM t) s WHERE r > 1 AND r <= 4 ORDER BY r
+SELECT id, r FROM (SELECT id, row_number() OVER (ORDER BY id DESC) r FROM t) s WHERE r <= 4 ORDER BY r
+SELECT id FROM (SELECT id, row_number() OVER (ORDER BY id) r FROM t) s WHERE r <= 4 ORDER BY r DESC
