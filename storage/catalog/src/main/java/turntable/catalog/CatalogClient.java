@@ -1,5 +1,6 @@
 package turntable.catalog;
 
+import turntable.net.LoopQueues;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -179,6 +180,11 @@ public final class CatalogClient extends CommandCatalog implements AutoCloseable
       link.letCommandsOvertake();
     }
     heartbeats.join(self, oldestOpenPosition);
+  }
+
+  /** Tells the leader how long these queues are, so that it does not take load for a limp. */
+  public void report(LoopQueues queues) {
+    heartbeats.report(queues);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package turntable.cli.cluster;
 
+import turntable.net.LoopQueues;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -233,6 +234,7 @@ public final class Node implements AutoCloseable {
   private CatalogClient awaitCatalog() {
     CatalogClient catalog =
         own(CatalogClient.connect(transport, cluster.catalogAddresses(), cluster.relaysOf(self)));
+    catalog.report(new LoopQueues(network.loops()));
     if (self.reachesCatalogItself()) {
       catalog.serveAsRelay();
     }

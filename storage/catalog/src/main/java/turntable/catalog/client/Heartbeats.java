@@ -1,5 +1,6 @@
 package turntable.catalog.client;
 
+import turntable.net.LoopQueues;
 import static java.util.Objects.requireNonNullElse;
 
 import java.time.Duration;
@@ -49,7 +50,7 @@ public final class Heartbeats {
 
   public Heartbeats(LeaderLink link) {
     this.link = link;
-    pulse = new Pulse(link.transport(), link.scheduler());
+    pulse = new Pulse(link.scheduler());
     inTouchUntil = link.scheduler().after(Duration.ZERO);
   }
 
@@ -69,6 +70,10 @@ public final class Heartbeats {
     link.transport().serve(Protocol.PING, CompletableFuture::completedFuture);
     link.logWays();
     joined = new Joined(self, oldestOpenPosition);
+  }
+
+  public void report(LoopQueues queues) {
+    pulse.time(queues);
   }
 
   public void setUnreachable(Member node, boolean cutOff) {
@@ -119,7 +124,7 @@ public final class Heartbeats {
     Fleet known = fleet;
     LeaderLink.View view = link.view();
     if (node != null) {
-      pulse.sending(node.self().address(), requireNonNullElse(view.relay(), view.leader()));
+      pulse.sending(requireNonNullElse(view.relay(), view.leader()));
     }
     Request heartbeat =
         new Request.Heartbeat(
@@ -130,6 +135,7 @@ public final class Heartbeats {
                     node.oldestOpenPosition().getAsLong(),
                     pulse.travel(),
                     pulse.stalls(),
+pulse.queueing(),
                     List.copyOf(unreachable)),
             takeCarried(),
             known.version(),

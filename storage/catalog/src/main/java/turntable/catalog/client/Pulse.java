@@ -4,24 +4,18 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.host.Scheduler;
 import turntable.catalog.protocol.Lag;
-import turntable.catalog.protocol.Protocol;
 import turntable.net.Address;
 import turntable.net.Deadline;
-import turntable.net.Method;
-import turntable.net.Transport;
+import turntable.net.LoopQueues;
 
 /**
  * Times a node's heartbeats: how long they travel, and how late they start. A busy node is slow to
- * read its answers too, but taking its work away would only overload the next. So once a heartbeat
- * has been slow, the node also calls itself, and that call's time is taken off.
+ * read its answers too, so it also times the queues of its own network threads.
  */
 final class Pulse {
-  private static final Duration MAX_WAIT = Duration.ofSeconds(1);
-
   /** Several seconds, in which even an overloaded node gets one answer without queueing. */
   private static final int ANSWERS_PER_RUN = 50;
 
-  private final Transport transport;
   private final Scheduler scheduler;
   private final Lag.Meter travel = new Lag.Meter();
   private final Lag.Meter stalls = new Lag.Meter();
@@ -35,13 +29,13 @@ final class Pulse {
   private long quickestOfRun = Long.MAX_VALUE;
 
   private volatile long roundTripNanos;
+  private volatile @Nullable LoopQueues queues;
 
-  Pulse(Transport transport, Scheduler scheduler) {
-    this.transport = transport;
+  Pulse(Scheduler scheduler) {
     this.scheduler = scheduler;
   }
 
-  void sending(Address self, Address to) {
+  void sending(Address to) {
     long now = scheduler.nanoTime();
     sentAt = now;
     if (due != null) {
@@ -52,14 +46,14 @@ final class Pulse {
       nextHop = to;
       travel.reset();
     }
-    if (travel.read().worstMillis() < Lag.NOTICEABLE_MILLIS) {
-      queueing.reset();
-    } else {
-      var _ =
-          transport
-              .call(self, Protocol.PING, Method.NOTHING, scheduler.after(MAX_WAIT))
-              .thenRun(() -> queueing.add(scheduler.nanoTime() - now));
+    LoopQueues timed = queues;
+    if (timed != null) {
+      var _ = timed.passed().thenRun(() -> queueing.add(scheduler.nanoTime() - now));
     }
+  }
+
+  void time(LoopQueues own) {
+    queues = own;
   }
 
   void ended(boolean answered) {
@@ -79,8 +73,11 @@ final class Pulse {
   }
 
   Lag travel() {
-    Lag lag = travel.read();
-    return lag.standsOutFrom(queueing.read().usualMillis()) ? lag : new Lag(0, lag.worstMillis());
+    return travel.read();
+  }
+
+  Lag queueing() {
+    return queueing.read();
   }
 
   long roundTripNanos() {

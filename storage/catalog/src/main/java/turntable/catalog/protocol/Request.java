@@ -48,10 +48,11 @@ public sealed interface Request {
   record Submit(int term, Commands commands) implements Request {}
 
   /**
-   * A sign of life from one node, with how long its last ones travelled and how late they began.
+   * A sign of life from one node, with how long its last ones travelled, how late they began, and
+   * how long work waited meanwhile for the busiest of its network threads.
    */
   record Beat(
-      Member member, long oldestOpenPosition, Lag travel, Lag stalls, List<Member> unreachable) {}
+      Member member, long oldestOpenPosition, Lag travel, Lag stalls, Lag queueing, List<Member> unreachable) {}
 
   /**
    * {@code carried} comes from the nodes behind a relay. {@code known} is the sender's fleet, which

@@ -40,7 +40,7 @@ public final class CatalogService {
   private CatalogService(Replica replica, Transport transport, Scheduler scheduler) {
     this.replica = replica;
     this.scheduler = scheduler;
-    fleet = new FleetTracker(transport, scheduler);
+    fleet = new FleetTracker(transport, scheduler, replica.address());
     memory = new MemoryWatch(replica, scheduler);
     exports = new StateExports(scheduler);
     entries = new EntryPages(scheduler, replica.standing().incarnation());

@@ -73,6 +73,7 @@ final class FleetTracker {
 
   private final Transport transport;
   private final Scheduler scheduler;
+  private final Address self;
   private final Map<String, Heard> alive = new TreeMap<>();
   private final Map<String, Heard> silent = new HashMap<>();
   private final RecentFleets handedOut = new RecentFleets();
@@ -83,7 +84,8 @@ final class FleetTracker {
   private long changes;
   private @Nullable Fleet published;
 
-  FleetTracker(Transport transport, Scheduler scheduler) {
+  FleetTracker(Transport transport, Scheduler scheduler, Address self) {
+this.self = self;
     this.transport = transport;
     this.scheduler = scheduler;
   }
@@ -166,7 +168,7 @@ final class FleetTracker {
       }
     }
     if (limping.judge(
-        ticks, alive.values().stream().map(Heard::report).filter(Objects::nonNull).toList())) {
+        ticks, self, alive.values().stream().map(Heard::report).filter(Objects::nonNull).toList())) {
       published = null;
     }
   }

@@ -1,5 +1,6 @@
 package turntable.catalog.server;
 
+import turntable.net.Address;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -16,7 +17,8 @@ import turntable.catalog.protocol.Request.Beat;
 /**
  * Decides which nodes limp: they answer, but over a slow or lossy link, or between stalls. Moving a
  * table's writer costs its locks, so a node must stand out from the others, and it gets its work
- * back only after a calm spell that doubles with each relapse. Not thread-safe.
+ * back only after a calm spell that doubles with each relapse. Load is no limp: taking a busy
+ * node's work away would only overload the next. Not thread-safe.
  */
 final class LimpingNodes {
   private static final Logger LOG = LoggerFactory.getLogger(LimpingNodes.class);
@@ -56,7 +58,7 @@ final class LimpingNodes {
   }
 
   /** {@code reports} has the last of each live node. True if {@link #names} may have changed. */
-  boolean judge(long tick, Collection<Report> reports) {
+  boolean judge(long tick, Address leader, Collection<Report> reports) {
     boolean changed = false;
     for (Report report : reports) {
       Case known = cases.get(report.beat().member().name());
@@ -65,7 +67,7 @@ final class LimpingNodes {
         changed = true;
       }
     }
-    for (Beat beat : standingOut(reports)) {
+    for (Beat beat : standingOut(leader, reports)) {
       changed |=
           noteSlow(
               tick,
@@ -97,7 +99,7 @@ final class LimpingNodes {
   }
 
   /** When the leader or a relay is slow, so are all who call it, and none of them is to blame. */
-  private static List<Beat> standingOut(Collection<Report> reports) {
+  private static List<Beat> standingOut(Address leader, Collection<Report> reports) {
     List<Report> slow =
         reports.stream()
             .filter(each ->
@@ -122,14 +124,27 @@ final class LimpingNodes {
         .removeIf(via ->
             !via.isEmpty()
                 && reports.stream().noneMatch(each -> each.beat().member().name().equals(via)));
-    int stalls = median(reports, beat -> beat.stalls().worstMillis());
+    int stalls =
+        Math.max(
+            median(reports, beat -> Math.max(beat.stalls().worstMillis(), queueing(beat))),
+            Lag.NOTICEABLE_MILLIS / 2);
+    for (Report report : reports) {
+      Member callee = report.beat().member();
+      travel.computeIfPresent(
+          callee.address().equals(leader) ? "" : callee.name(),
+          (_, usual) -> Math.max(usual, queueing(report.beat())));
+    }
     return slow.stream()
         .filter(each ->
             (travel.containsKey(each.via())
-                    && each.beat().travel().standsOutFrom(travel.get(each.via())))
-                || each.beat().stalls().standsOutFrom(Math.max(stalls, Lag.NOTICEABLE_MILLIS / 2)))
+                    && each.beat().travel().standsOutFrom(Math.max(travel.get(each.via()), queueing(each.beat()))))
+                || each.beat().stalls().standsOutFrom(stalls))
         .map(Report::beat)
         .toList();
+  }
+
+  private static int queueing(Beat beat) {
+    return beat.queueing().worstMillis();
   }
 
   private static int median(Collection<Report> reports, ToIntFunction<Beat> millis) {
@@ -142,7 +157,8 @@ final class LimpingNodes {
 
   /**
    * A proxy that cannot reach a live writer would use a stand-in, and the two would keep rejecting
-   * each other's commits. One that misses most of an engine is itself to blame.
+   * each other's commits. One that misses most of an engine is itself to blame, and so may one be
+   * that is too busy to read its answers.
    */
   private static boolean isCutOffFromFew(Beat caller, Member far, Collection<Report> reports) {
     List<Member> peers =
@@ -151,6 +167,7 @@ final class LimpingNodes {
             .filter(each -> each.role() == far.role())
             .toList();
     return peers.contains(far)
+ && caller.queueing().usualMillis() < Lag.NOTICEABLE_MILLIS
         && 2 * peers.stream().filter(caller.unreachable()::contains).count() <= peers.size();
   }
 

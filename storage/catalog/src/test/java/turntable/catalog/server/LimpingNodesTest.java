@@ -14,8 +14,11 @@ import turntable.catalog.protocol.Request;
 import turntable.net.Address;
 
 class LimpingNodesTest {
+  private static final int LEADER = 6;
+
   private final LimpingNodes limping = new LimpingNodes();
   private long tick;
+  private Set<Integer> busy = Set.of();
   private List<Member> missedByProxy = List.of();
 
   /** Four engine nodes, and eight proxies of which the last four are behind the fourth. */
@@ -32,6 +35,7 @@ class LimpingNodesTest {
     for (int i = 0; i < ticks; i++) {
       limping.judge(
           ++tick,
+member(LEADER).address(),
           IntStream.range(0, 12)
               .mapToObj(number ->
                   new LimpingNodes.Report(
@@ -40,6 +44,7 @@ class LimpingNodesTest {
                           0,
                           slow.contains(number) ? new Lag(200, 400) : new Lag(1, 5),
                           Lag.NONE,
+busy.contains(number) ? new Lag(60, 90) : Lag.NONE,
                           number == 4 ? missedByProxy : List.of()),
                       number < 8 ? "" : "n7"))
               .toList());
@@ -55,6 +60,19 @@ class LimpingNodesTest {
     assertThat(after(500, Set.of())).containsExactly("n1");
     missedByProxy = List.of();
     assertThat(after(201, Set.of())).isEmpty();
+  }
+
+  @Test
+  void loadOnEitherEndOfAHeartbeatIsNoLimp() {
+    busy = Set.of(0);
+    assertThat(after(1, Set.of(0))).isEmpty();
+    busy = Set.of(LEADER);
+    assertThat(after(1, Set.of(0))).isEmpty();
+    busy = Set.of(7);
+    assertThat(after(1, Set.of(8))).isEmpty();
+    busy = Set.of(1, 4);
+    missedByProxy = List.of(member(2));
+    assertThat(after(1, Set.of(0))).containsExactly("n0");
   }
 
   @Test

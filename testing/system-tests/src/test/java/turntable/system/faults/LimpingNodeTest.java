@@ -16,7 +16,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import turntable.catalog.protocol.Protocol;
 import turntable.engineapi.EngineProtocol;
 import turntable.net.Address;
 import turntable.net.Deadline;
@@ -44,7 +43,7 @@ final class LimpingNodeTest {
     public <Q, R> CompletableFuture<R> call(
         Address to, Method<Q, R> method, Q request, Deadline deadline) {
       CompletableFuture<R> reply = network.call(to, method, request, deadline);
-      return slow.get() && !method.equals(Protocol.PING)
+      return slow.get()
           ? reply.thenApplyAsync(Function.identity(), LATER)
           : reply;
     }
