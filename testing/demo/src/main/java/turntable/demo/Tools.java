@@ -1,5 +1,6 @@
 package turntable.demo;
 
+import turntable.cli.cluster.HeapGrowth;
 import turntable.bench.BenchCommand;
 import turntable.bench.faults.FaultsCommand;
 import turntable.cli.Main;
@@ -9,6 +10,7 @@ public final class Tools {
   private Tools() {}
 
   public static void main(String[] arguments) {
+    HeapGrowth.start();
     Main.run(arguments, DemoCommand.class, BenchCommand.class, FaultsCommand.class);
   }
 }

@@ -34,6 +34,9 @@ enum Collector {
     if (givenOptions.contains("-XX:+UseG1GC")) {
       return RARE_PAUSES;
     }
+    if (givenOptions.contains("-XX:+UseZGC")) {
+      return CONCURRENT;
+    }
     if (givenOptions.stream().anyMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
       return GIVEN;
     }
@@ -49,13 +52,16 @@ enum Collector {
   List<String> options(int heapMb, boolean alone) {
     return switch (this) {
       case CONCURRENT -> {
-        // The first touch of a page would hold up a statement. HeapGrowth raises the soft limit.
-        String touched = (alone ? heapMb : Math.min(MOST_TOUCHED_MB, heapMb / 3)) + "m";
+        // HeapGrowth makes the pages within the soft limit, and raises it.
+        int first = alone ? heapMb : Math.min(MOST_TOUCHED_MB, heapMb / 3);
         yield List.of(
             "-XX:+UseZGC",
-            "-Xms" + touched,
-            "-XX:SoftMaxHeapSize=" + touched,
-            "-XX:+AlwaysPreTouch",
+            "-Xms32m",
+            "-XX:SoftMaxHeapSize=" + first + "m",
+            "-XX:-ZUncommit",
+            // For compiled code. The JVM would warn that it cannot get them for the heap.
+            "-XX:+UseTransparentHugePages",
+            "-Xlog:pagesize=error",
             // Under root, its threads would otherwise go before statements.
             "-XX:JavaPriority9_To_OSPriority=0");
       }

@@ -17,8 +17,8 @@ class CollectorTest {
 
   @Test
   void onlyANodeAloneOnItsMachineTouchesItsWholeHeap() {
-    assertThat(Collector.CONCURRENT.options(9_000, true)).contains("-Xms9000m");
-    assertThat(Collector.CONCURRENT.options(9_000, false)).contains("-Xms3000m");
+    assertThat(Collector.CONCURRENT.options(9_000, true)).contains("-XX:SoftMaxHeapSize=9000m");
+    assertThat(Collector.CONCURRENT.options(9_000, false)).contains("-XX:SoftMaxHeapSize=3000m");
   }
 
   @Test
