@@ -1,5 +1,6 @@
 package turntable.bench;
 
+import java.util.concurrent.CompletableFuture;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -29,6 +30,9 @@ import turntable.client.Endpoint;
  * <p>A few threads each sleep until one statement is due, and then send it themselves. They do
  * little else: with thousands of them busy checking answers, one that held a row lock could wait
  * seconds for a processor.
+ *
+ * <p>At high rates that many sleeps and wake-ups would take processors from the server. One thread
+ * then starts a virtual one for each statement, which adds a little to its wait.
  */
 final class Traffic implements AutoCloseable {
   private static final long GIVE_UP_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -37,15 +41,10 @@ final class Traffic implements AutoCloseable {
   /** A sleep ends about this late, which would count as the server's. */
   private static final long OVERSLEEP_NANOS = 100_000;
 
-  /**
-   * Above this rate, spinning away the rest of each sleep would take processors from the server.
-   */
-  private static final double HIGHEST_SPINNING_RATE = 5_000;
+  private static final double HIGH_RATE = 5_000;
 
   /** Enough threads sleep to cover this much of the traffic, which is time to start another. */
   private static final double SECONDS_AHEAD = 0.002;
-
-  private static final int MOST_AHEAD = 32;
 
   /** About a gigabyte. Past it, the senders check for themselves. */
   private static final int MOST_CHECKS_WAITING = 2_000_000;
@@ -59,6 +58,7 @@ final class Traffic implements AutoCloseable {
   /** Platform threads, which the kernel wakes itself when an answer arrives. */
   private final ExecutorService senders = Executors.newCachedThreadPool();
 
+  private final ExecutorService virtualSenders = Executors.newVirtualThreadPerTaskExecutor();
   private final AtomicInteger sleepers = new AtomicInteger();
   private final Phaser running = new Phaser(1);
   private final ExecutorService checkers =
@@ -114,7 +114,7 @@ final class Traffic implements AutoCloseable {
   }
 
   private int wantedSleepers() {
-    return Math.clamp((long) (rate * SECONDS_AHEAD), 1, MOST_AHEAD);
+    return rate > HIGH_RATE ? 1 : Math.max(1, (int) (rate * SECONDS_AHEAD));
   }
 
   private void addSleeperIfShort() {
@@ -136,24 +136,43 @@ final class Traffic implements AutoCloseable {
       sleepUntil(due.nanoTime());
       arrived.increment();
       Client client = idle.takeOrQueue(due);
-      if (client == null) {
-        continue;
+      if (client != null && rate <= HIGH_RATE) {
+        sleepers.decrementAndGet();
+        addSleeperIfShort();
+        serveWhileAnyWait(due, client);
+        sleepers.incrementAndGet();
+      } else if (client != null) {
+        Due first = due;
+        virtualSenders.execute(() -> serveWhileAnyWait(first, client));
       }
-      sleepers.decrementAndGet();
-      addSleeperIfShort();
-      serve(due, client, System.nanoTime() - due.nanoTime());
-      for (Due next = idle.nextOrRest(client); next != null; next = idle.nextOrRest(client)) {
-        serve(next, client, 0);
-      }
-      if (sleepers.get() >= 4 * wantedSleepers()) {
+      int most = rate > HIGH_RATE ? 1 : 4 * wantedSleepers();
+      int present = sleepers.get();
+      if (present > most && sleepers.compareAndSet(present, present - 1)) {
         return;
       }
-      sleepers.incrementAndGet();
+    }
+  }
+
+  private void serveWhileAnyWait(Due first, Client client) {
+    serveOnFitThread(first, client, true);
+    for (Due next = idle.nextOrRest(client); next != null; next = idle.nextOrRest(client)) {
+      serveOnFitThread(next, client, false);
+    }
+  }
+
+  /** One that holds locks must not queue for a carrier, and Linux times only a platform thread. */
+  private void serveOnFitThread(Due due, Client client, boolean clientWasFree) {
+    Runnable work =
+        () -> serve(due, client, clientWasFree ? System.nanoTime() - due.nanoTime() : 0);
+    if (due.operation().isTransaction() && Thread.currentThread().isVirtual()) {
+      CompletableFuture.runAsync(work, senders).join();
+    } else {
+      work.run();
     }
   }
 
   private void sleepUntil(long nanoTime) {
-    long spin = rate > HIGHEST_SPINNING_RATE ? 0 : OVERSLEEP_NANOS;
+    long spin = rate > HIGH_RATE ? 0 : OVERSLEEP_NANOS;
     for (long early = nanoTime - System.nanoTime();
         early > 0;
         early = nanoTime - System.nanoTime()) {
@@ -286,6 +305,7 @@ final class Traffic implements AutoCloseable {
     jobs.close();
     arrivals.setRate(0);
     running.arriveAndAwaitAdvance();
+    virtualSenders.close();
     senders.close();
     checkers.close();
   }

@@ -42,9 +42,10 @@ public final class Client implements AutoCloseable {
     if (connection == null) {
       Connection opened =
           endpoint.connect(
+              // The others prepare nothing on the server, so the driver need keep nothing for them.
               number % 2 == 0
                   ? Map.of("prepareThreshold", namesStatements ? "1" : "0")
-                  : Map.of("preferQueryMode", "simple"));
+                  : Map.of("preferQueryMode", "simple", "preparedStatementCacheQueries", "0"));
       try {
         Endpoint.executeRetrying(opened, "SET TIME ZONE '" + zone() + "'");
         for (String statement : setUp) {

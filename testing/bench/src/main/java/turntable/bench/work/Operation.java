@@ -24,6 +24,11 @@ public interface Operation {
     return table();
   }
 
+  /** Whether it holds locks between its statements. */
+  default boolean isTransaction() {
+    return false;
+  }
+
   /**
    * Sends the statement and reads the whole answer, tells the observer, and then checks it. May be
    * called again after a refusal.

@@ -97,9 +97,14 @@ record ShortWrite(List<Step> steps) implements Operation {
   }
 
   @Override
+  public boolean isTransaction() {
+    return steps.size() > 1;
+  }
+
+  @Override
   public void run(Client client, Observer observer) throws SQLException {
     Connection connection = client.connection();
-    boolean transaction = steps.size() > 1;
+    boolean transaction = isTransaction();
     List<Books.Write> writes =
         steps.stream().map(step -> step.books().write(step.id(), step.effect())).toList();
     int[] counts = new int[steps.size()];
