@@ -1,6 +1,5 @@
 package turntable.catalog;
 
-import turntable.net.LoopQueues;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -31,6 +30,7 @@ import turntable.catalog.state.Command;
 import turntable.catalog.state.StateChunk;
 import turntable.net.Address;
 import turntable.net.Deadline;
+import turntable.net.LoopQueues;
 import turntable.net.RpcException;
 import turntable.net.Transport;
 

@@ -1,9 +1,9 @@
 package turntable.demo;
 
-import turntable.cli.cluster.HeapGrowth;
 import turntable.bench.BenchCommand;
 import turntable.bench.faults.FaultsCommand;
 import turntable.cli.Main;
+import turntable.cli.cluster.HeapGrowth;
 
 /** The entry point that adds the load and fault commands to the product's own. */
 public final class Tools {

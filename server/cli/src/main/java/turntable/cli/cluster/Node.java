@@ -1,6 +1,5 @@
 package turntable.cli.cluster;
 
-import turntable.net.LoopQueues;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -34,6 +33,7 @@ import turntable.iceberg.IcebergNode;
 import turntable.kernel.Resources;
 import turntable.net.Cores;
 import turntable.net.Deadline;
+import turntable.net.LoopQueues;
 import turntable.net.Method;
 import turntable.net.Network;
 import turntable.net.Polling;

@@ -46,7 +46,15 @@ class HeapGrowthTest {
       assertThat(child.inputReader(UTF_8).readLine()).isEqualTo("true");
       Process heapFileMb =
           new ProcessBuilder(
-                  "find", "/proc/" + child.pid() + "/fd", "-lname", "*java_heap*", "-exec", "du", "-Lm", "{}", ";")
+                  "find",
+                  "/proc/" + child.pid() + "/fd",
+                  "-lname",
+                  "*java_heap*",
+                  "-exec",
+                  "du",
+                  "-Lm",
+                  "{}",
+                  ";")
               .start();
       assertThat(Integer.parseInt(heapFileMb.inputReader(UTF_8).readLine().split("\t", -1)[0]))
           .isBetween(HEAP_MB / 3, HEAP_MB * 2 / 3);

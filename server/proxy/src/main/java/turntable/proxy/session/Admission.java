@@ -39,7 +39,8 @@ public final class Admission {
      * The places keep the engines busy. A lapse is many short statements long, and the wait leaves
      * most of a statement's ten seconds for its work.
      */
-    public static final Limits DEFAULT = new Limits(48, Duration.ofMillis(50), TimeLimits.ADMISSION);
+    public static final Limits DEFAULT =
+        new Limits(48, Duration.ofMillis(50), TimeLimits.ADMISSION);
   }
 
   private enum State {

@@ -1,6 +1,5 @@
 package turntable.catalog.client;
 
-import turntable.net.LoopQueues;
 import static java.util.Objects.requireNonNullElse;
 
 import java.time.Duration;
@@ -21,6 +20,7 @@ import turntable.catalog.protocol.RecentFleets;
 import turntable.catalog.protocol.Reply;
 import turntable.catalog.protocol.Request;
 import turntable.net.Deadline;
+import turntable.net.LoopQueues;
 
 /**
  * Tells the leader that this node is alive, and keeps the last fleet that any leader gave. A
@@ -135,7 +135,7 @@ public final class Heartbeats {
                     node.oldestOpenPosition().getAsLong(),
                     pulse.travel(),
                     pulse.stalls(),
-pulse.queueing(),
+                    pulse.queueing(),
                     List.copyOf(unreachable)),
             takeCarried(),
             known.version(),

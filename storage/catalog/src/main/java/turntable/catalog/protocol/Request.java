@@ -52,7 +52,12 @@ public sealed interface Request {
    * how long work waited meanwhile for the busiest of its network threads.
    */
   record Beat(
-      Member member, long oldestOpenPosition, Lag travel, Lag stalls, Lag queueing, List<Member> unreachable) {}
+      Member member,
+      long oldestOpenPosition,
+      Lag travel,
+      Lag stalls,
+      Lag queueing,
+      List<Member> unreachable) {}
 
   /**
    * {@code carried} comes from the nodes behind a relay. {@code known} is the sender's fleet, which

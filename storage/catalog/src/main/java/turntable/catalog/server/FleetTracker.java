@@ -85,7 +85,7 @@ final class FleetTracker {
   private @Nullable Fleet published;
 
   FleetTracker(Transport transport, Scheduler scheduler, Address self) {
-this.self = self;
+    this.self = self;
     this.transport = transport;
     this.scheduler = scheduler;
   }
@@ -168,7 +168,9 @@ this.self = self;
       }
     }
     if (limping.judge(
-        ticks, self, alive.values().stream().map(Heard::report).filter(Objects::nonNull).toList())) {
+        ticks,
+        self,
+        alive.values().stream().map(Heard::report).filter(Objects::nonNull).toList())) {
       published = null;
     }
   }

@@ -1,6 +1,5 @@
 package turntable.catalog.server;
 
-import turntable.net.Address;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -13,6 +12,7 @@ import org.slf4j.LoggerFactory;
 import turntable.catalog.api.Member;
 import turntable.catalog.protocol.Lag;
 import turntable.catalog.protocol.Request.Beat;
+import turntable.net.Address;
 
 /**
  * Decides which nodes limp: they answer, but over a slow or lossy link, or between stalls. Moving a
@@ -137,7 +137,9 @@ final class LimpingNodes {
     return slow.stream()
         .filter(each ->
             (travel.containsKey(each.via())
-                    && each.beat().travel().standsOutFrom(Math.max(travel.get(each.via()), queueing(each.beat()))))
+                    && each.beat()
+                        .travel()
+                        .standsOutFrom(Math.max(travel.get(each.via()), queueing(each.beat()))))
                 || each.beat().stalls().standsOutFrom(stalls))
         .map(Report::beat)
         .toList();
@@ -167,7 +169,7 @@ final class LimpingNodes {
             .filter(each -> each.role() == far.role())
             .toList();
     return peers.contains(far)
- && caller.queueing().usualMillis() < Lag.NOTICEABLE_MILLIS
+        && caller.queueing().usualMillis() < Lag.NOTICEABLE_MILLIS
         && 2 * peers.stream().filter(caller.unreachable()::contains).count() <= peers.size();
   }
 

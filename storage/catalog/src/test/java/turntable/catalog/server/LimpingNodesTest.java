@@ -35,7 +35,7 @@ class LimpingNodesTest {
     for (int i = 0; i < ticks; i++) {
       limping.judge(
           ++tick,
-member(LEADER).address(),
+          member(LEADER).address(),
           IntStream.range(0, 12)
               .mapToObj(number ->
                   new LimpingNodes.Report(
@@ -44,7 +44,7 @@ member(LEADER).address(),
                           0,
                           slow.contains(number) ? new Lag(200, 400) : new Lag(1, 5),
                           Lag.NONE,
-busy.contains(number) ? new Lag(60, 90) : Lag.NONE,
+                          busy.contains(number) ? new Lag(60, 90) : Lag.NONE,
                           number == 4 ? missedByProxy : List.of()),
                       number < 8 ? "" : "n7"))
               .toList());

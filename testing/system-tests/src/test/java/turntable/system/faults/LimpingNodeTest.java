@@ -43,9 +43,7 @@ final class LimpingNodeTest {
     public <Q, R> CompletableFuture<R> call(
         Address to, Method<Q, R> method, Q request, Deadline deadline) {
       CompletableFuture<R> reply = network.call(to, method, request, deadline);
-      return slow.get()
-          ? reply.thenApplyAsync(Function.identity(), LATER)
-          : reply;
+      return slow.get() ? reply.thenApplyAsync(Function.identity(), LATER) : reply;
     }
 
     @Override
