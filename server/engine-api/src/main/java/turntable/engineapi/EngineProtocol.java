@@ -91,10 +91,17 @@ public final class EngineProtocol {
    *
    * @param stalledNanos how long it has now been waiting for the catalog or storage, or 0
    * @param position its commit id has this one or a later one, or else 0
+   * @param leavesCommit whether it will stage its change, and never use its commit id
    */
   public record Progress(
-      Activity activity, long stalledNanos, long computedNanos, Queued queued, long position) {
-    public static final Progress UNKNOWN = new Progress(Activity.ABSENT, 0, 0, Queued.NEVER, 0);
+      Activity activity,
+      long stalledNanos,
+      long computedNanos,
+      Queued queued,
+      long position,
+      boolean leavesCommit) {
+    public static final Progress UNKNOWN =
+        new Progress(Activity.ABSENT, 0, 0, Queued.NEVER, 0, false);
   }
 
   public enum Activity {

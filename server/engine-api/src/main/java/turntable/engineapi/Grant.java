@@ -7,8 +7,16 @@ package turntable.engineapi;
  * @param step the statement's step, by which they are freed
  * @param tenure as in {@link LockTrace}
  * @param keys each locked key with its mode. A BULK part also locks the keys that it writes.
+ * @param lockedRows more rows that it locks for an update, as a change that is never committed;
+ *     empty for none
  * @param beyondRows whether it holds a lock that the transaction's rows will not show
  * @param sawNewer whether its answer tells of commits after its read point
  */
 public record Grant(
-    int step, long tenure, LockMode table, byte[] keys, boolean beyondRows, boolean sawNewer) {}
+    int step,
+    long tenure,
+    LockMode table,
+    byte[] keys,
+    byte[] lockedRows,
+    boolean beyondRows,
+    boolean sawNewer) {}

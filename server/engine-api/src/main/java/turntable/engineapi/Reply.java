@@ -36,6 +36,12 @@ public sealed interface Reply {
     }
   }
 
+  /**
+   * A write was overtaken after it had applied so many more lots of its spooled draft. Its part has
+   * all that was applied, and the rest of {@code done} tells of these lots only.
+   */
+  record PartlyWritten(Written done, long lots) implements Reply {}
+
   /** The whole answer to an early read, and the version of each of its call's tables. */
   record Early(long[] versions, Rows rows) implements Reply {}
 
@@ -69,6 +75,7 @@ public sealed interface Reply {
       case Rows rows -> rows.count() + (rows.more() ? " rows so far" : " rows");
       case Written written ->
           written.count() + (written.staged() == null ? " rows committed" : " rows staged");
+      case PartlyWritten partly -> partly.done().summary() + " so far";
       case Early early -> early.rows().summary() + ", early";
       case InDoubt _ -> "commit in doubt";
       case Drafted _ -> "drafted";

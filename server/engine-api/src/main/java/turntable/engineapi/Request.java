@@ -82,8 +82,20 @@ public record Request(
       EngineProtocol.@Nullable Supply supply,
       @Nullable Merge merge,
       @Nullable Early early,
-      List<KeyWatch> watches)
+      List<KeyWatch> watches,
+      @Nullable Resume resume)
       implements Work {}
+
+  /**
+   * For a write that was overtaken, as by a flip. If it locks many rows, it does so in chunks that
+   * the next flip cannot undo.
+   *
+   * @param lots how many of its spooled draft's have been applied
+   * @param applied what those did, and their locks; null if there are none
+   */
+  public record Resume(long lots, @Nullable StagedPart applied) {
+    public static final Resume FROM_START = new Resume(0, null);
+  }
 
   /**
    * Lets an update that only adds to one row be staged as an increment.
@@ -151,14 +163,9 @@ public record Request(
    * Makes one part, whose rows are in files, of a transaction's last parts for a table.
    *
    * @param target a read point at which the parts' locks were held, under {@code tenure}
-   * @param first whether no earlier part has changed a row
    */
   public record Fold(
-      Target target,
-      Definition.Table definition,
-      long tenure,
-      boolean first,
-      List<StagedPart> parts)
+      Target target, Definition.Table definition, long tenure, List<StagedPart> parts)
       implements Work {}
 
   /**

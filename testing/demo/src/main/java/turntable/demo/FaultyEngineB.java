@@ -95,7 +95,8 @@ public final class FaultyEngineB implements BiFunction<String, Transport, Transp
                   write.supply(),
                   write.merge(),
                   write.early(),
-                  write.watches()));
+                  write.watches(),
+                  write.resume()));
       default -> message;
     };
   }

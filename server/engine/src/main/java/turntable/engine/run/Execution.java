@@ -86,11 +86,12 @@ public final class Execution {
     return requireNonNull(rows.export());
   }
 
-  public BatchStream openSpooled(Program.Write<PlannedQuery> write, Draft.Saved spooled) {
+  public BatchStream openSpooled(
+      Program.Write<PlannedQuery> write, Draft.Saved spooled, long skippedLots) {
     SavedRows rows = savedRowsOf(write.changes(), write);
     rows.restore(spooled);
     int[] fields = IntStream.range(0, write.changes().types().size()).toArray();
-    return rows.scan(fields, List.of(), 1).getFirst();
+    return rows.read(fields, skippedLots);
   }
 
   public Map<Integer, Draft.Saved> exportSaved() {

@@ -71,12 +71,14 @@ public final class Job {
   private volatile boolean cancelled;
   private volatile boolean abandoned;
   private volatile boolean idle;
+  private volatile boolean queuedForMemory;
   private final AtomicLong slept = new AtomicLong();
 
   // Guarded by this.
   private long commitPosition;
   private long renewedAt = arrived;
   private boolean committing;
+  private boolean leavesCommit;
 
   private volatile @Nullable Thread thread;
   private volatile long sliceStart = arrived;
@@ -189,7 +191,9 @@ public final class Job {
    */
   public synchronized @Nullable CommitId startCommit(CommitId given) {
     committing = true;
-    return hasMoreRows() || System.nanoTime() - renewedAt > TimeLimits.COMMIT_ID.toNanos()
+    return leavesCommit
+            || hasMoreRows()
+            || System.nanoTime() - renewedAt > TimeLimits.COMMIT_ID.toNanos()
         ? null
         : new CommitId(Math.max(given.position(), commitPosition), given.unique());
   }
@@ -202,12 +206,14 @@ public final class Job {
       commitPosition = Math.max(commitPosition, position);
       renewedAt = System.nanoTime();
     }
+    // Such a write may run out of time, and can then be refused with no question to the catalog.
+    leavesCommit |= !committing && (queuedForMemory || memory.isHeavy());
     EngineProtocol.Activity activity =
         queueing.isWaiting()
             ? EngineProtocol.Activity.AWAITING_LOCK
             : idle ? EngineProtocol.Activity.SLEEPING : EngineProtocol.Activity.WORKING;
     return new EngineProtocol.Progress(
-        activity, stalledNanos(), computed.get(), queueing.soFar(), commitPosition);
+        activity, stalledNanos(), computed.get(), queueing.soFar(), commitPosition, leavesCommit);
   }
 
   public Queueing queueing() {
@@ -219,6 +225,7 @@ public final class Job {
     if (early) {
       throw AgainException.overtaken();
     }
+    queuedForMemory = true;
     queueing.begin();
     try {
       long kept = reads ? 0 : TimeLimits.LEAST_FOR_COMMIT.toNanos();

@@ -37,6 +37,9 @@ final class SavedRows implements DataSource {
   /** Until they are computed. Few, so that the planner seeks the target's rows by them. */
   private static final long GUESSED_ROWS = 100;
 
+  /** The field of a lot's row id, which counts from one. */
+  private static final int LOT_NUMBER = 1;
+
   private static final List<SqlType> LOT_FIELDS =
       List.of(SqlType.of(TypeKind.BYTEA), SqlType.INT8, SqlType.INT8);
   private static final Definition.Table LOTS =
@@ -85,7 +88,7 @@ final class SavedRows implements DataSource {
     }
     return kept != null
         ? new MemorySource(kept).scan(fields, restrictions, maxStreams)
-        : List.of(read(requireNonNull(stored), fields));
+        : List.of(read(fields, 0));
   }
 
   private void compute() {
@@ -128,10 +131,21 @@ final class SavedRows implements DataSource {
     }
   }
 
-  private BatchStream read(Change change, int[] fields) {
-    BatchStream pages = place.tables().read(change, LOTS);
+  /** Rows that are in files, a lot to a batch, after the first so many lots. */
+  synchronized BatchStream read(int[] fields, long skippedLots) {
+    List<Restriction> later =
+        List.of(new Restriction.Range(LOT_NUMBER, skippedLots, false, null, false));
+    List<BatchStream> streams =
+        place
+            .tables()
+            .empty(place.tableId(), LOTS)
+            .with(requireNonNull(stored))
+            .scan(new int[] {0, LOT_NUMBER}, later, 1);
+    BatchStream pages = streams.isEmpty() ? () -> null : streams.getFirst();
     Deque<byte[]> lots = new ArrayDeque<>();
     return new BatchStream() {
+      private long lastNumber = skippedLots;
+
       @Override
       public @Nullable Batch next() {
         while (lots.isEmpty()) {
@@ -140,7 +154,13 @@ final class SavedRows implements DataSource {
             return null;
           }
           for (int i = 0; i < page.size(); i++) {
-            lots.add((byte[]) requireNonNull(page.columns()[0].get(i)));
+            long number = (Long) requireNonNull(page.columns()[1].get(i));
+            if (number > skippedLots) {
+              if (number != ++lastNumber) {
+                throw new IllegalStateException("lot " + number + " is out of order");
+              }
+              lots.add((byte[]) requireNonNull(page.columns()[0].get(i)));
+            }
           }
         }
         return Batches.select(Batches.of(types, Values.decodeRows(lots.remove())), fields);

@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.engineapi.KeyWatch;
 import turntable.engineapi.Values;
@@ -33,10 +34,13 @@ public final class KeyLog implements AutoCloseable {
   private final List<KeyWatch> watches;
   private final List<Set<Encoded>> keys = new ArrayList<>(0);
   private final @Nullable RowMemory memory;
+  private final int[] reported;
   private long bytes;
 
   KeyLog(List<KeyWatch> watches) {
     this.watches = watches;
+    this.reported = new int[watches.size()];
+    Arrays.fill(reported, Integer.MAX_VALUE);
     this.memory = watches.isEmpty() ? null : new RowMemory();
     watches.forEach(_ -> keys.add(new LinkedHashSet<>()));
   }
@@ -82,14 +86,19 @@ public final class KeyLog implements AutoCloseable {
     }
   }
 
-  /** One report for each watch. */
-  List<byte[]> reports() {
-    return keys.stream().map(KeyLog::joined).toList();
+  /** Leaves the keys that are noted from now on out of the reports, until the next call. */
+  public void reportOnlyThese() {
+    Arrays.setAll(reported, watch -> keys.get(watch).size());
   }
 
-  private static byte[] joined(Set<Encoded> keys) {
+  /** One report for each watch. */
+  List<byte[]> reports() {
+    return IntStream.range(0, keys.size()).mapToObj(this::report).toList();
+  }
+
+  private byte[] report(int watch) {
     ByteArrayOutputStream all = new ByteArrayOutputStream();
-    keys.forEach(key -> all.writeBytes(key.bytes()));
+    keys.get(watch).stream().limit(reported[watch]).forEach(key -> all.writeBytes(key.bytes()));
     return all.toByteArray();
   }
 

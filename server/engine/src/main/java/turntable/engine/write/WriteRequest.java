@@ -25,6 +25,7 @@ import turntable.engine.write.chain.Version;
 import turntable.engine.write.lock.LockedRows;
 import turntable.engine.write.lock.Locking;
 import turntable.engine.write.lock.RowKey;
+import turntable.engine.write.lock.StagedRegion;
 import turntable.engine.write.seal.Expectations;
 import turntable.engine.write.seal.Sealing;
 import turntable.engineapi.Draft;
@@ -42,8 +43,8 @@ import turntable.table.Change;
 
 /** Takes one write from its request to its reply, by the way that suits its size. */
 final class WriteRequest {
-  /** A write of more rows takes no row locks, if it can do without. */
-  private static final int MAX_SHORT_ROWS = 4_096;
+  /** A write of more rows goes to files, and takes no row locks if it can do without. */
+  private static final int MAX_SHORT_ROWS = Changes.MAX_LISTED_ROWS;
 
   /** A write that cannot, and has more rows than this, goes on in chunks. */
   private static final int MAX_ROW_LOCKS = 65_536;
@@ -74,14 +75,21 @@ final class WriteRequest {
   }
 
   private Reply withKeyReports(Reply reply) {
-    return reply instanceof Reply.Written written
-        ? new Reply.Written(
-            written.count(),
-            written.returned(),
-            written.staged(),
-            written.sealed(),
-            run.keyLog().reports())
-        : reply;
+    return switch (reply) {
+      case Reply.Written written -> withKeyReports(written);
+      case Reply.PartlyWritten(Reply.Written written, long lots) ->
+          new Reply.PartlyWritten(withKeyReports(written), lots);
+      default -> reply;
+    };
+  }
+
+  private Reply.Written withKeyReports(Reply.Written written) {
+    return new Reply.Written(
+        written.count(),
+        written.returned(),
+        written.staged(),
+        written.sealed(),
+        run.keyLog().reports());
   }
 
   private CompletableFuture<Reply> startOrResume() {
@@ -94,10 +102,15 @@ final class WriteRequest {
       case Draft.Proposals proposals -> {
         List<@Nullable Object[]> rows = Values.decodeRows(proposals.rows());
         memory.require(rows.size(), proposals.rows().length);
-        yield apply(rows);
+        yield wasOvertaken() && ChunkedWrite.suits(run.program()) && rows.size() > maxHeldRows()
+            ? now(spool(List.of(Batches.of(run.program().changes().types(), rows)), () -> null))
+            : apply(rows);
       }
       case Draft.Spooled spooled -> {
-        try (BatchStream rows = run.execution().openSpooled(run.program(), spooled.rows())) {
+        Request.Resume resume = run.request().resume();
+        long applied = resume == null ? 0 : resume.lots();
+        try (BatchStream rows =
+            run.execution().openSpooled(run.program(), spooled.rows(), applied)) {
           yield now(inChunks(List.of(), rows));
         }
       }
@@ -111,7 +124,7 @@ final class WriteRequest {
   private CompletableFuture<Reply> compute(boolean mayStream) {
     long busyBefore = run.job().busyNanos();
     boolean mayChunk = ChunkedWrite.suits(run.program());
-    int maxHeld = locking == null ? ChunkedWrite.CHUNK_ROWS : MAX_ROW_LOCKS;
+    int maxHeld = maxHeldRows();
     List<Batch> batches = new ArrayList<>();
     try (BatchStream stream = run.open()) {
       long rows = 0;
@@ -126,7 +139,8 @@ final class WriteRequest {
           return now(stream(batches, stream));
         }
         if (mayChunk && (!fits || rows > maxHeld)) {
-          boolean worthSaving = locking != null && (rows > maxHeld || isSlowSince(busyBefore));
+          boolean worthSaving =
+              locking != null && (rows > maxHeld || wasOvertaken() || isSlowSince(busyBefore));
           return now(worthSaving ? spool(batches, stream) : inChunks(batches, stream));
         }
 
@@ -177,6 +191,17 @@ final class WriteRequest {
     }
   }
 
+  private boolean wasOvertaken() {
+    return run.request().resume() != null;
+  }
+
+  private int maxHeldRows() {
+    if (locking == null) {
+      return ChunkedWrite.CHUNK_ROWS;
+    }
+    return wasOvertaken() ? ChunkedWrite.FIRST_RESUMED_ROWS : MAX_ROW_LOCKS;
+  }
+
   private boolean isSlowSince(long busyNanos) {
     return run.job().busyNanos() - busyNanos > SLOW.toNanos();
   }
@@ -189,12 +214,7 @@ final class WriteRequest {
 
   private Reply inChunks(List<Batch> first, BatchStream rest) {
     memory.close();
-    ChunkedWrite write = new ChunkedWrite(run, locking, memory);
-    first.forEach(write::add);
-    for (Batch batch = rest.next(); batch != null; batch = rest.next()) {
-      write.add(batch);
-    }
-    return write.finish();
+    return new ChunkedWrite(run, locking, memory).apply(first, rest);
   }
 
   private CompletableFuture<Reply> apply(List<@Nullable Object[]> proposals) {
@@ -285,6 +305,11 @@ final class WriteRequest {
       part = run.stage(StagedPart.Kind.BULK, base, change, new Expectations(), effect.rowDelta());
       listed = new LinkedHashMap<>(listed);
       listed.keySet().removeAll(effect.byKey().keySet());
+      if (effect.byKey().size() > MAX_SHORT_ROWS && run.request().commitId() == null) {
+        // The transaction may stay open, and only listed keys are charged for their locks.
+        held.trade(
+            held.step(), new StagedRegion(held.writer(), change, base), listed, null, run.job());
+      }
     }
     return held.keep(part, listed, effect.beyondRows(), sawNewer);
   }

@@ -91,7 +91,10 @@ public final class Writer {
       }
       WriteRun run = start(job, request, execution, locking.writer().changes());
       CompletableFuture<Reply> reply = new WriteRequest(run, locking).reply();
-      keepLocks = reply.getNow(null) instanceof Reply.Written written && written.staged() != null;
+      Reply known = reply.getNow(null);
+      keepLocks =
+          known instanceof Reply.PartlyWritten
+              || (known instanceof Reply.Written written && written.staged() != null);
       return reply;
     } finally {
       if (!keepLocks && request.commitId() != null) {
@@ -142,8 +145,14 @@ public final class Writer {
         changes.layout(),
         changes,
         target,
-        services.ids().next(),
+        stampOf(request),
         new KeyLog(request.watches()));
+  }
+
+  /** A statement knows its own rows by their stamp, also after a flip. */
+  private long stampOf(Request.Write request) {
+    StagedPart applied = request.resume() == null ? null : request.resume().applied();
+    return applied == null ? services.ids().next() : applied.id();
   }
 
   private static Program.Write<PlannedQuery> programOf(Execution execution) {

@@ -71,6 +71,7 @@ final class Exchange {
   private volatile long stalledNanos;
   private volatile long lastProbed = started;
   private volatile long commitPosition;
+  private volatile boolean leavesCommit;
 
   private <Q> Exchange(Links links, Member node, long id, Method<Q, Reply> method, Q request) {
     this.links = links;
@@ -158,6 +159,11 @@ final class Exchange {
    */
   CommitId renewed(CommitId given) {
     return new CommitId(Math.max(given.position(), commitPosition), given.unique());
+  }
+
+  /** Whether the node has said that this request will not commit by itself. */
+  boolean leavesCommit() {
+    return leavesCommit;
   }
 
   private boolean isQueued() {
@@ -267,6 +273,9 @@ final class Exchange {
                 stalledNanos = before + waitedOf(now - lastProbed, answer);
                 lastProbed = now;
                 progress = answer;
+                if (answer.leavesCommit()) {
+                  leavesCommit = true;
+                }
                 if (answer.position() != 0) {
                   commitPosition = answer.position();
                 }

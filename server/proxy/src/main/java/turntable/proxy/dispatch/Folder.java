@@ -66,7 +66,6 @@ record Folder(Links links, LockOwner owner, StagedWork work, RetryBudget budget)
             table.target(),
             table.lastDefinition(),
             table.hasLocks() ? table.locks().tenure() : 0,
-            table.changesNoRowBefore(parts.size()),
             parts);
     Reply reply = writer == null ? null : ask(writer, request);
     if (reply instanceof Reply.Written written) {

@@ -10,6 +10,7 @@ import turntable.catalog.api.IdSource;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.Outcome;
 import turntable.catalog.api.ReadPoint;
+import turntable.engineapi.Futures;
 import turntable.net.Address;
 import turntable.net.Deadline;
 import turntable.net.RpcException;
@@ -70,11 +71,21 @@ record Links(
 
   /** Returns Committed, or Rejected once the id can never commit. */
   Outcome resolve(CommitId id, RetryBudget budget) {
-    Outcome outcome = catalog.resolve(id, budget.deadlineToResolve()).join();
-    if (outcome instanceof Outcome.Unknown) {
+    Deadline giveUp = budget.deadlineToResolve();
+    CompletableFuture<Outcome> outcome =
+        catalog.resolve(id, new Deadline(giveUp.nanoTime() + TimeLimits.STATEMENT.toNanos()));
+    // Counted in slices, so that this proxy's own pauses do not use up the catalog's time.
+    for (long left = giveUp.remainingNanos(); left > 0 && !outcome.isDone(); ) {
+      long slice = Math.min(left, Exchange.SLICE_NANOS);
+      long start = System.nanoTime();
+      Futures.awaitFor(outcome, slice);
+      long took = System.nanoTime() - start;
+      left -= took > 2 * Exchange.SLICE_NANOS ? slice : took;
+    }
+    if (!outcome.isDone() || outcome.join() instanceof Outcome.Unknown) {
       throw outcomeUnknown();
     }
-    return outcome;
+    return outcome.join();
   }
 
   static SqlException outcomeUnknown() {

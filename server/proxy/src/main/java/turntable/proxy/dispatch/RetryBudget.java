@@ -53,6 +53,9 @@ public final class RetryBudget implements AutoCloseable {
   /** The part of that which the engine measured. */
   private long computedNanos;
 
+  /** The work of the pieces that were finished since the allowance was last renewed. */
+  private long piecesNanos;
+
   private @Nullable Member firstLost;
   private boolean lostTwo;
 
@@ -120,6 +123,7 @@ public final class RetryBudget implements AutoCloseable {
     changedAt = System.nanoTime();
     deadline = new Deadline(changedAt + TimeLimits.STATEMENT.toNanos());
     doubtedNanos = TimeLimits.DOUBTED.toNanos();
+    piecesNanos = 0;
     firstLost = null;
     lostTwo = false;
   }
@@ -198,6 +202,17 @@ public final class RetryBudget implements AutoCloseable {
       deadline = Deadline.after(TimeLimits.STATEMENT);
     }
     workedNanos = 0;
+  }
+
+  /** As {@link #renew}, for work that is finished in pieces, however short each may be. */
+  void noteProgress() {
+    piecesNanos += workedNanos;
+    forgiveWork();
+    retries = 0;
+    if (piecesNanos >= LONG_WORK_NANOS) {
+      piecesNanos = 0;
+      deadline = Deadline.after(TimeLimits.STATEMENT);
+    }
   }
 
   /** For when the last attempt finished one part of the work, and others follow in this step. */

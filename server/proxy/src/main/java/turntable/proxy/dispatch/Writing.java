@@ -39,6 +39,12 @@ final class Writing {
   private @Nullable EarlyWrite early;
   private boolean resend;
 
+  /** Null until an attempt has been overtaken. */
+  private @Nullable WrittenSoFar soFar;
+
+  /** The step that made the draft. Later ones lock its rows. */
+  private int draftStep;
+
   /** The write's answer, and its part if it is not committed yet. */
   record Done(
       HeldResult result,
@@ -94,6 +100,7 @@ final class Writing {
       return true;
     } catch (LockLostException _) {
       owner.releaseAfter(0);
+      soFar = new WrittenSoFar();
       retry("the table kept changing writers");
       return false;
     }
@@ -123,8 +130,10 @@ final class Writing {
       budget.requireTimeToCommit();
     }
     long id = links.newId();
+    // A draft in files always comes back staged, so there is never an outcome to ask for.
+    boolean mayCommit = lone && (draft == null || draft instanceof Draft.Proposals);
     CommitId commitId =
-        lone ? new CommitId(Math.max(target.position(), links.positions().fresh()), id) : null;
+        mayCommit ? new CommitId(Math.max(target.position(), links.positions().fresh()), id) : null;
     Request.Merge merge = merge();
     int step = owner.nextStep();
     Request.Write write =
@@ -138,7 +147,8 @@ final class Writing {
             supplies == null || draft != null ? null : supplies.first(),
             merge,
             early == null ? null : new Request.Early(early.assumed().definitionsAt()),
-            invocation.watched().watches());
+            invocation.watched().watches(),
+            soFar == null ? null : soFar.resume());
     if (supplies != null) {
       links.open().startSupplying(id, supplies);
     }
@@ -148,23 +158,37 @@ final class Writing {
     ReadPoint meanwhile =
         lone || early == null || early.isConfirmed() ? null : confirmEarly(exchange);
     Reply reply = await(exchange, id, commitId);
-    if (lone && !exchange.reply().isCompletedExceptionally() && !leavesLocks(reply)) {
+    if (mayCommit && !exchange.reply().isCompletedExceptionally() && !leavesLocks(reply)) {
       owner.forget(node);
     }
     switch (reply) {
       case Reply.Written written -> {
-        invocation.watched().report(written.keyReports());
+        invocation
+            .watched()
+            .report(soFar == null ? written.keyReports() : soFar.keyReportsWith(written));
         scope.noteCached(statement, shipment, node);
         if (early == null && target.head().definedAt() != 0) {
           links.written().note(target);
         } else if (early != null && !lone) {
           target = requireNewest(target, written, meanwhile);
         }
+        HeldResult rows = collect(exchange, written, engine);
         return new Done(
-            collect(exchange, written, engine), target, node, written.staged(), written.sealed());
+            soFar == null ? rows : soFar.answerWith(rows),
+            target,
+            node,
+            written.staged(),
+            written.sealed());
+      }
+      case Reply.PartlyWritten partly -> {
+        soFar = soFar == null ? new WrittenSoFar() : soFar;
+        soFar.add(partly, collect(exchange, partly.done(), engine));
+        budget.noteProgress();
+        refresh();
       }
       case Reply.Drafted drafted -> {
         draft = drafted.draft();
+        draftStep = step;
         if (draft instanceof Draft.Proposals proposals) {
           WorkMemory.expect(2L * proposals.rows().length);
         }
@@ -180,7 +204,8 @@ final class Writing {
       case Reply.Failed failed
           when merge != null && merge.orNothing() && !endsAnyAttempt(failed.state()) ->
           throw new NotMergedException();
-      case Reply.Again _ -> {
+      case Reply.Again(Reply.Why why) -> {
+        prepareToResume(why);
         retry("the table's writer could not commit in time");
       }
       case Reply.Failed failed when early != null && !endsAnyAttempt(failed.state()) ->
@@ -188,6 +213,16 @@ final class Writing {
       default -> throw Exchange.errorOf(reply, invocation.cancellation());
     }
     return null;
+  }
+
+  /** Only an attempt that was overtaken is known to have left earlier chunks as they were. */
+  private void prepareToResume(Reply.Why why) {
+    if (why == Reply.Why.OVERTAKEN) {
+      soFar = soFar == null ? new WrittenSoFar() : soFar;
+    } else if (draft instanceof Draft.Spooled) {
+      owner.releaseAfter(draftStep);
+      soFar = new WrittenSoFar();
+    }
   }
 
   /** Unlike an error that tells of the rows or the plan, which may have been old. */
@@ -269,6 +304,7 @@ final class Writing {
           : new Reply.Again(Reply.Why.UNAVAILABLE);
     } catch (RpcException failure) {
       if (commitId != null
+          && !exchange.leavesCommit()
           && failure.reason() != RpcException.Reason.NOT_SENT
           && links.resolve(exchange.renewed(commitId), budget)
               instanceof Outcome.Committed committed) {

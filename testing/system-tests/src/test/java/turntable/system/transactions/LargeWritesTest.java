@@ -223,6 +223,91 @@ class LargeWritesTest extends TwoClients {
     assertThat(one.must("SELECT count(*) FROM t WHERE n = id")).isEqualTo("70000");
   }
 
+  /** It waits in its last chunk, and a write by another makes the new owner take over. */
+  @ParameterizedTest
+  @CsvSource({"70000, 70000 rows", "1, error 21000"})
+  void aHugeUpsertKeepsItsChunksAndTheirLocksAtAFlip(int lastId, String answer)
+      throws SQLException {
+    other.must(
+        "CREATE SEQUENCE s",
+        "CREATE TABLE t (id int PRIMARY KEY, n bigint)",
+        "INSERT INTO t SELECT generate_series(0, 70000), 0",
+        "SET lock_timeout = 30");
+    try (Client holder = new Client(EmbeddedCluster.shared().connect("proxy-2"), schema)) {
+      holder.must("BEGIN", "UPDATE t SET n = -1 WHERE id = 69999");
+      CompletableFuture<String> upsert =
+          one.start(
+              "INSERT INTO t SELECT CASE g WHEN 70000 THEN %d ELSE g END, 0 FROM generate_series(1, 70000) g ON CONFLICT (id) DO UPDATE SET n = CASE t.id WHEN 1 THEN nextval('s') END"
+                  .formatted(lastId));
+      awaitLockWaitOf(upsert);
+      for (String engine : List.of("b", "a", "b")) {
+        other.must("ALTER TABLE t SET ENGINE " + engine, "UPDATE t SET n = 0 WHERE id = 0");
+        assertLocked("DELETE FROM t WHERE id = 1");
+        awaitLockWaitOf(upsert);
+      }
+      holder.must("COMMIT");
+      assertThat(upsert.join()).isEqualTo(answer);
+    }
+    assertThat(other.must("SELECT last_value FROM s")).isEqualTo("1");
+    assertThat(other.must("RESET lock_timeout", "DELETE FROM t")).isEqualTo("70001 rows");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "INSERT INTO t SELECT g, concat('u', g), 0 FROM generate_series(1, 70000) g ON CONFLICT (id) DO UPDATE SET v = t.v + 1 RETURNING id | 70000 | 70001,30000,200",
+        "UPDATE t SET id = id + 100000, v = 2 WHERE id > 0 RETURNING id | 30000 | 30001,60000,0",
+        "DELETE FROM t WHERE id > 15000 RETURNING id | 15000 | 15001,0,100"
+      })
+  void flipsThatNeverStopRefuseNoLargeWrite(String write, int rows, String totals) {
+    other.must(
+        "CREATE TABLE t (id int PRIMARY KEY, u text UNIQUE, v int)",
+        BATCH.formatted(0, 30_000),
+        "CREATE TABLE child (id int REFERENCES t ON UPDATE SET NULL ON DELETE CASCADE)",
+        "INSERT INTO child SELECT generate_series(150, 30000, 150)");
+    CompletableFuture<String> writing = one.start(write);
+    for (int flips = 0; !writing.isDone(); flips++) {
+      other.must(
+          "ALTER TABLE t SET ENGINE " + (flips % 2 == 0 ? "b" : "a"),
+          "UPDATE t SET v = 0 WHERE id = 0",
+          "SELECT pg_sleep(0.1)");
+    }
+    assertThat(writing.join().split("[^0-9]+")).hasSize(rows).doesNotHaveDuplicates();
+    assertThat(
+            one.must(
+                "SELECT count(*) || ',' || sum(v) || ',' || (SELECT count(id) FROM child) FROM t"))
+        .isEqualTo(totals);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"70000, 70000", "24000, 800"})
+  void manyRowsThatAreOnlyLockedAreNotWritten(int rows, int perStatement) throws SQLException {
+    other.must(
+        "CREATE TABLE t (id int PRIMARY KEY, u text UNIQUE, v int)",
+        BATCH.formatted(0, rows),
+        "SET lock_timeout = 30");
+    try (Client reader = new Client(EmbeddedCluster.shared().connect("proxy-2"), schema)) {
+      reader.must("BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT count(*) FROM t");
+      one.must("BEGIN");
+      for (int first = 1; first < rows; first += perStatement) {
+        one.must(
+            BATCH.formatted(first, first + perStatement - 1)
+                + " ON CONFLICT (id) DO UPDATE SET v = 1 WHERE t.id = 2");
+      }
+      for (String engine : List.of("a", "b")) {
+        other.must("ALTER TABLE t SET ENGINE " + engine);
+        for (int id : new int[] {1, 2, rows / 2, rows}) {
+          assertLocked("UPDATE t SET v = 9 WHERE id = " + id);
+        }
+      }
+      one.must("COMMIT");
+      assertThat(reader.run("UPDATE t SET v = 2 WHERE id > 2")).isEqualTo(rows - 2 + " rows");
+      assertThat(reader.run("UPDATE t SET v = 2 WHERE id = 2")).isEqualTo("error 40001");
+    }
+  }
+
   @Test
   void aLongAnswerArrivesBeforeItsCommit() {
     one.must("CREATE TABLE t (id int PRIMARY KEY)");

@@ -1,5 +1,7 @@
 package turntable.engine.write.bulk;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,10 +20,14 @@ import turntable.engine.write.lock.Locking;
 import turntable.engine.write.lock.RowKey;
 import turntable.engine.write.lock.StagedRegion;
 import turntable.engine.write.seal.Expectations;
+import turntable.engineapi.Draft;
+import turntable.engineapi.Grant;
 import turntable.engineapi.LockMode;
 import turntable.engineapi.Reply;
+import turntable.engineapi.Request;
 import turntable.engineapi.StagedPart;
 import turntable.kernel.vector.Batch;
+import turntable.kernel.vector.BatchStream;
 import turntable.kernel.vector.Batches;
 import turntable.sql.SqlException;
 import turntable.sql.memory.WorkMemory;
@@ -32,38 +38,63 @@ import turntable.table.Snapshot;
 /**
  * A write whose rows bear on each other, as in an upsert, and are too many to hold. It is applied
  * in chunks, each on top of the files of those before. A chunk locks its rows one by one, and then
- * trades those locks for a claim.
+ * trades those locks for a claim. If its rows were spooled, that claim passes on at a flip, and the
+ * next writer goes on with the next chunk.
  */
 public final class ChunkedWrite {
   public static final int CHUNK_ROWS = 16_384;
+
+  /** After a flip another may soon follow, so chunks start this small, and then double. */
+  public static final int FIRST_RESUMED_ROWS = 1_024;
+
   private static final long CHUNK_BYTES = 8 << 20;
 
   private final WriteRun run;
   private final RowMemory memory;
-  private final List<@Nullable Object[]> waiting = new ArrayList<>();
   private final @Nullable Locking locking;
-  private final List<Batch> returned = new ArrayList<>();
+  private final List<@Nullable Object[]> waiting = new ArrayList<>();
   private long waitingBytes;
-  private Change change = new Change.Rows(List.of());
-  private Map<RowKey, LockMode> listed = Map.of();
+  private int waitingBatches;
+  private int chunkRows;
 
-  /** A version at which all that it has written was locked. */
-  private Version base;
-
-  private @Nullable StagedRegion written;
-  private boolean sawNewer;
-  private boolean beyondRows;
-  private Snapshot table;
+  // What the finished chunks did. The first three leave out those of earlier requests.
+  private final List<Batch> returned = new ArrayList<>();
   private long count;
+  private long batches;
+  private Change change = new Change.Rows(List.of());
   private long rowDelta;
+  private Snapshot table;
+
+  /** Null before the first chunk, and without locks. */
+  private @Nullable Held held;
+
+  /**
+   * The locks of the finished chunks.
+   *
+   * @param part has a version at which they were all held
+   * @param written the keys of the change alone
+   */
+  private record Held(Fold fold, StagedPart part, StagedRegion written) {
+    Held(TableWriter writer, Fold fold, StagedPart part) {
+      this(
+          fold,
+          part,
+          new StagedRegion(
+              writer, fold.change(), new Version(part.baseVersion(), part.basePosition())));
+    }
+
+    Grant grant() {
+      return requireNonNull(part.grant());
+    }
+  }
 
   /** Without {@code locking}, the transaction has the table to itself. */
   public ChunkedWrite(WriteRun run, @Nullable Locking locking, RowMemory memory) {
     this.locking = locking;
-    this.base = Version.of(run.request().target());
     this.run = run;
     this.memory = memory;
     this.table = run.view().own();
+    this.chunkRows = run.request().resume() == null ? CHUNK_ROWS : FIRST_RESUMED_ROWS;
   }
 
   /** Whether no query of the write needs all its rows at once. */
@@ -71,30 +102,95 @@ public final class ChunkedWrite {
     return !program.command().locksOnly() && program.claim() == null && !program.enclosed();
   }
 
-  public void add(Batch proposals) {
+  public Reply apply(List<Batch> first, BatchStream rest) {
+    Request.Resume resume = run.request().resume();
+    if (resume != null && resume.applied() != null) {
+      continueFrom(resume.applied(), requireNonNull(locking));
+    }
+    try {
+      first.forEach(this::add);
+      for (Batch batch = rest.next(); batch != null; batch = rest.next()) {
+        add(batch);
+      }
+      applyWaiting(true);
+      return written();
+    } catch (AgainException again) {
+      if (again.why() != Reply.Why.OVERTAKEN || batches == 0 || !canResume()) {
+        throw again;
+      }
+      return new Reply.PartlyWritten(written(), batches);
+    }
+  }
+
+  private boolean canResume() {
+    return run.request().draft() instanceof Draft.Spooled;
+  }
+
+  private Reply.Written written() {
+    StagedPart part = held == null ? run.stageAlone(change, rowDelta) : held.part();
+    return new Reply.Written(count, run.answer(returned), part);
+  }
+
+  private void continueFrom(StagedPart applied, Locking locks) {
+    if (!locks.keeps(applied)) {
+      throw new AgainException(Reply.Why.LOCK_LOST);
+    }
+    Fold fold = Fold.of(locks.writer(), applied);
+    memory.require(fold.listed().size(), 0);
+    held = new Held(locks.writer(), fold, applied);
+    requireUnrivalledThrough(locks.writer().head().version());
+    change = fold.change();
+    rowDelta = applied.rowDelta();
+    table = run.view().own().with(change);
+  }
+
+  private void add(Batch proposals) {
     for (int row = 0; row < proposals.size(); row++) {
       waiting.add(Batches.row(proposals, row));
     }
     waitingBytes += Batches.bytes(proposals);
-    if (waiting.size() >= CHUNK_ROWS || waitingBytes >= CHUNK_BYTES) {
-      applyWaiting();
+    waitingBatches++;
+    if (waiting.size() >= chunkRows || waitingBytes >= CHUNK_BYTES) {
+      applyWaiting(false);
+      chunkRows = Math.min(CHUNK_ROWS, 2 * chunkRows);
     }
   }
 
-  private void applyWaiting() {
+  private void applyWaiting(boolean last) {
     WorkMemory.expect(waitingBytes + (long) RowMemory.ROW_OVERHEAD_BYTES * waiting.size());
     WriteRun chunk = run.against(table);
     LockedRows rows = new LockedRows(chunk, locking, this::ownViewAt);
     List<Proposal> proposals =
         run.toProposals(waiting).stream().filter(this::isFirstForItsRow).toList();
     waiting.clear();
+    List<@Nullable Object[]> changed = lockAndChange(chunk, rows, proposals);
+    List<Batch> answer = run.returned(changed);
+    answer.forEach(batch -> memory.require(0, Batches.bytes(batch)));
+    LockedRows.Effect effect = rows.effect();
+    List<Change> changes = List.of(change, new Change.Rows(effect.rows()));
+    change =
+        locking == null
+            ? run.changes().merge(changes, run.position())
+            : fold(changes, rows, effect, locking, last || canResume());
+
+    // Only now is the chunk sure to count.
+    rowDelta += effect.rowDelta();
+    count += changed.size();
+    returned.addAll(answer);
+    run.keyLog().reportOnlyThese();
+    batches += waitingBatches;
+    waitingBatches = 0;
     waitingBytes = 0;
-    List<@Nullable Object[]> changed;
+    table = run.view().own().with(change);
+  }
+
+  private List<@Nullable Object[]> lockAndChange(
+      WriteRun chunk, LockedRows rows, List<Proposal> proposals) {
     try {
       if (run.program().command() == Program.Command.MERGE) {
         requireAsRead(proposals, rows);
       }
-      changed = new RowWrite(chunk, rows).apply(proposals);
+      return new RowWrite(chunk, rows).apply(proposals);
     } catch (SqlException error) {
       // Even an error may tell of a change that is not committed.
       if (locking != null) {
@@ -103,19 +199,6 @@ public final class ChunkedWrite {
       }
       throw error;
     }
-    count += changed.size();
-    for (Batch batch : run.returned(changed)) {
-      memory.require(0, Batches.bytes(batch));
-      returned.add(batch);
-    }
-    LockedRows.Effect effect = rows.effect();
-    rowDelta += effect.rowDelta();
-    List<Change> changes = List.of(change, new Change.Rows(effect.rows()));
-    change =
-        locking == null
-            ? run.changes().merge(changes, run.position())
-            : fold(changes, rows, effect, locking);
-    table = run.view().own().with(change);
   }
 
   /**
@@ -126,7 +209,7 @@ public final class ChunkedWrite {
     if (LockedRows.ownViewAt(key, run.view()) != null) {
       return table;
     }
-    return written != null && written.covers(key) ? written.after() : null;
+    return held != null && held.written().covers(key) ? held.written().after() : null;
   }
 
   /** A changed row makes a MERGE run again as a whole, which only a lock on the table can end. */
@@ -141,47 +224,65 @@ public final class ChunkedWrite {
     }
   }
 
+  /** With {@code passesOn}, the next writer will take the locks over. */
   private Change fold(
-      List<Change> changes, LockedRows rows, LockedRows.Effect effect, Locking held) {
-    TableWriter writer = held.writer();
-    sawNewer = sawNewer || rows.sawNewer();
-    beyondRows |= effect.beyondRows();
-    Version confirmed = rows.confirm();
-    if (isWrittenByOthers(writer, confirmed)) {
-      throw AgainException.overtaken();
-    }
-    base = confirmed;
-    Map<RowKey, LockMode> locks = new LinkedHashMap<>(listed);
-    effect.locks().forEach((key, mode) -> locks.merge(key, mode, LockMode::and));
-    // Under the statement's own stamp, a row would count as changed by it.
+      List<Change> changes,
+      LockedRows rows,
+      LockedRows.Effect effect,
+      Locking locks,
+      boolean passesOn) {
+    TableWriter writer = locks.writer();
+    boolean sawNewer = (held != null && held.grant().sawNewer()) || rows.sawNewer();
+    boolean beyondRows = (held != null && held.grant().beyondRows()) || effect.beyondRows();
+    Version base = rows.confirm();
+    requireUnrivalledThrough(base);
+    Map<RowKey, LockMode> keys =
+        new LinkedHashMap<>(held == null ? Map.of() : held.fold().listed());
+    int listedBefore = keys.size();
+    effect.locks().forEach((key, mode) -> keys.merge(key, mode, LockMode::and));
+    // A claim covers only rows whose stamps differ from the table's.
     long stamp = run.services().ids().next();
     Fold fold =
         Fold.of(
             writer,
             changes,
-            locks,
+            held == null ? List.of() : held.fold().lockedRows(),
+            keys,
             base,
             run.position(),
             key -> Fold.restamped(rows.peek(key), stamp));
-    memory.require(Math.max(0, fold.listed().size() - listed.size()), 0);
-    listed = fold.listed();
-    written = fold.region();
-    held.trade(held.step(), fold.region(), listed, null, run.job());
+    memory.require(Math.max(0, fold.listed().size() - listedBefore), 0);
+    StagedPart part =
+        run.stage(
+                StagedPart.Kind.BULK,
+                base,
+                fold.change(),
+                new Expectations(),
+                rowDelta + effect.rowDelta())
+            .with(fold.grant(locks, writer.locks().tenureOf(locks.holder()), beyondRows, sawNewer));
+    Held next = new Held(writer, fold, part);
+    int firstStep = held == null ? locks.step() : held.grant().step();
+    locks.trade(firstStep, fold.region(), fold.listed(), passesOn ? part : null, run.job());
+    held = next;
     return fold.change();
   }
 
   /** Only another writer's commit can have got past the locks of the earlier chunks. */
-  private boolean isWrittenByOthers(TableWriter writer, Version through) {
-    if (listed.isEmpty() && change.equals(new Change.Rows(List.of()))) {
-      return false;
+  private void requireUnrivalledThrough(Version through) {
+    if (held == null) {
+      return;
     }
-    return new StagedRegion(writer, change, base).writtenBetween(base.number(), through)
+    long since = held.part().baseVersion();
+    Map<RowKey, LockMode> listed = held.fold().listed();
+    if (held.fold().region().writtenBetween(since, through)
         || (!listed.isEmpty()
             && run.changes()
                 .anyBetween(
-                    base.number(),
+                    since,
                     through,
-                    row -> run.layout().keys(row).stream().anyMatch(listed::containsKey)));
+                    row -> run.layout().keys(row).stream().anyMatch(listed::containsKey)))) {
+      throw new AgainException(Reply.Why.LOCK_LOST);
+    }
   }
 
   /** A join may meet a row again that an earlier chunk has changed. */
@@ -194,18 +295,5 @@ public final class ChunkedWrite {
       throw RowWrite.mergedTwice();
     }
     return first;
-  }
-
-  public Reply.Written finish() {
-    applyWaiting();
-    StagedPart part =
-        locking == null
-            ? run.stageAlone(change, rowDelta)
-            : locking.keep(
-                run.stage(StagedPart.Kind.BULK, base, change, new Expectations(), rowDelta),
-                listed,
-                beyondRows || !listed.isEmpty(),
-                sawNewer);
-    return new Reply.Written(count, run.answer(returned), part);
   }
 }

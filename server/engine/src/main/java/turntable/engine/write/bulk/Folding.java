@@ -63,21 +63,15 @@ public record Folding(Services services, Job job, Request.Fold request) {
         Fold.of(
             writer,
             decode(writer.changes()),
+            Fold.lockedRowsOf(writer, grants),
             locks,
             base,
             base.position(),
-            key -> request.first() ? Fold.restamped(key.findIn(committed), stamp) : null);
-    boolean beyondRows = !fold.listed().isEmpty() || grants.stream().anyMatch(Grant::beyondRows);
+            key -> Fold.restamped(key.findIn(committed), stamp));
+    boolean beyondRows = grants.stream().anyMatch(Grant::beyondRows);
     StagedPart part =
         part(StagedPart.Kind.BULK, writer.changes().encode(fold.change()))
-            .with(
-                new Grant(
-                    locking.step(),
-                    request.tenure(),
-                    locking.tableMode(),
-                    LockedKeys.encode(fold.listed()),
-                    beyondRows,
-                    false));
+            .with(fold.grant(locking, request.tenure(), beyondRows, false));
     locking.trade(grants.getFirst().step(), fold.region(), fold.listed(), part, job);
     return part;
   }

@@ -22,6 +22,7 @@ public record Locking(
     LockMode tableMode,
     Waiting waiting) {
   private static final long TRADE_RETRY_NANOS = 1_000_000;
+  private static final byte[] NO_ROWS = {};
 
   public boolean lockTable(boolean patient) {
     return writer.locks().acquire(holder, null, tableMode, step, patient, waiting);
@@ -47,6 +48,11 @@ public record Locking(
     writer.locks().weaken(holder, step, keys);
   }
 
+  /** Whether the locks of a part that was kept, here or before a flip, are still held. */
+  public boolean keeps(StagedPart part) {
+    return writer.locks().keptParts(holder).contains(part.id());
+  }
+
   /** Whether an earlier statement has locked the table as this one does. */
   public boolean hadTable() {
     return writer.locks().keepsTable(holder, tableMode);
@@ -64,7 +70,8 @@ public record Locking(
             holder,
             tenure -> {
               holder.requireRoomFor(encoded);
-              return part.with(new Grant(step, tenure, tableMode, encoded, beyondRows, sawNewer));
+              return part.with(
+                  new Grant(step, tenure, tableMode, encoded, NO_ROWS, beyondRows, sawNewer));
             });
   }
 

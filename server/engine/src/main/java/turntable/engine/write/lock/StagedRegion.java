@@ -1,5 +1,8 @@
 package turntable.engine.write.lock;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.write.Changes;
 import turntable.engine.write.Layout;
@@ -11,7 +14,7 @@ import turntable.table.Change;
 import turntable.table.Row;
 import turntable.table.Snapshot;
 
-/** The keys that a BULK part writes, on any node. */
+/** The keys that a BULK part writes or locks in bulk, on any node. */
 public final class StagedRegion implements WrittenRegion {
   private final Changes changes;
   private final Layout layout;
@@ -19,10 +22,14 @@ public final class StagedRegion implements WrittenRegion {
   private final Snapshot before;
   private final Snapshot after;
 
-  StagedRegion(TableWriter writer, StagedPart part) {
+  public StagedRegion(TableWriter writer, StagedPart part) {
     this(
         writer,
-        writer.changes().decode(part.change()),
+        new Change.Several(
+            Stream.of(requireNonNull(part.grant()).lockedRows(), part.change())
+                .filter(encoded -> encoded.length > 0)
+                .map(writer.changes()::decode)
+                .toList()),
         new Version(part.baseVersion(), part.basePosition()));
   }
 
