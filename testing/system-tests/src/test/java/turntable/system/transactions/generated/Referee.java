@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.core.TransactionState;
 import turntable.system.transactions.generated.Transaction.Overtaken;
 
@@ -21,6 +22,8 @@ final class Referee {
       this.verdict = verdict;
     }
   }
+
+  private static final @Nullable String FORBIDDEN = System.getProperty("interleavings.forbid");
 
   private static final String STARTED_OVER =
       "a write that waited through a flip or a crash ran on a newer snapshot";
@@ -379,6 +382,10 @@ final class Referee {
   }
 
   Stop parted(String reason) {
+    if (FORBIDDEN != null && reason.matches(".*(" + FORBIDDEN + ").*")) {
+      sessions.stream().filter(Session::isBusy).forEach(each -> note("#   " + each.progress()));
+      return new Stop(new Verdict.Wrong(reason, String.join("\n", transcript)));
+    }
     return new Stop(new Verdict.Parted(reason));
   }
 }

@@ -49,6 +49,14 @@ final class Session {
     return isBusy() && mayHaveStartedOver;
   }
 
+  String progress() {
+    return "%s: Turntable %s, PostgreSQL %s".formatted(statement(), soFar(actual), soFar(expected));
+  }
+
+  private static String soFar(@Nullable CompletableFuture<Answer> answer) {
+    return answer == null ? "was not asked" : answer.isDone() ? "" + answer.join() : "waits";
+  }
+
   long sentAt() {
     return sentAt;
   }
