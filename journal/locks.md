@@ -50,3 +50,13 @@ of finished statements pass on. A statement that is under way fails at the old w
 
 **The long runs.** 100,000 seeds of 4ec2545 failed 67 times, and 14 of those broke safety, two by a lost write. The few hundred seeds of an ordinary
 run had shown none. After the fix to hand-overs between peers, 99,633 seeds of c76d5a5 broke no safety rule.
+
+## An answer after a lost lock
+
+After a crash the old holder may get answers before it hears. No protocol can prevent that, since a lock can be lost while an answer is on its way. It
+is harmless as long as each answer shows only what was committed at a read point at which no rival had committed: the holder would have got the same
+with its lock. One path broke that. An early keyed write scans its writer's newest state, while the read point that vouches for the transaction's other
+locks is taken meanwhile, and may be older. With the write delayed, `RETURNING` showed the next holder's increment. The transaction could not have committed.
+
+Waiting for the read point first would undo the early write. Comparing the part's base with the read point would cost a second one after each wait for a
+busy row, with its lock held. So the writer reports where it scanned, and only a scan that is ahead of the read point takes another.

@@ -29,3 +29,23 @@ A newcomer is refused at once if the queue's length times its usual turn is more
 average would take in a single stall, and then turn everyone away just as the row recovers.
 
 Waiters used to wake every 25 ms to look for cancels and deadlocks. Now one thread on each node looks for all of them, and sends one report.
+
+## Time that only looked like work
+
+25 of 99,633 simulation seeds still waited up to 13.2 s. Running only long storms (`-Dsimulation.lasting=1`), with each change to the allowance
+logged, showed no single cause. The allowance gave back whatever was not *known* to be a wait, and each blind spot became extra seconds:
+
+| Taken for work, or for a kept lock | Mend |
+| --- | --- |
+| An exchange that no one was probing, as while an early write's read point was stuck | A probe vouches for 0.75 s at most |
+| A holder whose commit failed every 300 ms, or whose table kept flipping, and so never looked stalled | Only proven work counts as getting on, and a stall resets the holder's age |
+| A wait for a sequence, which the engine reported as sleep | It is a queue, and is excused only while the holder is not stalled |
+| The catalog watch forgot a failure while its next question was out | The failure stands |
+| System views, sequences, a check that a session forced onto B, and the two halves of a login each had their own time | All are steps of the statement |
+
+Mending these one by one had been tried before, and left the next blind spot. So the burden of proof is now the other way round. The deadline is
+fixed at arrival, and the first 4 s of *estimated* credit earn nothing. Doubting all credit alike was rejected: a write that waited 5 s for memory and
+computed for 3 would be thrown away at its commit. So engines measure their computing, between checks for a cancel, and that is believed in full.
+
+The doubt alone left 5 such failures in 5,400 long storms, each with over 4 s of false credit. The price is that a statement which has stood behind a
+lock for long has 5 s for a failure, and not 9.

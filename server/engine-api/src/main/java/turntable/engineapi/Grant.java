@@ -11,6 +11,8 @@ package turntable.engineapi;
  *     empty for none
  * @param beyondRows whether it holds a lock that the transaction's rows will not show
  * @param sawNewer whether its answer tells of commits after its read point
+ * @param scannedAt for an early write, a position that covers the state in which it found its rows;
+ *     otherwise 0
  */
 public record Grant(
     int step,
@@ -19,4 +21,21 @@ public record Grant(
     byte[] keys,
     byte[] lockedRows,
     boolean beyondRows,
-    boolean sawNewer) {}
+    boolean sawNewer,
+    long scannedAt) {
+
+  public Grant(
+      int step,
+      long tenure,
+      LockMode table,
+      byte[] keys,
+      byte[] lockedRows,
+      boolean beyondRows,
+      boolean sawNewer) {
+    this(step, tenure, table, keys, lockedRows, beyondRows, sawNewer, 0);
+  }
+
+  public Grant afterScanAt(long position) {
+    return new Grant(step, tenure, table, keys, lockedRows, beyondRows, sawNewer, position);
+  }
+}

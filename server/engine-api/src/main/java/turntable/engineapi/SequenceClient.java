@@ -20,10 +20,8 @@ public record SequenceClient(
     Catalog catalog, CatalogWait catalogWait, UsedSequences used, Waiter waiter) {
   private static final long MAX_PAUSE_MILLIS = 50;
 
-  /** Gives each request to the catalog the same time. */
-  public SequenceClient(Catalog catalog, Duration each, UsedSequences used, Waiter waiter) {
-    this(catalog, request -> request.apply(Deadline.after(each)), used, waiter);
-  }
+  /** Of a question and a pause, on a cluster that is well. */
+  private static final long LONGEST_ROUND_NANOS = Duration.ofMillis(200).toNanos();
 
   /** Runs one request to the catalog, under the deadline that the statement can spare. */
   public interface CatalogWait {
@@ -39,6 +37,9 @@ public record SequenceClient(
      * clock.
      */
     void pause(Duration duration, long since);
+
+    /** Takes note of time behind a client that keeps the sequence. Throws if its own is up. */
+    void excuse(long nanos);
   }
 
   public SequenceRef.Drawn draw(SequenceRef sequence, long alteration, int count) {
@@ -92,14 +93,17 @@ public record SequenceClient(
   /** Asks until the answer is FREE or AHEAD. */
   public Turn await(Supplier<Turn> question, long since) {
     for (long millis = 1; ; millis = Math.min(2 * millis, MAX_PAUSE_MILLIS)) {
+      long asked = System.nanoTime();
       Turn turn = question.get();
       if (turn == Turn.DEADLOCK) {
         throw new SqlException(SqlState.DEADLOCK_DETECTED, "deadlock detected");
       }
-      if (turn != Turn.WAIT) {
+      if (turn != Turn.WAIT && turn != Turn.HELD_UP) {
         return turn;
       }
       waiter.pause(Duration.ofMillis(millis), since);
+      waiter.excuse(
+          turn == Turn.WAIT ? Math.min(System.nanoTime() - asked, LONGEST_ROUND_NANOS) : 0);
     }
   }
 
@@ -129,6 +133,12 @@ public record SequenceClient(
     } catch (RpcException failure) {
       throw action instanceof SequenceRequest.SetValue ? unknown(sequence) : failure;
     }
+  }
+
+  public static SqlException overdue() {
+    return new SqlException(
+            SqlState.SERIALIZATION_FAILURE, "a transaction that has the sequence is held up")
+        .with('H', "Nothing was changed. Send it again.");
   }
 
   private static SqlException unknown(SequenceRef sequence) {

@@ -30,9 +30,10 @@ public final class SequenceProtocol {
   /**
    * @param ids all those under which the transactions may be waiting
    * @param unsure whether there may be more, as an engine's answer is on its way
+   * @param stalled whether a fault or a moving queue is holding one of them up
    */
-  public record Transactions(long[] ids, boolean unsure) {
-    public static final Transactions NONE = new Transactions(new long[0], false);
+  public record Transactions(long[] ids, boolean unsure, boolean stalled) {
+    public static final Transactions NONE = new Transactions(new long[0], false, false);
 
     public boolean any() {
       return unsure || ids.length > 0;
@@ -42,7 +43,10 @@ public final class SequenceProtocol {
   public record Blocked(long request, long sequenceId, SequenceReply.Held held) {}
 
   public enum Turn {
+    /** A client is keeping the sequence. */
     WAIT,
+    /** The wait is one for a fault, and counts against the deadline. */
+    HELD_UP,
     /** The holder has ended. */
     FREE,
     /** The holder is only waiting, and must let this one go first. */

@@ -323,7 +323,10 @@ public final class Execution {
     public SequenceRef.Drawn takeFromSequence(SequenceRef sequence, int count) {
       SequenceRef.Drawn drawn =
           new SequenceClient(
-                  services.catalog(), TimeLimits.ENGINE_TO_CATALOG, job.sequences(), this)
+                  services.catalog(),
+                  request -> request.apply(Services.catalogDeadline()),
+                  job.sequences(),
+                  this)
               .draw(sequence, call.alterations().getOrDefault(sequence.id(), 0L), count);
       job.noteDraw(sequence.id(), drawn.last());
       return drawn;
@@ -332,6 +335,7 @@ public final class Execution {
     /** If its proxy has gone, the job is soon abandoned. */
     @Override
     public SequenceProtocol.Turn turn(long sequenceId, SequenceReply.Held held) {
+      job.queueing().begin();
       job.setIdle(true);
       try {
         return services
@@ -341,17 +345,31 @@ public final class Execution {
                 SequenceProtocol.TURN,
                 new SequenceProtocol.Blocked(job.id(), sequenceId, held),
                 Deadline.after(TimeLimits.LONGEST_SILENCE))
-            .exceptionally(_ -> SequenceProtocol.Turn.WAIT)
+            .exceptionally(_ -> SequenceProtocol.Turn.HELD_UP)
             .join();
       } finally {
         job.setIdle(false);
+        job.queueing().end();
       }
     }
 
     @Override
     public void pause(Duration pause, long since) {
       job.checkLockTimeout(since);
-      idle(pause);
+      job.queueing().begin();
+      try {
+        idle(pause);
+      } finally {
+        job.queueing().end();
+      }
+    }
+
+    @Override
+    public void excuse(long nanos) {
+      job.queueing().excuse(nanos);
+      if (job.patienceNanos() < 0) {
+        throw SequenceClient.overdue();
+      }
     }
   }
 }

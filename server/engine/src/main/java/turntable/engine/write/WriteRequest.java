@@ -60,11 +60,18 @@ final class WriteRequest {
   private final WriteRun run;
   private final @Nullable Locking locking;
 
+  /** An early write scans its writer's newest state, and not a read point. */
+  private final long scannedAt;
+
   private final RowMemory memory = new RowMemory();
 
   WriteRequest(WriteRun run, @Nullable Locking locking) {
     this.run = run;
     this.locking = locking;
+    this.scannedAt =
+        locking == null || run.request().early() == null
+            ? 0
+            : locking.writer().head().version().position();
   }
 
   CompletableFuture<Reply> reply() {
@@ -252,6 +259,10 @@ final class WriteRequest {
     if (early != null && (changed.isEmpty() || changed.size() != proposals.size() || !small)) {
       throw AgainException.overtaken();
     }
+    // Its files would be named after an old position, which clean-up may have passed.
+    if (early != null && run.services().tables().filesOnly()) {
+      throw AgainException.overtaken();
+    }
     Change change = run.changes().of(effect.rows(), run.position());
     if (locking == null) {
       return now(
@@ -311,7 +322,8 @@ final class WriteRequest {
             held.step(), new StagedRegion(held.writer(), change, base), listed, null, run.job());
       }
     }
-    return held.keep(part, listed, effect.beyondRows(), sawNewer);
+    StagedPart kept = held.keep(part, listed, effect.beyondRows(), sawNewer);
+    return scannedAt == 0 ? kept : kept.with(requireNonNull(kept.grant()).afterScanAt(scannedAt));
   }
 
   private CompletableFuture<Reply> commit(

@@ -38,6 +38,8 @@ final class Exchange {
   /** An answer to a probe shows no more work than this, however long ago the last one was. */
   private static final long VOUCHED_NANOS = TimeLimits.PROBE_EVERY.toNanos() * 3 / 2;
 
+  private static final long SEEN_TO_WORK_NANOS = Duration.ofMillis(400).toNanos();
+
   private static final long FIRST_PROBE_NANOS = Duration.ofMillis(90).toNanos();
 
   private final Links links;
@@ -217,7 +219,7 @@ final class Exchange {
     silentSlices = heard == heardAtLastSlice ? silentSlices + slices : 0;
     heardAtLastSlice = heard;
     excuse(last.queued(), budget);
-    if (!queued && last.stalledNanos() == 0 && silentSlices < OVERDUE_SLICES) {
+    if (isSeenToWork(last)) {
       budget.noteGettingOn();
     }
     long now = System.nanoTime();
@@ -246,6 +248,15 @@ final class Exchange {
     } else if (overdue && stuck) {
       giveUp(RpcException.Reason.HANDLER_FAILED, "is not getting on");
     }
+  }
+
+  /** An attempt that has only just begun shows nothing, as it may be one of many that fail. */
+  private boolean isSeenToWork(EngineProtocol.Progress last) {
+    return !isQueued()
+        && last.stalledNanos() == 0
+        && silentSlices < OVERDUE_SLICES
+        && (last.computedNanos() > SLICE_NANOS
+            || lastProbed - started - stalledNanos - last.queued().nanos() > SEEN_TO_WORK_NANOS);
   }
 
   /** In this order, or the node's answer to the cancel could reach a client that sent none. */

@@ -176,6 +176,9 @@ public final class RetryBudget implements AutoCloseable {
   void noteAttempt(long worked, long computed, boolean answered) {
     long beyond = Math.max(0, worked - LONG_WORK_NANOS);
     credit(beyond, 0);
+    if (answered && computed > 0) {
+      noteGettingOn();
+    }
     workedNanos = answered ? worked - beyond : 0;
     computedNanos = Math.clamp(surely(computed) - beyond, 0, workedNanos);
   }

@@ -49,7 +49,7 @@ public final class SequenceAccess {
     return open.stream()
         .filter(use -> use.holds(alteration))
         .findAny()
-        .map(use -> new Transactions(use.ids(), false))
+        .map(SequenceUse::asHolder)
         .orElse(Transactions.NONE);
   }
 
@@ -59,6 +59,6 @@ public final class SequenceAccess {
         .filter(use -> use.awaits(blocked.request()))
         .findAny()
         .map(use -> use.turn(blocked.sequenceId(), blocked.held()))
-        .orElse(Turn.WAIT);
+        .orElse(Turn.HELD_UP);
   }
 }

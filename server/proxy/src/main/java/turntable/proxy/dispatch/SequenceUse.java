@@ -45,6 +45,7 @@ public final class SequenceUse {
   private final Set<Long> alterations = ConcurrentHashMap.newKeySet(0);
   private final Set<Pending> pending = ConcurrentHashMap.newKeySet(1);
   private final SequenceWait wait;
+  private final RetryBudget budget = RetryBudget.current();
   private long requests;
 
   SequenceUse(Links links, Supplier<LongStream> owners, Consumer<SequenceUse> onEnd) {
@@ -73,8 +74,16 @@ public final class SequenceUse {
           public void pause(Duration duration, long since) {
             pause.pause(duration, since);
           }
+
+          @Override
+          public void excuse(long nanos) {
+            RetryBudget.current().excuse(nanos);
+            if (RetryBudget.current().deadline().passed()) {
+              throw SequenceClient.overdue();
+            }
+          }
         };
-    try {
+    try (RetryBudget _ = RetryBudget.resume()) {
       return work.apply(new SequenceClient(links.catalog(), RetryBudget::waitFor, used, waiter));
     } finally {
       wait.end();
@@ -128,7 +137,8 @@ public final class SequenceUse {
     List<Transactions> all = answers.stream().map(CompletableFuture::join).toList();
     return new Transactions(
         all.stream().flatMapToLong(each -> Arrays.stream(each.ids())).toArray(),
-        all.stream().anyMatch(Transactions::unsure));
+        all.stream().anyMatch(Transactions::unsure),
+        all.stream().anyMatch(Transactions::stalled));
   }
 
   Turn turn(long sequenceId, SequenceReply.Held held) {
@@ -177,7 +187,9 @@ public final class SequenceUse {
                   : CompletableFuture.completedFuture(known));
     }
     return answer.thenApply(known ->
-        new Transactions(known == Drawing.DREW ? ids() : new long[0], known == Drawing.UNKNOWN));
+        known == Drawing.DREW
+            ? asHolder()
+            : new Transactions(new long[0], known == Drawing.UNKNOWN, false));
   }
 
   private CompletableFuture<Drawing> drawing(Pending sent, long sequenceId) {
@@ -189,6 +201,10 @@ public final class SequenceUse {
             new SequenceProtocol.OfSequence(sequenceId, sent.request()),
             Deadline.after(TimeLimits.RELEASE))
         .exceptionally(_ -> Drawing.UNKNOWN);
+  }
+
+  Transactions asHolder() {
+    return new Transactions(ids(), false, budget.isStalled());
   }
 
   long id() {

@@ -35,7 +35,7 @@ final class SequenceWait {
       return Turn.FREE;
     }
     if (others.ids().length == 0) {
-      return Turn.WAIT;
+      return Turn.HELD_UP;
     }
     long now = System.nanoTime();
     long began = since == 0 ? now : since;
@@ -66,7 +66,7 @@ final class SequenceWait {
       return turn;
     }
     suspect = turn != Turn.WAIT;
-    return Turn.WAIT;
+    return others.stalled() ? Turn.HELD_UP : Turn.WAIT;
   }
 
   /** It does not block. */

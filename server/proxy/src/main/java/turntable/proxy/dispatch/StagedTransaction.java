@@ -211,10 +211,15 @@ final class StagedTransaction implements Transaction {
     boolean heldOthers = holdsLocks();
     StagedTable staged = work.add(owner.step(), target, definitionOf(table), part, writer);
     Grant grant = part.grant();
-    if (grant != null && (staged.locks().inDoubt() || (heldOthers && grant.sawNewer()))) {
+    if (grant != null && (staged.locks().inDoubt() || (heldOthers && isAheadOfReadPoint(grant)))) {
       readPoint(new long[] {table.id()});
     }
     return staged;
+  }
+
+  private boolean isAheadOfReadPoint(Grant grant) {
+    ReadPoint confirmed = work.newestReadPoint();
+    return grant.sawNewer() || grant.scannedAt() > (confirmed == null ? 0 : confirmed.position());
   }
 
   /** The write gets a new read point, which shows all that was committed before the lock. */

@@ -74,9 +74,10 @@ class ClusterSimulationTest {
   @Test
   void rareOrdersOfEventsEndWell() throws Exception {
     assertThat(simulate(Scenarios.class, 0, 2))
-        .contains(
+        .containsExactly(
             "takeover after a commit: committed 1, locked 1",
             "takeover during a commit: committed 1, locked 1",
+            "write under a lost lock: committed 11, answered 40001",
             "read of a swapped table: 1",
             "routes of a swapped table: rebuilt",
             "kept lock and then no catalog: 40001 in time",

@@ -54,8 +54,14 @@ public final class Holder {
     leaving = true;
   }
 
+  /**
+   * The time until a stall is forgotten, or a flip would pass the holder on as keeping its locks.
+   */
   public void setStalled(boolean stalled) {
     this.stalled = stalled;
+    if (stalled) {
+      noteKeptFor(0);
+    }
   }
 
   @SuppressWarnings("ReferenceEquality")
