@@ -271,6 +271,8 @@ final class StagedTransaction implements Transaction {
           budget.backOff("the table's writer is not available");
         }
       }
+    } catch (SqlException error) {
+      throw error.state() == SqlState.TABLE_DROPPED ? new StalePlanException() : error;
     }
   }
 
