@@ -28,11 +28,28 @@ compaction. Its store is in memory, so requests and bytes are what count. The ti
 
 **Entries only suggest rows.** An index that is an LSM tree of its own needs a delete for each outdated entry, and so the old row at each
 write. Here an entry belongs to the run that has its row, and the row is read from the snapshot, so a write does nothing. The price is that an outdated
-entry in a large run costs a look-up until compaction, and that `INCLUDE` saves nothing.
+entry in a large run costs a look-up until compaction. `INCLUDE` fits the same rule: the values in the oldest run's entries are put in that
+run's place, under the newer layers, so no entry ever has to be judged current.
 
 **The tail.** Its entries are made by readers, from the difference between their version's tree and the last reader's. The first form (668e958)
 kept one growing set for all versions. That was right, since entries only suggest, but a queue left every finished row at the head of the set until
 the next flush. An immutable tree for each version has none.
+
+**A cold look-up on several runs** took up to two requests for each run and one for the page, against a bound of three in all.
+
+| Option | Requests beyond the row's | Price |
+| --- | --- | --- |
+| Search the oldest run first, and stop at a hit | 3 for most rows, up to 9 for the newest | The runs are no longer read side by side |
+| A hash table for each run, and at most three runs | 3 | A second sort, and by our estimate 2.5 times the compaction |
+| A guide in each checkpoint, with copies of the newer runs' filters | 3 | Up to 2 bytes for each row of the newer runs, at each flush |
+
+Only the guide was built. It is a copy of files that never change, so it cannot alter an answer. Its size is capped by the time that the
+flushed commits spanned, since a table that is flushed every second is never cold on its writer.
+
+**A unique index under writes.** The first form checked the rows under the table's lock, which stopped its writers for seconds on 5 million rows. PostgreSQL enforces the
+index from the start and marks it invalid until it is checked. Here every lock on a key and every `ON CONFLICT` assumes that a key has one row, and a
+dead proxy would leave a key that is half trusted. So the index is first built as a candidate that binds nothing, and the check catches up with the
+commits as a long write does. The price is that a duplicate which arrives meanwhile fails the statement and not the write.
 
 **No statistics.** Plans are shared by thousands of tables and by all values, so the planner cannot know that `'pending'` is rare and
 `'paid'` is not. The table counts entries when it is read, which takes two pages of each run.

@@ -4,6 +4,7 @@
 #   reads     one client's mean wait by an index and by the primary key, on each engine, over 20,000 scattered rows
 #   inserts   single-row inserts into a million rows, without and with three indexes, one of them unique
 #   bulk      COPY of $BULK_ROWS rows (2,000,000), without and with them, here and in PostgreSQL
+#   build     CREATE UNIQUE INDEX CONCURRENTLY on $ROWS rows, under 500 writes/s and flips; with KILL=1, engine A dies
 # STEP_SECONDS is the length of each run, which follows a warm-up. See also common.sh.
 set -euo pipefail
 # shellcheck source=testing/benchmarks/common.sh
@@ -35,7 +36,7 @@ run() {
 
 # compare NAME BY_KEY BY_INDEX
 compare() {
-  run 16 $((2 * seconds)) "$2;"$'\n'"$3" >/dev/null
+  run 16 $((2 * seconds + rows / 2500000)) "$2;"$'\n'"$3" >/dev/null
   awk -v name="$1" -v key="$(run 1 "$seconds" "$2")" -v index_="$(run 1 "$seconds" "$3")" \
     'BEGIN { printf "%s: key %.3f ms, index %.3f ms, %.2fx\n", name, 1000 / key, 1000 / index_, key / index_ }'
 }
@@ -95,10 +96,44 @@ bulk() {
   done
 }
 
+build() {
+  local writers builder flips=0 shown='' from
+  create growing
+  sql -c "INSERT INTO growing $(payments "$rows")"
+  run 8 $((4 * seconds)) "INSERT INTO growing VALUES (:new, :c, md5(:new::text), 'paid', 1, now());
+    UPDATE growing SET amount = amount + 1 WHERE id = :i" >/dev/null
+  rm -f "$WORK"/waits.*
+  pgbench -n -M prepared -c 8 -R 250 -T 3600 --max-tries 10 --random-seed=$RANDOM -l --log-prefix "$WORK/waits" \
+    -f "$WORK/script.sql" >"$WORK/pgbench.log" 2>&1 &
+  writers=$! from=$SECONDS
+  sql -c 'CREATE UNIQUE INDEX CONCURRENTLY ON growing (idem)' &
+  builder=$!
+  while sleep 2 && kill -0 $builder 2>/dev/null; do
+    shown+=" $(sql -At -c 'SELECT max(percent_done) FROM turntable.index_builds')"
+    sql -c "ALTER TABLE growing SET ENGINE $([ $((flips++ % 2)) = 0 ] && echo b || echo a)"
+    [ $flips != 1 ] || [ -z "${KILL:-}" ] || restart_engine_a
+  done
+  wait $builder
+  echo "build on $rows rows: $((SECONDS - from)) s, $flips flips, percent done:$shown"
+  # An alarm is how pgbench ends its run and writes its log out.
+  kill -ALRM $writers
+  wait $writers
+  cut -d ' ' -f 3 "$WORK"/waits.* | sort -n | awk '$1 !~ /^[0-9]/ { failed++; next } { wait[++n] = $1 / 1000 }
+    END { printf "pairs of writes: %d, failed %d, p99 %.0f ms, worst %.0f ms\n", n, failed, wait[int(0.99 * n)], wait[n] }'
+  sql -At -c "SELECT 'rows ' || count(*) || ', found by the index ' || (SELECT count(*) FROM growing WHERE idem = md5('7')) FROM growing"
+}
+
+# The builder is one of these.
+restart_engine_a() {
+  awk 1 "$WORK"/cluster/run/engine-a-*.pid | xargs kill -KILL
+  sleep 1
+  start_cluster "$WORK/cluster"
+}
+
 use turntable
 for step; do
   case $step in
-    load | reads | inserts | bulk) $step ;;
+    load | reads | inserts | bulk | build) $step ;;
     *) usage ;;
   esac
 done

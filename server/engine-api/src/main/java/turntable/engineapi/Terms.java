@@ -32,6 +32,14 @@ public record Terms(
     return new Terms(lockTimeoutMillis, memoryBytes, name, companion);
   }
 
+  public Terms withLockTimeoutAtMost(int millis) {
+    return new Terms(
+        lockTimeoutMillis == 0 ? millis : Math.min(millis, lockTimeoutMillis),
+        memoryBytes,
+        trace,
+        companion);
+  }
+
   public Terms withCompanion(long owner) {
     return owner == companion ? this : new Terms(lockTimeoutMillis, memoryBytes, trace, owner);
   }

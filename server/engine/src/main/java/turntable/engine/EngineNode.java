@@ -1,6 +1,5 @@
 package turntable.engine;
 
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -58,7 +57,6 @@ public final class EngineNode implements AutoCloseable {
   }
 
   private static final int LIGHT_BYTES = 8 << 10;
-  private static final Duration BUILD_WAIT = Duration.ofSeconds(1);
 
   private final Services services;
   private final QueryEngine queries;
@@ -133,17 +131,7 @@ public final class EngineNode implements AutoCloseable {
                 .forEach(table ->
                     tables.warm(
                         table.id(), warm.position(), (Definition.Table) table.definition()))));
-    transport.serveBlocking(
-        EngineProtocol.BUILD_INDEXES,
-        at -> tables.buildIndexes(at.tableId(), at.position(), BUILD_WAIT));
-    transport.serveBlocking(
-        EngineProtocol.INDEX_BUILDS,
-        _ ->
-            new EngineProtocol.IndexBuilds(
-                tables.indexBuilds().stream()
-                    .map(build ->
-                        new EngineProtocol.IndexBuild(build.tableId(), build.done(), build.total()))
-                    .toList()));
+    IndexService.serve(transport, tables);
     transport.serveBlocking(
         EngineProtocol.HISTORY,
         of -> new EngineProtocol.History(tables.history(of.tableId(), of.position())));

@@ -25,9 +25,12 @@ public interface Snapshot extends DataSource {
   /** The live row with these values in one of the definition's unique keys. */
   @Nullable Row findUnique(Definition.Key constraint, List<Object> values);
 
+  /** As {@link #findUnique}, for a key that the rows have not been held to. */
+  List<Row> findAll(Definition.Key constraint, List<Object> values);
+
   /** For EXPLAIN: the index that a scan would use, or with {@code wanted} a scan in order. */
   Definition.@Nullable Index indexFor(
-      List<Restriction> restrictions, OrderedRows.@Nullable Wanted wanted);
+      int[] fields, List<Restriction> restrictions, OrderedRows.@Nullable Wanted wanted);
 
   /** This snapshot with a change laid on top, in time proportional to the change. */
   Snapshot with(Change change);

@@ -219,9 +219,9 @@ class DataFileTest {
   void damagedAndNewerMetadataIsRefused() {
     byte[] stored = new Checkpoint(3, 9, List.of(), null).toBytes();
     Envelope<Checkpoint> envelope =
-        new Envelope<>(Checkpoint.class, "checkpoint", Envelope.WITH_INDEXES);
+        new Envelope<>(Checkpoint.class, "checkpoint", Envelope.WITH_RUNS);
     stored[0]++;
-    assertThatThrownBy(() -> envelope.unwrap(stored)).hasMessageContaining("format version 3");
+    assertThatThrownBy(() -> envelope.unwrap(stored)).hasMessageContaining("format version 4");
     stored[stored.length - 1] ^= 1;
     assertThatThrownBy(() -> envelope.unwrap(stored)).hasMessageContaining("checksum");
   }

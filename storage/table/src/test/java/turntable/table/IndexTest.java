@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -16,6 +17,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import turntable.kernel.OrderedRows;
 import turntable.kernel.Restriction;
+import turntable.kernel.vector.BatchStream;
+import turntable.kernel.vector.Batches;
 import turntable.sql.schema.Definition;
 import turntable.sql.type.SqlType;
 import turntable.table.format.FileName;
@@ -52,6 +55,50 @@ class IndexTest {
     long byKey = coldRequests(new Restriction.OneOf(0, List.of(123_456L)));
     assertThat(coldRequests(new Restriction.OneOf(1, List.of(code(123_456)))))
         .isLessThanOrEqualTo(byKey + 3);
+  }
+
+  @Test
+  void soDoesOneOnATableOfSeveralRuns() {
+    long end = 0;
+    for (long rows : List.of(560_000, 100_000, 15_000, 1_000)) {
+      load(end, end + rows, 0);
+      end += rows;
+    }
+    assertThat(fixture.checkpoint().runs()).hasSize(4);
+    for (long id : List.of(5L, 500_000L, 560_005L, 659_999L, 660_005L, 675_005L)) {
+      assertThat(coldRequests(new Restriction.OneOf(1, List.of(code(id)))))
+          .as("for row %d", id)
+          .isLessThanOrEqualTo(coldRequests(new Restriction.OneOf(0, List.of(id))) + 3);
+    }
+    cleanUp();
+    assertThat(fixture.files()).containsAll(needed());
+    assertThat(new TableCheck(fixture.catalog, fixture.blobs).checkAll().problems()).isEmpty();
+  }
+
+  @Test
+  void includedColumnsSpareTheOldestRunsFiles() {
+    fixture.redefine(
+        PLAIN.withIndexes(
+            List.of(INDEXED.indexes().getFirst().including(List.of(PLAIN.column(2).name())))));
+    load(0, 100_000, 0);
+    fixture.commit(
+        node,
+        new Change.Rows(
+            List.of(
+                new Row(1_000, 9, false, new Object[] {1_000L, "new", 2_000L}),
+                new Row(50_000, 9, true, new Object[] {50_000L, code(50_000), 100_000L}))));
+    Snapshot cold = fixture.latest(fixture.node());
+    String rows = fixture.checkpoint().runs().getLast().root().file().toString();
+    fixture.blobs.delete(rows);
+    List<List<Object>> found = new ArrayList<>();
+    for (BatchStream stream :
+        cold.scan(
+            new int[] {0, 1},
+            List.of(new Restriction.OneOf(2, List.of(2_000L, 100_000L, 180_000L))),
+            1)) {
+      Batches.rows(stream).forEach(row -> found.add(Arrays.asList(row)));
+    }
+    assertThat(found).containsExactly(List.of(1_000L, "new"), List.of(90_000L, code(90_000)));
   }
 
   @Test

@@ -189,8 +189,29 @@ public sealed interface Definition {
     }
   }
 
-  /** What an index sorts by, and the condition on the rows that it holds. */
-  record Index(List<IndexPart> parts, @Nullable String where) {}
+  /**
+   * What an index sorts by, and the condition on the rows that it holds.
+   *
+   * @param included the names of further columns whose values its entries hold
+   * @param candidate if no entry declares it yet, a number for the statement that is making it
+   */
+  record Index(
+      List<IndexPart> parts,
+      @Nullable String where,
+      @Since(3) List<String> included,
+      @Since(3) @Nullable Long candidate) {
+    public Index(List<IndexPart> parts, @Nullable String where) {
+      this(parts, where, List.of(), null);
+    }
+
+    public Index asCandidate(long number) {
+      return new Index(parts, where, included, number);
+    }
+
+    public Index including(List<String> columns) {
+      return new Index(parts, where, columns, candidate);
+    }
+  }
 
   /** A column, or with the id 0 an expression. */
   record IndexPart(

@@ -62,7 +62,7 @@ public sealed interface StoredObject {
       }
       IndexShape shape = Parser.parseIndexShape(text);
       if (kind != IndexKind.PLAIN && !shape.computes()) {
-        return new Definition.Key("", columnIds).index();
+        return new Definition.Key("", columnIds).index().including(shape.included());
       }
       List<Definition.IndexPart> parts = new ArrayList<>();
       for (IndexShape.Key key : shape.keys()) {
@@ -73,14 +73,19 @@ public sealed interface StoredObject {
       }
       return shape.isBuilt()
           ? new Definition.Index(parts, shape.where() == null ? null : shape.where().text())
+              .including(shape.included())
           : null;
     }
 
-    /** What a table with these entries, given oldest first, has in its definition. */
+    /**
+     * What a table with these entries, given oldest first, has in its definition. A unique key is
+     * among them only to say what it includes.
+     */
     public static List<Definition.Index> declared(Stream<Index> entries) {
       return entries
-          .filter(index -> index.kind == IndexKind.PLAIN)
-          .flatMap(index -> Stream.ofNullable(index.kept()))
+          .flatMap(index ->
+              Stream.ofNullable(index.kept())
+                  .filter(kept -> index.kind == IndexKind.PLAIN || !kept.included().isEmpty()))
           .distinct()
           .toList();
     }

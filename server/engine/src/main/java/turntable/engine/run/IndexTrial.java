@@ -112,7 +112,7 @@ public final class IndexTrial {
 
     @Override
     public List<BatchStream> scan(int[] fields, List<Restriction> restrictions, int maxStreams) {
-      note(restrictions, null);
+      note(fields, restrictions, null);
       try (BatchStream rows = table.scan(fields, restrictions, 1).getFirst()) {
         Batch first = rows.next();
         return List.of(Batches.stream(first == null ? List.of() : List.of(first)));
@@ -122,12 +122,13 @@ public final class IndexTrial {
     @Override
     public @Nullable OrderedRows scanInOrder(
         int[] fields, List<Restriction> restrictions, OrderedRows.Wanted wanted) {
-      note(restrictions, wanted);
+      note(fields, restrictions, wanted);
       return table.scanInOrder(fields, restrictions, wanted);
     }
 
-    private void note(List<Restriction> restrictions, OrderedRows.@Nullable Wanted wanted) {
-      Definition.Index index = table.indexFor(restrictions, wanted);
+    private void note(
+        int[] fields, List<Restriction> restrictions, OrderedRows.@Nullable Wanted wanted) {
+      Definition.Index index = table.indexFor(fields, restrictions, wanted);
       if (index != null) {
         uses.add(new IndexUse(slot, index, wanted != null));
       }

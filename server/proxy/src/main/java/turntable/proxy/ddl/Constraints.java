@@ -72,6 +72,11 @@ final class Constraints {
   }
 
   void addKey(Item table, @Nullable String name, IndexKind kind, IndexShape shape) {
+    addKey(table, name, kind, shape, true);
+  }
+
+  /** Without {@code check}, the caller knows that the rows keep a key that is not primary. */
+  void addKey(Item table, @Nullable String name, IndexKind kind, IndexShape shape, boolean check) {
     workspace.lock(table);
     TableDraft draft = TableDraft.of(editor, table);
     Definition.Key key = draft.addKey(name, kind, shape);
@@ -79,28 +84,41 @@ final class Constraints {
       rewrite(table, draft, Map.of());
       return;
     }
-    requireDistinct(table, key.name(), shape);
+    if (check) {
+      requireDistinct(table, key.name(), shape);
+    }
     draft.save();
   }
 
   void requireDistinct(Item table, String name, IndexShape shape) {
-    List<String> values = shape.keys().stream().map(part -> part.value().text()).toList();
-    List<String> labels = IntStream.range(0, values.size()).mapToObj(i -> "k" + i).toList();
     workspace.lock(table);
-    if (workspace.anyRow(
-        table,
-        "SELECT 1 FROM (SELECT %s FROM %s WHERE %s\n) AS keys (%s) WHERE %s IS NOT NULL GROUP BY %4$s HAVING count(*) > 1 LIMIT 1"
-            .formatted(
-                String.join(", ", values),
-                editor.entries().sqlName(table),
-                shape.where() == null ? "true" : shape.where().text(),
-                String.join(", ", labels),
-                String.join(" IS NOT NULL AND ", labels)))) {
-      throw new SqlException(
-              SqlState.UNIQUE_VIOLATION, "could not create unique index \"" + name + "\"")
-          .with('D', "Key (" + String.join(", ", values) + ") is duplicated.")
-          .with('n', name);
+    if (workspace.anyRow(table, duplicates(table, shape))) {
+      throw duplicated(name, shape);
     }
+  }
+
+  /** A query that has a row if two of the table's rows share a key. */
+  String duplicates(Item table, IndexShape shape) {
+    List<String> values = keyTexts(shape);
+    List<String> labels = IntStream.range(0, values.size()).mapToObj(i -> "k" + i).toList();
+    return "SELECT 1 FROM (SELECT %s FROM %s WHERE %s\n) AS keys (%s) WHERE %s IS NOT NULL GROUP BY %4$s HAVING count(*) > 1 LIMIT 1"
+        .formatted(
+            String.join(", ", values),
+            editor.entries().sqlName(table),
+            shape.where() == null ? "true" : shape.where().text(),
+            String.join(", ", labels),
+            String.join(" IS NOT NULL AND ", labels));
+  }
+
+  static SqlException duplicated(String name, IndexShape shape) {
+    return new SqlException(
+            SqlState.UNIQUE_VIOLATION, "could not create unique index \"" + name + "\"")
+        .with('D', "Key (" + String.join(", ", keyTexts(shape)) + ") is duplicated.")
+        .with('n', name);
+  }
+
+  private static List<String> keyTexts(IndexShape shape) {
+    return shape.keys().stream().map(part -> part.value().text()).toList();
   }
 
   void adopt(Item table, SchemaChange.AdoptIndex adopt) {
@@ -138,7 +156,8 @@ final class Constraints {
         editor.get(table.id()),
         Objects.requireNonNullElse(adopt.name(), item.name()),
         adopt.primary() ? IndexKind.PRIMARY_KEY : IndexKind.UNIQUE_CONSTRAINT,
-        shape);
+        shape,
+        false);
   }
 
   void requireNoNulls(Item table, String column) {
@@ -289,8 +308,10 @@ final class Constraints {
 
   boolean anyRow(Item table, String condition) {
     workspace.lock(table);
-    return workspace.anyRow(
-        table,
-        "SELECT 1 FROM " + editor.entries().sqlName(table) + " WHERE " + condition + " LIMIT 1");
+    return workspace.anyRow(table, rowsWhere(table, condition));
+  }
+
+  String rowsWhere(Item table, String condition) {
+    return "SELECT 1 FROM " + editor.entries().sqlName(table) + " WHERE " + condition + " LIMIT 1";
   }
 }

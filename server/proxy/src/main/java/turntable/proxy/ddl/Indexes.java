@@ -75,6 +75,11 @@ public final class Indexes {
   }
 
   void create(CreateIndex create) {
+    create(create, true);
+  }
+
+  /** Null if it exists already. Without {@code check}, the caller answers for the table's rows. */
+  @Nullable Item create(CreateIndex create, boolean check) {
     Item table = editor.table(create.table());
     editor.rights().requireOwner(table);
     editor.workspace().requireNoCursorOn(table, "CREATE INDEX");
@@ -83,7 +88,7 @@ public final class Indexes {
     IndexShape shape = checked(create.shape(), table);
     if (create.name() != null
         && !editor.claim(table.parent(), create.name(), create.ifNotExists())) {
-      return;
+      return null;
     }
     if (!shape.isBuilt()) {
       editor
@@ -96,14 +101,23 @@ public final class Indexes {
                       + "\" is recorded, but speeds nothing up"));
     }
     if (create.unique() && !shape.computes()) {
-      new Constraints(editor).addKey(table, create.name(), IndexKind.UNIQUE, shape);
+      new Constraints(editor).addKey(table, create.name(), IndexKind.UNIQUE, shape, check);
     } else {
-      add(table, create.name(), shape, create.unique());
+      add(table, create.name(), shape, create.unique(), check);
     }
+    return of(table, editor).stream()
+        .filter(item -> item.entry().definedAt() == 0)
+        .max(Comparator.comparingLong(Item::id))
+        .orElseThrow();
   }
 
   /** Adds any index but a unique one of whole columns. */
   void add(Item table, @Nullable String stated, IndexShape shape, boolean unique) {
+    add(table, stated, shape, unique, true);
+  }
+
+  private void add(
+      Item table, @Nullable String stated, IndexShape shape, boolean unique, boolean check) {
     String name =
         stated != null
             ? stated
@@ -123,11 +137,13 @@ public final class Indexes {
             new StoredObject.Index(
                 table.id(), unique ? IndexKind.UNIQUE : IndexKind.PLAIN, ids, shape.text()));
     String computed = computation(shape, table);
-    if (computed != null) {
+    if (check && computed != null) {
       new Constraints(editor).anyRow(table, "NOT " + computed);
     }
     if (unique) {
-      new Constraints(editor).requireDistinct(table, name, shape);
+      if (check) {
+        new Constraints(editor).requireDistinct(table, name, shape);
+      }
       TableDraft draft = TableDraft.of(editor, table);
       draft.addUniqueKey(
           new Definition.Key(
@@ -233,7 +249,7 @@ public final class Indexes {
   }
 
   /** A condition that is true unless computing the index fails; null if that never does. */
-  private @Nullable String computation(IndexShape shape, Item table) {
+  @Nullable String computation(IndexShape shape, Item table) {
     List<String> failing =
         shape.keys().stream()
             .map(IndexShape.Key::value)

@@ -109,9 +109,8 @@ final class TableDraft {
   Item save() {
     Item table = editor.get(id);
     uniqueKeys.replaceAll(key -> Indexes.current(key, table, editor));
-    return editor.replace(
-        table,
-        table.rel().with(definition().withIndexes(Indexes.declared(table, editor.entries()))));
+    Table saved = definition().withIndexes(Indexes.declared(table, editor.entries()));
+    return editor.replace(table, table.rel().with(Candidate.carry(table.table(), saved)));
   }
 
   @Nullable TableColumn findColumn(String column) {

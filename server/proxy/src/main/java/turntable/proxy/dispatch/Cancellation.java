@@ -10,6 +10,7 @@ public final class Cancellation {
 
   private volatile @Nullable Runnable listener;
   private final Terms terms;
+  private volatile int lockWaitMillis;
 
   public Cancellation() {
     this(Terms.NONE);
@@ -21,7 +22,12 @@ public final class Cancellation {
   }
 
   public Terms terms() {
-    return terms;
+    return lockWaitMillis == 0 ? terms : terms.withLockTimeoutAtMost(lockWaitMillis);
+  }
+
+  /** Limits each wait for a lock further than the session does, or with zero no longer. */
+  public void limitLockWaits(int millis) {
+    lockWaitMillis = millis;
   }
 
   /** Makes the statement fail with {@code why}, soon. */

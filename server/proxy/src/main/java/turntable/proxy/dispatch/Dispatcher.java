@@ -59,8 +59,7 @@ public interface Dispatcher extends Runner {
   List<EngineProtocol.IndexUse> indexUses(
       Statement statement, Invocation invocation, ReadPoint point);
 
-  /** Returns once a table's committed indexes are built. */
-  void awaitIndexes(long tableId, Cancellation cancellation);
+  IndexBuilding indexesOf(long tableId, Cancellation cancellation);
 
   /** The index builds under way on the nodes that answer. */
   List<EngineProtocol.IndexBuild> indexBuilds();

@@ -251,8 +251,8 @@ public final class FleetDispatcher implements Dispatcher {
   }
 
   @Override
-  public void awaitIndexes(long tableId, Cancellation cancellation) {
-    new IndexBuilding(links, tableId).await(cancellation);
+  public IndexBuilding indexesOf(long tableId, Cancellation cancellation) {
+    return new IndexBuilding(links, tableId, cancellation);
   }
 
   @Override

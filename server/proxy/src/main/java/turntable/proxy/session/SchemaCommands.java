@@ -22,7 +22,7 @@ import turntable.sql.type.SqlType;
 /** Runs statements that change the catalog's entries, each wholly or not at all. */
 final class SchemaCommands {
   /** Each attempt follows another session's change to the same entries. */
-  private static final int MAX_ATTEMPTS = 20;
+  static final int MAX_ATTEMPTS = 20;
 
   private final Session session;
   private final TransactionState transaction;
@@ -87,11 +87,11 @@ final class SchemaCommands {
   }
 
   /** The indexes are committed and the locks are free, so nothing here can fail the statement. */
-  private void awaitIndexes(List<Long> tableIds) {
+  void awaitIndexes(List<Long> tableIds) {
     try {
       for (long tableId : tableIds) {
-        session.cancellably(
-            cancellation -> session.services().dispatcher().awaitIndexes(tableId, cancellation));
+        session.cancellably(cancellation ->
+            session.services().dispatcher().indexesOf(tableId, cancellation).await());
       }
     } catch (SqlException failure) {
       session.warn(
@@ -129,7 +129,7 @@ final class SchemaCommands {
     }
   }
 
-  private Editor editor(List<SqlType> types, Call call) {
+  Editor editor(List<SqlType> types, Call call) {
     transaction.confirmLocks(session.cancellationOrNone());
     transaction.confirmedEntries();
     return new Editor(new SessionWorkspace(session, planning, queries, types, call.parameters()));

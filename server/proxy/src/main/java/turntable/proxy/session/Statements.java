@@ -177,14 +177,11 @@ final class Statements {
         transaction.noteTruncated(truncate.tables());
         yield done;
       }
-      case SchemaChange change -> {
-        if (change instanceof SchemaChange.CreateIndex create && create.concurrently()) {
-          transaction.requireAlone("CREATE INDEX CONCURRENTLY", call.last());
-        } else if (change instanceof SchemaChange.Drop drop && drop.concurrently()) {
-          transaction.requireAlone("DROP INDEX CONCURRENTLY", call.last());
-        }
-        yield schema.change(change, types, call);
-      }
+      case SchemaChange.CreateIndex create ->
+          new IndexCommand(session, planning, queries, schema, call).create(create);
+      case SchemaChange.Drop drop when drop.concurrently() ->
+          new IndexCommand(session, planning, queries, schema, call).dropConcurrently(drop);
+      case SchemaChange change -> schema.change(change, types, call);
       case AccessChange change -> schema.change(change, call);
     };
   }

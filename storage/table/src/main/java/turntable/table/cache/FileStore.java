@@ -109,13 +109,16 @@ public final class FileStore {
   }
 
   public CachedManifest manifest(Segment manifest) {
-    return cache.get(
+    return manifest(
         manifest.file(),
-        CachedManifest.class,
-        () ->
-            new CachedManifest(
-                Manifest.STORED.unwrap(get(manifest.file(), 0, manifest.bytes())).entries(),
-                manifest.bytes()));
+        manifest.bytes(),
+        () -> Manifest.STORED.unwrap(get(manifest.file(), 0, manifest.bytes())));
+  }
+
+  /** {@code read} gives it if it is not cached. */
+  public CachedManifest manifest(FileName file, int bytes, Supplier<Manifest> read) {
+    return cache.get(
+        file, CachedManifest.class, () -> new CachedManifest(read.get().entries(), bytes));
   }
 
   public DataFile open(Segment data) {

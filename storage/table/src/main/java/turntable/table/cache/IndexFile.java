@@ -19,20 +19,34 @@ public final class IndexFile implements Weighed {
   private final List<Place<byte[]>> pages;
   private final Place<byte[]> contents = new Place<>();
 
-  private IndexFile(FileStore store, Segment file) {
+  private IndexFile(FileStore store, FileName name, IndexDirectory directory) {
     this.store = store;
-    name = file.file();
-    int from = file.bytes() <= store.wholeFileBytes() ? 0 : file.indexAt();
-    byte[] stored = store.get(name, from, file.bytes() - from);
-    directory = IndexDirectory.STORED.unwrap(stored, file.indexAt() - from, file.indexBytes());
+    this.name = name;
+    this.directory = directory;
     pages = Stream.generate(Place<byte[]>::new).limit(directory.pages()).toList();
+  }
+
+  private static IndexFile read(FileStore store, Segment file) {
+    int from = file.bytes() <= store.wholeFileBytes() ? 0 : file.indexAt();
+    byte[] stored = store.get(file.file(), from, file.bytes() - from);
+    IndexFile open =
+        new IndexFile(
+            store,
+            file.file(),
+            IndexDirectory.STORED.unwrap(stored, file.indexAt() - from, file.indexBytes()));
     if (from == 0) {
-      store.cache().fill(contents, stored, stored.length);
+      store.cache().fill(open.contents, stored, stored.length);
     }
+    return open;
   }
 
   public static IndexFile open(FileStore store, Segment file) {
-    return store.cache().get(file.file(), IndexFile.class, () -> new IndexFile(store, file));
+    return store.cache().get(file.file(), IndexFile.class, () -> read(store, file));
+  }
+
+  /** For a file whose directory is at hand. */
+  public static IndexFile open(FileStore store, FileName file, IndexDirectory directory) {
+    return store.cache().get(file, IndexFile.class, () -> new IndexFile(store, file, directory));
   }
 
   public IndexDirectory directory() {

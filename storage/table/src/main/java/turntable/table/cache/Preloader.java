@@ -1,5 +1,6 @@
 package turntable.table.cache;
 
+import java.util.stream.Stream;
 import turntable.net.EagerThreads;
 import turntable.table.format.Schema;
 import turntable.table.format.Segment;
@@ -40,8 +41,8 @@ public final class Preloader {
 
   /** Loads the directories of a run's indexes, which every look-up and unique check needs. */
   public void openIndexes(Run run) {
-    run.roots().stream()
-        .skip(1)
+    run.indexes().stream()
+        .flatMap(index -> Stream.ofNullable(index.root()))
         .forEach(root ->
             store.walk(
                 root,

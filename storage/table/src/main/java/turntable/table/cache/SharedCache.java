@@ -193,7 +193,7 @@ public final class SharedCache {
     }
   }
 
-  long budget() {
+  public long budget() {
     return budget;
   }
 

@@ -15,7 +15,7 @@ import turntable.table.layer.Run;
  */
 public record Checkpoint(long version, long position, List<Run> runs, @Nullable History history) {
   private static final Envelope<Checkpoint> STORED =
-      new Envelope<>(Checkpoint.class, "checkpoint", Envelope.WITH_INDEXES);
+      new Envelope<>(Checkpoint.class, "checkpoint", Envelope.WITH_RUNS);
   private static final Checkpoint FIRST = new Checkpoint(0, 0, List.of(), null);
 
   public static Checkpoint of(TableLog log) {

@@ -10,7 +10,7 @@ import turntable.table.layer.Run;
 /** A change as the log stores it. */
 public record Edits(List<Edit> steps) {
   private static final Envelope<Edits> STORED =
-      new Envelope<>(Edits.class, "change", Envelope.WITH_INDEXES);
+      new Envelope<>(Edits.class, "change", Envelope.WITH_RUNS);
   private static final Edits NONE = new Edits(List.of());
 
   /** What the catalog keeps for each version besides its rows, roughly. */

@@ -13,8 +13,8 @@ import turntable.sql.SqlState;
 
 /** Wraps stored metadata in a format version and a checksum. */
 public final class Envelope<T> {
-  /** The version from which a run lists its indexes. */
-  public static final int WITH_INDEXES = 2;
+  /** The version of the records that can hold a run. */
+  public static final int WITH_RUNS = 3;
 
   private static final int HEADER_BYTES = 1 + Integer.BYTES;
 

@@ -17,7 +17,7 @@ public record History(FileName file, int linkBytes, int commitBytes) {
   private record Commits(List<TableLog.Version> versions) {}
 
   private static final Envelope<Link> LINK =
-      new Envelope<>(Link.class, "history link", Envelope.WITH_INDEXES);
+      new Envelope<>(Link.class, "history link", Envelope.WITH_RUNS);
   private static final Envelope<Commits> COMMITS = new Envelope<>(Commits.class, "history");
 
   public static History write(

@@ -8,10 +8,13 @@ import java.util.List;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.Restriction;
+import turntable.kernel.vector.BatchStream;
 import turntable.sql.schema.Definition;
 import turntable.table.cache.FileStore;
 import turntable.table.format.Schema;
 import turntable.table.layer.Layer;
+import turntable.table.read.KeyFetcher;
+import turntable.table.read.Projection;
 import turntable.table.read.ScanSize;
 
 /**
@@ -32,7 +35,25 @@ public final class AccessPaths {
   private static final int COUNTED_RANGES = 32;
 
   /** The primary keys among which an index has found all the wanted rows. */
-  public record Found(TableIndex index, List<Object[]> keys) {}
+  public static final class Found {
+    private final TableIndex index;
+    private final List<Object[]> keys = new ArrayList<>();
+    private final @Nullable HeldRows held;
+
+    private Found(TableIndex index, @Nullable HeldRows held) {
+      this.index = index;
+      this.held = held;
+    }
+
+    public TableIndex index() {
+      return index;
+    }
+
+    public List<BatchStream> fetch(KeyFetcher table, Projection projection, int maxStreams) {
+      return (held == null ? table : held.inPlaceOf(table, keys))
+          .fetch(keys, projection, maxStreams);
+    }
+  }
 
   /** The cheapest way, as a number of rows fetched by key. A scan has no path. */
   record Choice(@Nullable IndexPath path, long cost) {}
@@ -41,10 +62,17 @@ public final class AccessPaths {
   private final Schema schema;
   private final List<Layer> layers;
   private final List<Restriction> restrictions;
+  private final int[] fields;
   private final List<IndexPath> paths = new ArrayList<>();
 
+  /** {@code fields} are those that the read wants. */
   public AccessPaths(
-      FileStore store, Schema schema, List<Layer> layers, List<Restriction> restrictions) {
+      FileStore store,
+      Schema schema,
+      List<Layer> layers,
+      int[] fields,
+      List<Restriction> restrictions) {
+    this.fields = fields;
     this.store = store;
     this.schema = schema;
     this.layers = layers;
@@ -56,7 +84,9 @@ public final class AccessPaths {
         paths.add(path);
       }
     }
-    paths.sort(Comparator.comparingInt(path -> -path.promise()));
+    paths.sort(
+        Comparator.<IndexPath>comparingInt(path -> -path.promise())
+            .thenComparing(path -> !path.index().covers(fields)));
   }
 
   /** The most promising first. */
@@ -102,7 +132,12 @@ public final class AccessPaths {
     return counted == 0 ? 0 : Math.max(entries * ranges.size() / counted, ranges.size());
   }
 
+  @Nullable HeldRows heldBy(TableIndex index) {
+    return HeldRows.of(index, schema, layers, fields);
+  }
+
   List<Entries> entriesOf(TableIndex index) {
+    IndexGuides.load(store, index, layers);
     List<Entries> entries = new ArrayList<>(layers.size());
     for (Layer layer : layers) {
       entries.add(requireNonNull(Entries.of(layer, index, schema, store)));
@@ -120,19 +155,22 @@ public final class AccessPaths {
                   all.size(), layer -> layer.read(path.ranges().getFirst(), false).next() != null))
           .forEach(_ -> {});
     }
-    List<Object[]> keys = new ArrayList<>();
-    for (Entries layer : all) {
+    Found found = new Found(path.index(), heldBy(path.index()));
+    for (int i = 0; i < all.size(); i++) {
       for (EntryRange range : path.ranges()) {
-        EntryCursor cursor = layer.read(range, false);
+        EntryCursor cursor = all.get(i).read(range, false);
         for (byte[] entry = cursor.next(); entry != null; entry = cursor.next()) {
-          if (keys.size() == most) {
+          if (found.keys.size() == most) {
             return null;
           }
-          keys.add(EntryBytes.primaryKey(entry, schema.order().width()));
+          found.keys.add(EntryBytes.primaryKey(entry, schema.order().width()));
+          if (found.held != null && i == all.size() - 1) {
+            found.held.note(entry);
+          }
         }
       }
     }
-    return new Found(path.index(), keys);
+    return found;
   }
 
   /** The primary keys of a layer's rows that may have these values; null if it lacks the index. */

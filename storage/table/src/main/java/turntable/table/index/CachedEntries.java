@@ -3,6 +3,7 @@ package turntable.table.index;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Supplier;
 import turntable.table.cache.FileStore;
 import turntable.table.cache.Weighed;
 import turntable.table.format.FileName;
@@ -16,16 +17,28 @@ record CachedEntries(List<byte[]> sorted, long weight) implements Entries, Weigh
   private record Key(FileName run, long fingerprint) {}
 
   static CachedEntries of(Run run, TableIndex index, Schema schema, FileStore store) {
+    return of(
+        run.root().file(),
+        index,
+        store,
+        () -> {
+          List<byte[]> entries = new ArrayList<>();
+          index.entries(
+              run, schema, store, true, (_, entry, _) -> entries.add(entry.copy()), _ -> {});
+          entries.sort(EntryBytes.ORDER);
+          return entries;
+        });
+  }
+
+  static CachedEntries of(
+      FileName run, TableIndex index, FileStore store, Supplier<List<byte[]>> sorted) {
     return store
         .cache()
         .get(
-            new Key(run.root().file(), index.fingerprint()),
+            new Key(run, index.fingerprint()),
             CachedEntries.class,
             () -> {
-              List<byte[]> entries = new ArrayList<>();
-              index.entries(
-                  run, schema, store, true, (_, entry, _) -> entries.add(entry.copy()), _ -> {});
-              entries.sort(EntryBytes.ORDER);
+              List<byte[]> entries = sorted.get();
               return new CachedEntries(
                   entries, entries.stream().mapToLong(entry -> ARRAY_BYTES + entry.length).sum());
             });

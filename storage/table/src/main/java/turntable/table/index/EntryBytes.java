@@ -4,12 +4,13 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Comparator;
 import turntable.kernel.vector.Batch;
+import turntable.kernel.vector.Batches;
 import turntable.kernel.vector.Vector;
 import turntable.table.format.Values;
 
 /**
- * Builds entries, and takes them apart. An entry is the index's key, the row's primary key, and the
- * length of the latter. Entries sort as unsigned bytes.
+ * Builds entries, and takes them apart. An entry is the index's key, the row's primary key, any
+ * values that it holds, and the length of the last two. Entries sort as unsigned bytes.
  */
 final class EntryBytes {
   static final Comparator<byte[]> ORDER = Arrays::compareUnsigned;
@@ -19,6 +20,9 @@ final class EntryBytes {
 
   /** A primary key of this length or more has its length in the four bytes before the last. */
   private static final int LONG_KEY = 0xff;
+
+  /** A row with longer values is read from the table, so that entries stay small. */
+  private static final int MAX_HELD_BYTES = 1024;
 
   private byte[] bytes = new byte[64];
   private int size;
@@ -71,8 +75,11 @@ final class EntryBytes {
     }
   }
 
-  /** Ends an entry with a row's primary key, which is the batch's first {@code width} columns. */
-  void addPrimaryKey(Batch rows, int width, int row) {
+  /**
+   * Ends an entry with a row's primary key, which is the batch's first {@code width} columns, and
+   * with {@code withValues} the others.
+   */
+  void addRow(Batch rows, int width, int row, boolean withValues) {
     int start = size;
     for (int i = 0; i < width; i++) {
       if (rows.columns()[i] instanceof Vector.Longs numbers) {
@@ -82,7 +89,16 @@ final class EntryBytes {
         add(tagged, 0, tagged.length);
       }
     }
-    int length = size - start;
+    if (withValues) {
+      byte[] held =
+          Values.toBytes(Arrays.copyOfRange(Batches.row(rows, row), width, rows.columns().length));
+      add(held, 0, held.length <= MAX_HELD_BYTES ? held.length : 0);
+    }
+    end(start);
+  }
+
+  private void end(int keyLength) {
+    int length = size - keyLength;
     if (length >= LONG_KEY) {
       addFixed(length, Integer.BYTES);
     }
@@ -110,13 +126,40 @@ final class EntryBytes {
         : last - Integer.BYTES - ByteBuffer.wrap(entry).getInt(last - Integer.BYTES);
   }
 
+  /** The tagged values that an entry holds, which are none if they were too long. */
+  static byte[] heldValues(byte[] entry, int width) {
+    boolean isLong = (entry[entry.length - 1] & 0xff) == LONG_KEY;
+    return Arrays.copyOfRange(
+        entry, endOfPrimaryKey(entry, width), entry.length - 1 - (isLong ? Integer.BYTES : 0));
+  }
+
+  /** The entry as it would be if it held no values. Entries keep their order. */
+  static byte[] bare(byte[] entry, int width) {
+    EntryBytes bare = new EntryBytes();
+    bare.add(entry, 0, endOfPrimaryKey(entry, width));
+    bare.end(keyLength(entry));
+    return bare.copy();
+  }
+
+  private static int endOfPrimaryKey(byte[] entry, int width) {
+    int at = keyLength(entry);
+    for (int i = 0; i < width; i++) {
+      at = isTag(entry[at]) ? Values.after(entry, at) : at + numberLength(entry[at]);
+    }
+    return at;
+  }
+
+  /** The tags of other values are far below a number's first byte. */
+  private static boolean isTag(byte first) {
+    return (first & 0xff) < ZERO - 1 - Long.BYTES;
+  }
+
   static Object[] primaryKey(byte[] entry, int width) {
     Object[] key = new Object[width];
     int at = keyLength(entry);
     for (int i = 0; i < width; i++) {
       int first = entry[at] & 0xff;
-      // The tags of other values are far below a number's first byte.
-      if (first < ZERO - 1 - Long.BYTES) {
+      if (isTag(entry[at])) {
         key[i] = Values.readKey(entry, at, 1)[0];
         at = Values.after(entry, at);
       } else {

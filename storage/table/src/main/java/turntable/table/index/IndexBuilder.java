@@ -87,7 +87,7 @@ public record IndexBuilder(FileStore store, long tableId, long position, Schema 
       TableIndex index, Run run, List<? extends Layer> inputs, LongConsumer steps) {
     try (EntrySorter sorter =
         new EntrySorter(
-            store, () -> new IndexWriter(store, tableId, position, index.unique()), steps)) {
+            store, () -> new IndexWriter(store, tableId, position, index.filtered()), steps)) {
       List<Run.Index> parts = partsOf(index, run, inputs);
       if (parts != null) {
         parts.forEach(part -> Stream.ofNullable(part.root()).forEach(sorter::add));

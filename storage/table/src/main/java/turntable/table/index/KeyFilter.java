@@ -7,8 +7,8 @@ import turntable.table.format.Bytes;
 
 /** A Bloom filter in which a key's bits share one word, so that a test reads one place. */
 final class KeyFilter {
-  /** With {@link #BITS_SET}, this lets through about one absent key in sixty. */
-  private static final int BITS_PER_KEY = 10;
+  /** With {@link #BITS_SET}, this lets through about one absent key in two hundred. */
+  private static final int BITS_PER_KEY = 16;
 
   private static final int BITS_SET = 5;
   private static final int BITS_PER_PLACE = 6;

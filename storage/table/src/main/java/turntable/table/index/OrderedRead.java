@@ -40,6 +40,7 @@ public final class OrderedRead implements OrderedRows {
   private final Match match;
   private final Projection projection;
   private final int outputs;
+  private final @Nullable HeldRows held;
   private final Iterator<EntryRange> ranges;
   private @Nullable List<Entries> layers;
   private EntryCursor cursor = () -> null;
@@ -59,6 +60,7 @@ public final class OrderedRead implements OrderedRows {
     this.paths = paths;
     this.match = match;
     outputs = fields.length;
+    held = paths.heldBy(match.path.index());
     projection =
         new Projection(
             schema,
@@ -178,13 +180,28 @@ public final class OrderedRead implements OrderedRows {
     while (entry == null && ranges.hasNext()) {
       EntryRange range = ranges.next();
       layers = layers != null ? layers : paths.entriesOf(index());
-      cursor =
-          EntryCursor.merge(
-              layers.stream().map(layer -> layer.read(range, match.backward)).toList(),
-              match.backward);
+      List<EntryCursor> cursors = new ArrayList<>(layers.size());
+      for (Entries layer : layers) {
+        cursors.add(bare(layer.read(range, match.backward), cursors.size() == layers.size() - 1));
+      }
+      cursor = EntryCursor.merge(cursors, match.backward);
       entry = cursor.next();
     }
     return entry;
+  }
+
+  /** Without their values, the entries that several layers have for one row are equal. */
+  private EntryCursor bare(EntryCursor entries, boolean oldest) {
+    if (!index().covers()) {
+      return entries;
+    }
+    return () -> {
+      byte[] entry = entries.next();
+      if (entry != null && oldest && held != null) {
+        held.note(entry);
+      }
+      return entry == null ? null : EntryBytes.bare(entry, projection.order().width());
+    };
   }
 
   /** The rows whose own entries are in the lot, in its order. Other entries are outdated. */
@@ -192,7 +209,8 @@ public final class OrderedRead implements OrderedRows {
     List<Object[]> keys = new ArrayList<>(lot.size());
     lot.forEach(entry -> keys.add(EntryBytes.primaryKey(entry, projection.order().width())));
     List<Batch> batches = new ArrayList<>();
-    try (BatchStream stream = rows.fetch(keys, projection, 1).getFirst()) {
+    KeyFetcher source = held == null ? rows : held.inPlaceOf(rows, keys);
+    try (BatchStream stream = source.fetch(keys, projection, 1).getFirst()) {
       long bytes = 0;
       for (Batch batch = stream.next(); batch != null; batch = stream.next()) {
         bytes += Batches.bytes(batch);
@@ -211,7 +229,7 @@ public final class OrderedRead implements OrderedRows {
     Arrays.fill(rowAt, -1);
     Comparator<byte[]> order = match.backward ? EntryBytes.ORDER.reversed() : EntryBytes.ORDER;
     index()
-        .entries(
+        .bareEntries(
             new Batch(
                 Arrays.copyOfRange(found.columns(), outputs, found.columns().length), found.size()),
             (row, entry, exact) -> {

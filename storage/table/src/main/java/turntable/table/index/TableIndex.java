@@ -1,5 +1,7 @@
 package turntable.table.index;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -57,6 +59,8 @@ public final class TableIndex {
   private final int conditionField;
   private final int keyWidth;
   private final int[] fieldsRead;
+  private final int[] fieldsHeld;
+  private final boolean covers;
   private final List<SqlType> typesRead;
   private final List<Evaluator> values;
   private final @Nullable Evaluator condition;
@@ -72,7 +76,8 @@ public final class TableIndex {
       List<Expr> values,
       @Nullable Expr condition,
       int conditionField,
-      List<Column> primaryKey) {
+      List<Column> primaryKey,
+      List<Column> included) {
     this.declared = declared;
     this.fingerprint = fingerprint;
     this.unique = unique;
@@ -84,6 +89,9 @@ public final class TableIndex {
         .forEach(value -> read.addAll(Exprs.freeColumns(value)));
     fieldsRead = read.stream().mapToInt(Column::id).toArray();
     typesRead = read.stream().map(Column::type).toList();
+    fieldsHeld =
+        Stream.concat(read.stream(), included.stream()).mapToInt(Column::id).distinct().toArray();
+    covers = !included.isEmpty();
     Scope scope = new Scope();
     Compiler compiler =
         new Compiler(
@@ -110,6 +118,11 @@ public final class TableIndex {
     return unique;
   }
 
+  /** Whether its files have filters of their keys, as one that is to become unique must too. */
+  boolean filtered() {
+    return unique || declared.candidate() != null;
+  }
+
   List<KeyPart> parts() {
     return parts;
   }
@@ -122,6 +135,22 @@ public final class TableIndex {
   /** The primary key's fields, and then the others that entries are made from. */
   public int[] fieldsRead() {
     return fieldsRead;
+  }
+
+  /** Those of {@link #fieldsRead}, and then the included ones. */
+  int[] fieldsHeld() {
+    return fieldsHeld;
+  }
+
+  /** Whether its entries hold the values of {@link #fieldsHeld}, unless those are too long. */
+  boolean covers() {
+    return covers;
+  }
+
+  boolean covers(int[] fields) {
+    return covers
+        && Arrays.stream(fields)
+            .allMatch(field -> Arrays.stream(fieldsHeld).anyMatch(held -> held == field));
   }
 
   /** Whether two entries have the same values in the key's first parts. */
@@ -139,7 +168,7 @@ public final class TableIndex {
    */
   void entries(
       Layer run, Schema schema, FileStore store, boolean keep, Sink sink, LongConsumer done) {
-    Projection projection = new Projection(schema, fieldsRead);
+    Projection projection = new Projection(schema, fieldsHeld);
     new LayerReader(store, projection, keep)
         .merge(List.of(run), KeyRange.all(schema.order()))
         .withoutDeletes()
@@ -149,10 +178,23 @@ public final class TableIndex {
         });
   }
 
-  /** Makes the entries of live rows, whose columns are {@link #fieldsRead}. */
+  /** Makes the entries of live rows, whose columns are {@link #fieldsHeld}. */
   void entries(Batch rows, Sink sink) {
+    entries(rows, covers, sink);
+  }
+
+  /** As {@link #entries}, without their values, from the columns of {@link #fieldsRead}. */
+  void bareEntries(Batch rows, Sink sink) {
+    entries(rows, false, sink);
+  }
+
+  private void entries(Batch rows, boolean withValues, Sink sink) {
     BitSet excluded = new BitSet(0);
-    Vector[] keys = compute(rows, excluded);
+    Vector[] keys =
+        compute(
+            new Batch(Arrays.copyOf(rows.columns(), fieldsRead.length), rows.size()),
+            excluded,
+            true);
     EntryBytes entry = new EntryBytes();
     for (int row = excluded.nextClearBit(0), kept = 0;
         row < rows.size();
@@ -162,7 +204,7 @@ public final class TableIndex {
       for (int i = 0; i < keys.length; i++) {
         exact &= parts.get(i).write(keys[i], kept, entry);
       }
-      entry.addPrimaryKey(rows, keyWidth, row);
+      entry.addRow(rows, keyWidth, row, withValues);
       sink.accept(row, entry, exact);
     }
   }
@@ -176,7 +218,7 @@ public final class TableIndex {
    */
   public Batch keys(Batch rows) {
     BitSet excluded = new BitSet(0);
-    Vector[] keys = compute(rows, excluded);
+    Vector[] keys = compute(rows, excluded, true);
     if (excluded.cardinality() == rows.size()) {
       Arrays.setAll(keys, i -> Vectors.constant(parts.get(i).type(), null, rows.size()));
     } else if (!excluded.isEmpty()) {
@@ -211,6 +253,15 @@ public final class TableIndex {
     return values;
   }
 
+  /** As {@link #keyOf}, for one row of {@link #fieldsRead}. It throws if an expression fails. */
+  public @Nullable List<Object> keyOrFailure(Batch row) {
+    BitSet excluded = new BitSet(0);
+    Vector[] keys = compute(row, excluded, false);
+    return !excluded.isEmpty() || Arrays.stream(keys).anyMatch(key -> key.isNull(0))
+        ? null
+        : Arrays.stream(keys).map(key -> requireNonNull(key.get(0))).toList();
+  }
+
   public boolean hasKey(Row row, List<Object> values) {
     List<Object> key = keyOf(row);
     return key != null
@@ -220,29 +271,33 @@ public final class TableIndex {
   }
 
   /** The keys of the rows that meet the condition. It notes the other rows. */
-  private Vector[] compute(Batch rows, BitSet excluded) {
+  private Vector[] compute(Batch rows, BitSet excluded, boolean lenient) {
     Vector[] keys = new Vector[parts.size()];
     try (Run run =
         new Run(
             new Run.Inputs(
                 _ -> new MemorySource(List.of()), List.of(), Immutable.ENVIRONMENT, RESOURCES),
             slots)) {
-      compute(Rows.of(rows), run, keys, excluded);
+      compute(Rows.of(rows), run, keys, excluded, lenient);
     }
     return keys;
   }
 
-  private void compute(Rows rows, Run run, Vector[] keys, BitSet excluded) {
+  private void compute(Rows rows, Run run, Vector[] keys, BitSet excluded, boolean lenient) {
     Rows kept = rows;
     if (condition != null) {
-      Vector meets = evaluate(condition, SqlType.BOOL, rows, run);
+      Vector meets =
+          lenient ? evaluate(condition, SqlType.BOOL, rows, run) : condition.evaluate(rows, run);
       IntStream.range(0, rows.size())
           .forEach(row -> excluded.set(row, !Boolean.TRUE.equals(meets.get(row))));
       int[] picks = IntStream.range(0, rows.size()).filter(row -> !excluded.get(row)).toArray();
       kept = rows.keep(picks, picks.length);
     }
     for (int i = 0; kept.size() > 0 && i < keys.length; i++) {
-      keys[i] = evaluate(values.get(i), parts.get(i).type(), kept, run);
+      keys[i] =
+          lenient
+              ? evaluate(values.get(i), parts.get(i).type(), kept, run)
+              : values.get(i).evaluate(kept, run);
     }
   }
 

@@ -46,7 +46,13 @@ public final class TableIndexes {
     this.fields = fields;
     List<Column> primaryKey = Arrays.stream(keyFields).mapToObj(this::column).toList();
     for (Definition.Key key : table.uniqueKeys()) {
-      byUniqueKey.put(identity(key), add(key.index(), true, table, primaryKey));
+      Definition.Index index =
+          table.indexes().stream()
+              .filter(other ->
+                  !other.included().isEmpty() && other.including(List.of()).equals(key.index()))
+              .findFirst()
+              .orElse(key.index());
+      byUniqueKey.put(identity(key), add(index, true, table, primaryKey));
     }
     for (Definition.Index index : table.indexes()) {
       try {
@@ -91,8 +97,18 @@ public final class TableIndexes {
     }
     String where = declared.where();
     Expr condition = where == null ? null : RowExpression.overPlaces(where, true, table);
-    long fingerprint =
-        digest(condition == null ? meaning.toString() : meaning + "W" + describe(where, condition));
+    if (condition != null) {
+      meaning.append("W").append(describe(where, condition));
+    }
+    List<Column> included =
+        IntStream.range(0, table.columns().size())
+            .filter(field -> declared.included().contains(fields.get(field).name()))
+            .mapToObj(this::column)
+            .toList();
+    if (!included.isEmpty()) {
+      meaning.append("I").append(describe(included));
+    }
+    long fingerprint = digest(meaning.toString());
     for (TableIndex known : all) {
       if (known.fingerprint() == fingerprint) {
         return known;
@@ -107,7 +123,8 @@ public final class TableIndexes {
             values,
             condition,
             condition == null ? -1 : fieldOf(condition),
-            primaryKey));
+            primaryKey,
+            included));
     return all.getLast();
   }
 
@@ -194,7 +211,11 @@ public final class TableIndexes {
   }
 
   boolean has(long fingerprint) {
-    return all.stream().anyMatch(index -> index.fingerprint() == fingerprint);
+    return find(fingerprint) != null;
+  }
+
+  @Nullable TableIndex find(long fingerprint) {
+    return all.stream().filter(index -> index.fingerprint() == fingerprint).findAny().orElse(null);
   }
 
   public TableIndex of(Definition.Key uniqueKey) {

@@ -56,7 +56,7 @@ public final class TailIndexes {
     List<byte[]> rows = written.stream().filter(row -> !RowLayout.isDelete(row)).toList();
     List<byte[]> entries = new ArrayList<>(rows.size());
     for (int start = 0; start < rows.size(); start += Batches.ROWS) {
-      Projection projection = new Projection(schema, index.fieldsRead());
+      Projection projection = new Projection(schema, index.fieldsHeld());
       Chunk chunk =
           layer.decode(
               rows.subList(start, Math.min(rows.size(), start + Batches.ROWS)), projection);

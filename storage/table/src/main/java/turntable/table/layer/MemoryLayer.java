@@ -24,6 +24,10 @@ public record MemoryLayer(RowLayout layout, KeyOrder order, RowTree tree, TailIn
     this(layout, new KeyOrder(layout.keyTypes()), new RowTree(), new TailIndexes());
   }
 
+  public static MemoryLayer of(RowLayout layout, List<byte[]> rows) {
+    return new MemoryLayer(layout).with(rows);
+  }
+
   @Override
   public long rows() {
     return tree.size();

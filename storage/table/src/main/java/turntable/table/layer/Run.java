@@ -10,8 +10,7 @@ import turntable.table.format.Segment;
 /** A layer in the blob store: data files with consecutive keys, under a tree of manifests. */
 public record Run(List<Integer> keyIds, Segment root, @Since(2) List<Index> indexes)
     implements Layer {
-  public static final Envelope<Run> STORED =
-      new Envelope<>(Run.class, "run", Envelope.WITH_INDEXES);
+  public static final Envelope<Run> STORED = new Envelope<>(Run.class, "run", Envelope.WITH_RUNS);
 
   /** A run up to this size stores no index, as a reader can sort it in about a millisecond. */
   public static final int MAX_UNINDEXED_ROWS = 2048;
@@ -21,8 +20,13 @@ public record Run(List<Integer> keyIds, Segment root, @Since(2) List<Index> inde
    *
    * @param fingerprint names what the index holds, whatever it is called
    * @param root null if no row belongs in the index
+   * @param guide in a checkpoint's oldest run, the file with an IndexGuide to all the runs
    */
-  public record Index(long fingerprint, @Nullable Segment root) {}
+  public record Index(long fingerprint, @Nullable Segment root, @Since(3) @Nullable Segment guide) {
+    public Index(long fingerprint, @Nullable Segment root) {
+      this(fingerprint, root, null);
+    }
+  }
 
   public Run(List<Integer> keyIds, Segment root) {
     this(keyIds, root, List.of());
@@ -44,7 +48,10 @@ public record Run(List<Integer> keyIds, Segment root, @Since(2) List<Index> inde
   /** The top of its rows and of each index. All its files are under these. */
   public List<Segment> roots() {
     return Stream.concat(
-            Stream.of(root), indexes.stream().flatMap(index -> Stream.ofNullable(index.root)))
+            Stream.of(root),
+            indexes.stream()
+                .flatMap(index ->
+                    Stream.concat(Stream.ofNullable(index.root), Stream.ofNullable(index.guide))))
         .toList();
   }
 

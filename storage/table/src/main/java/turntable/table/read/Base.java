@@ -26,6 +26,11 @@ public final class Base {
     this.reload = reload;
   }
 
+  /** The same version, which is read from these layers unless a file of theirs has gone. */
+  Base holding(Contents others) {
+    return new Base(tableId, version, others, reload);
+  }
+
   long tableId() {
     return tableId;
   }

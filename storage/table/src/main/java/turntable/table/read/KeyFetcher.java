@@ -27,6 +27,16 @@ public record KeyFetcher(FileStore store, Base base, Contents staged) {
 
   private record Page(DataFile file, int number) {}
 
+  /** With a layer in place of the oldest, unless upkeep has replaced that one meanwhile. */
+  public KeyFetcher replacing(Run oldest, Layer standIn) {
+    List<Layer> layers = new ArrayList<>(base.contents().layers());
+    if (staged.truncated() || layers.isEmpty() || !oldest.equals(layers.getLast())) {
+      return this;
+    }
+    layers.set(layers.size() - 1, standIn);
+    return new KeyFetcher(store, base.holding(new Contents(layers, false, 0)), staged);
+  }
+
   /** It sorts the list, in which a key may come twice. */
   public List<BatchStream> fetch(List<Object[]> keys, Projection projection, int maxStreams) {
     KeyOrder order = projection.order();

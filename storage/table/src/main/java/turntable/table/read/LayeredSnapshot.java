@@ -2,6 +2,8 @@ package turntable.table.read;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.IndexOffer;
 import turntable.kernel.OrderedRows;
@@ -15,6 +17,7 @@ import turntable.table.cache.FileStore;
 import turntable.table.format.Edits;
 import turntable.table.format.Schema;
 import turntable.table.index.AccessPaths;
+import turntable.table.index.IndexGuides;
 import turntable.table.index.OrderedRead;
 import turntable.table.layer.Chunk;
 import turntable.table.layer.Contents;
@@ -105,20 +108,28 @@ public final class LayeredSnapshot implements Snapshot {
     if (constraint.computed() == null && constraint.columnIds().equals(schema.layout().keyIds())) {
       return find(values);
     }
+    List<Row> rows = findAll(constraint, values);
+    return rows.isEmpty() ? null : rows.getFirst();
+  }
+
+  @Override
+  public List<Row> findAll(Definition.Key constraint, List<Object> values) {
+    List<Row> rows = new ArrayList<>(1);
     for (Object[] key :
         base.read(contents -> candidates(staged.over(contents), constraint, values))) {
       Row row = find(List.of(key));
       if (row != null && schema.indexes().of(constraint).hasKey(row, values)) {
-        return row;
+        rows.add(row);
       }
     }
-    return null;
+    return rows;
   }
 
   /** The primary keys of the rows, live or not, that may have the values. */
-  private List<Object[]> candidates(
+  private Set<Object[]> candidates(
       List<Layer> layers, Definition.Key constraint, List<Object> values) {
-    List<Object[]> keys = new ArrayList<>();
+    IndexGuides.load(store, schema.indexes().of(constraint), layers);
+    Set<Object[]> keys = new TreeSet<>(schema.order()::compare);
     for (Layer layer : layers) {
       List<Object[]> indexed = AccessPaths.byUniqueKey(store, schema, layer, constraint, values);
       keys.addAll(
@@ -142,7 +153,7 @@ public final class LayeredSnapshot implements Snapshot {
     return base.<@Nullable OrderedRead>read(contents ->
         OrderedRead.start(
             new KeyFetcher(store, base, staged),
-            new AccessPaths(store, schema, staged.over(contents), restrictions),
+            new AccessPaths(store, schema, staged.over(contents), fields, restrictions),
             schema,
             fields,
             restrictions,
@@ -151,24 +162,24 @@ public final class LayeredSnapshot implements Snapshot {
 
   @Override
   public Definition.@Nullable Index indexFor(
-      List<Restriction> restrictions, OrderedRows.@Nullable Wanted wanted) {
+      int[] fields, List<Restriction> restrictions, OrderedRows.@Nullable Wanted wanted) {
     if (wanted != null) {
-      OrderedRead read = scanInOrder(new int[0], restrictions, wanted);
+      OrderedRead read = scanInOrder(fields, restrictions, wanted);
       return read == null ? null : read.index().declared();
     }
     AccessPaths.Found found =
-        byIndex(restrictions, KeyRanges.of(KeyRange.covering(schema, restrictions)));
+        byIndex(fields, restrictions, KeyRanges.of(KeyRange.covering(schema, restrictions)));
     return found == null ? null : found.index().declared();
   }
 
   private AccessPaths.@Nullable Found byIndex(
-      List<Restriction> restrictions, @Nullable KeyRanges ranges) {
+      int[] fields, List<Restriction> restrictions, @Nullable KeyRanges ranges) {
     return schema.indexes().isEmpty()
             || ranges == null
             || (ranges.isOneRange() && ranges.first().isOneKey())
         ? null
-        : base.<AccessPaths.@Nullable Found>read(
-            contents -> new AccessPaths(store, schema, staged.over(contents), restrictions).find());
+        : base.<AccessPaths.@Nullable Found>read(contents ->
+            new AccessPaths(store, schema, staged.over(contents), fields, restrictions).find());
   }
 
   @Override
@@ -178,9 +189,9 @@ public final class LayeredSnapshot implements Snapshot {
     if (ranges == null) {
       return List.of(() -> null);
     }
-    AccessPaths.Found found = byIndex(restrictions, ranges);
+    AccessPaths.Found found = byIndex(fields, restrictions, ranges);
     if (found != null) {
-      return new KeyFetcher(store, base, staged).fetch(found.keys(), projection, maxStreams);
+      return found.fetch(new KeyFetcher(store, base, staged), projection, maxStreams);
     }
     LayerReader reader = new LayerReader(store, projection, true);
     Pruner pruner = Pruner.besideKeyRanges(schema, schema.stored(restrictions));

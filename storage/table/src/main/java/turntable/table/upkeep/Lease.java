@@ -22,7 +22,7 @@ import turntable.table.layer.Run;
  */
 public record Lease(List<Run> runs, List<FileName> files) {
   private static final Envelope<Lease> STORED =
-      new Envelope<>(Lease.class, "lease", Envelope.WITH_INDEXES);
+      new Envelope<>(Lease.class, "lease", Envelope.WITH_RUNS);
   private static final String PREFIX = "leases/";
   private static final int NAMES_PER_LISTING = 1_000;
 

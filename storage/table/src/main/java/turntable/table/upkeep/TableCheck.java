@@ -25,6 +25,7 @@ import turntable.table.format.Edits;
 import turntable.table.format.FileIndex;
 import turntable.table.format.FileName;
 import turntable.table.format.History;
+import turntable.table.format.IndexGuide;
 import turntable.table.format.KeyOrder;
 import turntable.table.format.Schema;
 import turntable.table.format.Segment;
@@ -119,6 +120,12 @@ public final class TableCheck {
     }
 
     private void check(Run run, Run.Index index, @Nullable Schema schema) {
+      Segment guide = index.guide();
+      if (guide != null && seen.add(guide.file())) {
+        attempt(
+            guide.file(),
+            () -> IndexGuide.STORED.unwrap(store.get(guide.file(), 0, guide.bytes())));
+      }
       Segment root = index.root();
       if (root == null || !seen.contains(root.file())) {
         attempt(

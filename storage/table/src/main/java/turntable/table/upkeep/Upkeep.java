@@ -16,6 +16,7 @@ import turntable.table.format.Edits;
 import turntable.table.format.FileName;
 import turntable.table.format.History;
 import turntable.table.format.Schema;
+import turntable.table.index.IndexGuides;
 import turntable.table.layer.Layer;
 import turntable.table.layer.MemoryLayer;
 import turntable.table.layer.Run;
@@ -31,6 +32,11 @@ public record Upkeep(TableHistory history, FileStore store) {
 
   /** A swap fails only when another has just succeeded. */
   private static final int MAX_SWAP_ATTEMPTS = 10;
+
+  private static final long MIN_GUIDE_BYTES = 4 << 20;
+  private static final long MAX_GUIDE_BYTES = 32 << 20;
+  private static final long GUIDE_BYTES_PER_MILLI = 256;
+  private static final long GUIDE_BYTES_PER_ADDED_ROW = 64;
 
   /** Moves the whole tail of this log into files. Empty if another upkeep got there first. */
   public Optional<Checkpoint> flush(TableLog log) {
@@ -56,8 +62,26 @@ public record Upkeep(TableHistory history, FileStore store) {
         History.write(
             store, name, new History.Link(previous, Edits.runsAddedBy(log.tail())), log.tail());
     TableLog.Version last = log.tail().getLast();
-    Checkpoint next = new Checkpoint(last.version(), last.position(), runs, commits);
+    Checkpoint next =
+        new Checkpoint(
+            last.version(), last.position(), guides(log).renew(runs, guideBytes(log)), commits);
     return swap(log, next, log.position()) ? Optional.of(next) : Optional.empty();
+  }
+
+  /**
+   * Each flush writes the guides anew, so those of a table that is flushed often are kept small.
+   */
+  private static long guideBytes(TableLog log) {
+    long millis = log.tail().getLast().timeMillis() - log.tail().getFirst().timeMillis();
+    long added = Edits.runsAddedBy(log.tail()).stream().mapToLong(Run::rows).sum();
+    return Math.clamp(
+        GUIDE_BYTES_PER_MILLI * millis + GUIDE_BYTES_PER_ADDED_ROW * added,
+        MIN_GUIDE_BYTES,
+        MAX_GUIDE_BYTES);
+  }
+
+  private IndexGuides guides(TableLog log) {
+    return new IndexGuides(store, log.head().id(), log.position(), schemaOf(log));
   }
 
   /** Stored runs that are out of reach stay as they are, so that the tail still gets shorter. */
@@ -141,9 +165,14 @@ public record Upkeep(TableHistory history, FileStore store) {
       List<Run> runs = new ArrayList<>(current.runs());
       runs.subList(index, index + inputs.size()).clear();
       runs.addAll(index, merged);
+      // Writing guides takes time, in which a flush may get in again and again.
       if (swap(
           log,
-          new Checkpoint(current.version(), current.position(), runs, current.history()),
+          new Checkpoint(
+              current.version(),
+              current.position(),
+              attempt < MAX_SWAP_ATTEMPTS / 2 ? guides(log).renew(runs, MAX_GUIDE_BYTES) : runs,
+              current.history()),
           start.position())) {
         return true;
       }

@@ -140,10 +140,11 @@ class KeyPartTest {
       Object[] key = {number, "k".repeat(length), new BigDecimal("1.50")};
       EntryBytes entry = new EntryBytes();
       entry.add(KeyPart.PRESENT);
-      entry.addPrimaryKey(
+      entry.addRow(
           Batches.of(List.of(SqlType.INT8, SqlType.TEXT, SqlType.NUMERIC), List.<Object[]>of(key)),
           key.length,
-          0);
+          0,
+          false);
       assertThat(EntryBytes.keyLength(entry.copy())).isOne();
       assertThat(EntryBytes.primaryKey(entry.copy(), key.length)).isEqualTo(key);
     }

@@ -13,7 +13,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import turntable.net.Address;
@@ -83,7 +82,7 @@ class IndexBuildTest {
   }
 
   private Transport holdingIndexFiles(String node, Transport network) {
-    return new Transport() {
+    return new InterceptingTransport(network) {
       @Override
       public <Q, R> CompletableFuture<R> call(
           Address to, Method<Q, R> method, Q request, Deadline deadline) {
@@ -92,16 +91,6 @@ class IndexBuildTest {
         }
         builder.complete(node);
         return released.thenCompose(_ -> network.call(to, method, request, deadline));
-      }
-
-      @Override
-      public <Q> void send(Address to, Method<Q, ?> method, Q request) {
-        network.send(to, method, request);
-      }
-
-      @Override
-      public <Q, R> void serve(Method<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
-        network.serve(method, handler);
       }
     };
   }

@@ -24,11 +24,12 @@ import turntable.table.upkeep.TableCheck;
 /**
  * Two tables take the same writes, and only one has indexes. Their answers must agree through
  * flushes, compaction, flips, crashes and changes of the indexes. {@code -Dindexes.seeds} and
- * {@code -Dindexes.rounds} make it longer.
+ * {@code -Dindexes.rounds} make it longer, and {@code -Dindexes.rows} larger.
  */
 class IndexedAnswersTest {
   private static final List<String> KEYS =
       List.of(", PRIMARY KEY (id)", ", PRIMARY KEY (part, id)", "");
+  private static final int ROWS = Integer.getInteger("indexes.rows", 6000);
   private static final int QUERIES_PER_ROUND = 24;
 
   @TempDir static Path root;
@@ -70,8 +71,8 @@ class IndexedAnswersTest {
               + schema
               + "; SET turntable.result_cache = off");
       both("CREATE TABLE @ (" + Statements.COLUMNS + KEYS.get(seed % KEYS.size()) + ")");
-      insert(6000);
-      run("ALTER TABLE indexed ADD UNIQUE (code)");
+      insert(ROWS);
+      run("CREATE UNIQUE INDEX CONCURRENTLY ON indexed (code) INCLUDE (note, status)");
       run(
           IntStream.range(0, Statements.INDEXES.size())
               .mapToObj(IndexedAnswersTest::create)
@@ -115,11 +116,15 @@ class IndexedAnswersTest {
         run(create(index));
       }
       case 1 -> both("ALTER TABLE @ SET ENGINE " + (round % 8 == 1 ? "b" : "a"));
-      case 2 -> insert(2500 + random.nextInt(3000));
+      case 2 -> insert(ROWS / 2 + random.nextInt(ROWS / 10) - ROWS / 12);
       default -> {
-        String node = "engine-" + statements.any(List.of("a", "b")) + "-" + (1 + random.nextInt(2));
-        cluster.stop(node);
-        cluster.start(node);
+        for (String node :
+            List.of(
+                "engine-" + statements.any(List.of("a", "b")) + "-" + (1 + random.nextInt(2)),
+                statements.any(List.of("blob-", "catalog-")) + (1 + random.nextInt(3)))) {
+          cluster.stop(node);
+          cluster.start(node);
+        }
       }
     }
   }

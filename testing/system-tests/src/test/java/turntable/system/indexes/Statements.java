@@ -16,8 +16,8 @@ record Statements(Random random) {
 
   static final List<String> INDEXES =
       List.of(
-          "(customer, at)",
-          "(at DESC)",
+          "(customer, at) INCLUDE (amount, rate, tag, span, doc)",
+          "(at DESC) INCLUDE (customer, note, raw, token)",
           "(status, at DESC NULLS LAST, amount)",
           "(amount DESC, customer)",
           "(rate NULLS FIRST)",
@@ -28,11 +28,11 @@ record Statements(Random random) {
           "(raw)",
           "(note, customer)",
           "(doc)",
-          "(at) WHERE status = 'pending'",
+          "(at) INCLUDE (id, amount) WHERE status = 'pending'",
           "(customer) WHERE status <> 'paid' AND amount > 10",
           "(at) WHERE NOT settled",
           "(amount) WHERE customer IS NULL",
-          "(lower(code))",
+          "(lower(code)) INCLUDE (note)",
           "((customer % 100), at)",
           "((doc ->> 'k'))",
           "USING hash (part)");
@@ -65,7 +65,7 @@ record Statements(Random random) {
                   "decode(substr('0001ff0100', 1, 2 * (# % 6)::int) || lpad((# % 300)::text, 4, '0'), 'hex')"),
               Map.entry(
                   "note",
-                  "CASE WHEN # % 251 = 0 THEN repeat('é', 256) ELSE substr('aé𝄞｡', 1 + (# % 4)::int) END || # % 900"),
+                  "CASE WHEN # % 251 = 0 THEN repeat('é', 256 + 400 * (# % 2)::int) ELSE substr('aé𝄞｡', 1 + (# % 4)::int) END || # % 900"),
               Map.entry("doc", "('{\"k\": \"v' || # % 600 || '\"}')::jsonb")));
 
   private static final List<String> NAMES = List.copyOf(VALUES.keySet());
@@ -120,7 +120,15 @@ record Statements(Random random) {
             ORDERED.stream()
                 .filter(name -> !List.of("amount", "rate", "span").contains(name))
                 .toList());
-    return switch (random.nextInt(12)) {
+    return switch (random.nextInt(16)) {
+      case 12 ->
+          "SELECT concat_ws('|', customer, at, amount, rate, tag, span, doc) FROM @ WHERE customer BETWEEN %1$d AND %1$d + %2$d ORDER BY 1"
+              .formatted(random.nextInt(1300) - 200, random.nextInt(4));
+      case 13 ->
+          "SELECT at, customer, note, raw, token FROM @ WHERE %s ORDER BY at%s, customer, note, raw, token%s"
+              .formatted(any(List.of("true", range("at"), range("customer"))), direction(), limit);
+      case 14 -> "SELECT id, amount FROM @ WHERE status = 'pending' ORDER BY at, id" + limit;
+      case 15 -> "SELECT code, note, status FROM @ WHERE code = 'Code" + number() + "'";
       case 0, 1 -> "SELECT * FROM @ WHERE " + where + " ORDER BY id";
       case 2 -> "SELECT count(*), sum(id) FROM @ WHERE " + term() + " AND " + term();
       case 3, 4 -> "SELECT * FROM @ WHERE " + loose + " ORDER BY " + order() + ", id" + limit;
