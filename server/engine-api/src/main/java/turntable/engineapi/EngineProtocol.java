@@ -159,7 +159,8 @@ public final class EngineProtocol {
   public record HandOver(long newestEpoch, @Nullable TableLocks locks, boolean standsIn) {}
 
   /** All the locks that statements have kept under one writer. */
-  public record TableLocks(long epoch, long definedAt, long tenure, List<Holding> holdings) {}
+  public record TableLocks(
+      long epoch, long definedAt, long tenure, long lockedUntil, List<Holding> holdings) {}
 
   public record Holding(long transaction, Address caller, long keptNanos, List<StagedPart> parts) {}
 

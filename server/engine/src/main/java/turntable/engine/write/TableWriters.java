@@ -110,21 +110,25 @@ final class TableWriters {
       flipped = hear(table.id(), epoch) < epoch;
       current.put(table.id(), made);
     }
+    // Without word from the last writer, the table may have been locked until now.
+    long lockedUntil = target.position();
     try {
       EngineProtocol.Successor successor =
           new EngineProtocol.Successor(table.id(), epoch, made.id(), services.engine(), self);
       EngineProtocol.TableLocks own = last == null ? null : last.handOver(successor);
-      takeOver(
-          made,
-          table,
-          own,
-          predecessors.ask(successor, flipped && table.route().trustedSince() < epoch));
+      lockedUntil =
+          takeOver(
+              made,
+              target,
+              own,
+              predecessors.ask(successor, flipped && table.route().trustedSince() < epoch));
     } catch (RuntimeException failure) {
       LOG.warn(
           "Locks on table {} must be reclaimed, as they could not be taken over",
           table.id(),
           failure);
     } finally {
+      made.locks().noteLockedUntil(lockedUntil);
       made.ready().complete(null);
     }
     return made;
@@ -159,12 +163,16 @@ final class TableWriters {
     return known;
   }
 
-  /** The locks are still here, in {@code own}, if nothing was written between two flips. */
-  private void takeOver(
+  /**
+   * The locks are still here, in {@code own}, if nothing was written between two flips. Returns the
+   * position until which a lock on the table may have kept writers off.
+   */
+  private long takeOver(
       TableWriter writer,
-      TableHead table,
+      Request.Target target,
       EngineProtocol.@Nullable TableLocks own,
       List<EngineProtocol.HandOver> others) {
+    TableHead table = target.head();
     EngineProtocol.TableLocks locks =
         Stream.concat(Stream.ofNullable(own), others.stream().map(EngineProtocol.HandOver::locks))
             .filter(Objects::nonNull)
@@ -180,15 +188,17 @@ final class TableWriters {
         && locks.epoch() >= table.route().trustedSince()) {
       boolean whole = true;
       for (EngineProtocol.Holding holding : locks.holdings()) {
-        whole &= regrant(writer, holding);
+        whole &= regrant(writer, holding, target.position());
       }
       if (whole) {
         if (locks.epoch() == writer.epoch()) {
           catchUp(writer);
         }
         writer.locks().continueTenure(locks.tenure());
+        return locks.lockedUntil();
       }
     }
+    return target.position();
   }
 
   /**
@@ -203,7 +213,7 @@ final class TableWriters {
                 .readPoint(new long[] {writer.tableId()}, Services.catalogDeadline())));
   }
 
-  private boolean regrant(TableWriter writer, EngineProtocol.Holding holding) {
+  private boolean regrant(TableWriter writer, EngineProtocol.Holding holding, long now) {
     OpenTransaction transaction = transactions.of(holding.transaction(), holding.caller());
     try {
       Holder holder = transaction.holderIn(writer);
@@ -211,6 +221,7 @@ final class TableWriters {
       return new Regrant(writer, holder, holding.parts()).grant(Waiting.NEVER, true);
     } catch (AgainException _) {
       // It has just ended here. Unless that was at its own word, it may yet try to commit.
+      writer.locks().noteLockedUntil(now);
       return transaction.finished();
     }
   }

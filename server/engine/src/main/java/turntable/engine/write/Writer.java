@@ -83,11 +83,12 @@ public final class Writer {
     boolean keepLocks = false;
     try {
       locking.lockTable(true);
+      if (missesLockedWork(request, locking)) {
+        keepLocks = early == null;
+        throw new AgainException(keepLocks ? Reply.Why.TABLE_WAS_LOCKED : Reply.Why.OVERTAKEN);
+      }
       if (early != null) {
         execution.readInstead(writer.head().snapshot());
-      } else if (missesLockedWork(request, locking)) {
-        keepLocks = true;
-        throw new AgainException(Reply.Why.TABLE_WAS_LOCKED);
       }
       WriteRun run = start(job, request, execution, locking.writer().changes());
       CompletableFuture<Reply> reply = new WriteRequest(run, locking).reply();

@@ -259,11 +259,6 @@ final class StagedTable {
     return index < 0 ? -index - 1 : index + 1;
   }
 
-  boolean changesNoRowBefore(int lastParts) {
-    return parts.subList(0, parts.size() - lastParts).stream()
-        .allMatch(part -> part.kind() == StagedPart.Kind.LOCKS);
-  }
-
   void neverFoldPresentParts() {
     Note last = notes.removeLast();
     notes.add(new Note(last.step(), last.writtenAs(), last.weight(), parts.size()));

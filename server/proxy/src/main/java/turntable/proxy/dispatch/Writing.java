@@ -206,7 +206,13 @@ final class Writing {
           throw new NotMergedException();
       case Reply.Again(Reply.Why why) -> {
         prepareToResume(why);
+        Scope before = scope;
         retry("the table's writer could not commit in time");
+        if (why == Reply.Why.OVERTAKEN
+            && scope.head(table.id()).route().epoch() > target.head().route().epoch()) {
+          // A flip changes nothing for a write that was waiting, so it keeps its snapshot.
+          scope = new Scope(scope.point(), before.snapshot(), scope.pinned(), scope.work());
+        }
       }
       case Reply.Failed failed when early != null && !endsAnyAttempt(failed.state()) ->
           throw new StalePlanException();

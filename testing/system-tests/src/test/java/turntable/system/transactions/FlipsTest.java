@@ -112,6 +112,19 @@ class FlipsTest {
     assertThat(waiting.join()).isEqualTo(answer);
   }
 
+  @ParameterizedTest
+  @CsvSource({"ROW EXCLUSIVE, 0", "EXCLUSIVE, 7"})
+  void aWriteThatWaitsThroughFlipsHasTheSnapshotThatItWouldWithout(String mode, String seen) {
+    one.must("BEGIN", "LOCK t IN " + mode + " MODE", "UPDATE t SET v = 7 WHERE id <= 2");
+    CompletableFuture<String> waiting =
+        blocked("UPDATE t SET v = (SELECT v FROM t WHERE id = 2) WHERE id = 1 RETURNING v");
+    two.must("ALTER TABLE t SET ENGINE b");
+    one.must("UPDATE t SET v = 7 WHERE id = 3");
+    two.must("ALTER TABLE t SET ENGINE a");
+    one.must("COMMIT");
+    assertThat(waiting.join()).isEqualTo(seen);
+  }
+
   @Test
   void locksThatWereHandedOverAreFreedAtOnce() {
     one.must(

@@ -81,7 +81,7 @@ public final class Locks {
   /** See {@link LockTrace}. No other writer grants under it meanwhile. */
   private long tenure;
 
-  /** The position of the last commit that kept writers off the table. */
+  /** No commit that kept writers off the table is known to have come after this position. */
   private volatile long lockedUntil;
 
   /** Whether a tenure has ended here. */
@@ -113,6 +113,11 @@ public final class Locks {
 
   public long lockedUntil() {
     return lockedUntil;
+  }
+
+  /** For what happened under earlier writers. */
+  public synchronized void noteLockedUntil(long position) {
+    lockedUntil = Math.max(lockedUntil, position);
   }
 
   public synchronized List<RowKey> lockedAgainst(Holder holder, LockMode mode) {
@@ -567,6 +572,7 @@ public final class Locks {
         epoch,
         definedAt,
         tenure,
+        lockedUntil,
         holders.stream()
             .filter(holder -> !holder.kept.isEmpty())
             .map(holder ->

@@ -173,8 +173,10 @@ final class Play {
     }
     boolean locked = sessions.stream().anyMatch(each -> each.transaction.locks(flip.table()));
     tally.add((flip.force() ? "forced flips" : "flips") + (locked ? " of a locked table" : ""));
-    busy(each -> each.statement().tables().contains(flip.table())).forEach(Session::mayStartOver);
+    List<Session> waiting = busy(each -> each.statement().tables().contains(flip.table()));
+    waiting.forEach(Session::mayLosePlace);
     if (flip.force()) {
+      waiting.forEach(Session::mayStartOver);
       sessions.forEach(session -> session.transaction.forcedOff(flip.table()));
     }
     settle();

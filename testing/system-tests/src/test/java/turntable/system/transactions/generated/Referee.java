@@ -26,7 +26,7 @@ final class Referee {
   private static final @Nullable String FORBIDDEN = System.getProperty("interleavings.forbid");
 
   private static final String STARTED_OVER =
-      "a write that waited through a flip or a crash ran on a newer snapshot";
+      "a write that waited through a crash or FORCE ran on a newer snapshot";
 
   private static final String READERS = "readers take no lock";
 
@@ -114,7 +114,7 @@ final class Referee {
             "PostgreSQL waited despite SKIP LOCKED or NOWAIT, to share a row's later versions");
       } else if (blocker.transaction.undidReleasedSavepoint()) {
         throw parted("PostgreSQL waited on for a savepoint that was released and then undone");
-      } else if (blocker.mayHaveStartedOver()
+      } else if (blocker.mayHaveLostPlace()
           && (statement.locksTable() || blocker.statement().locksTable())) {
         throw parted(LOST_PLACE);
       } else if (!blocker.transaction.mayHaveLostLocks()) {
@@ -305,8 +305,7 @@ final class Referee {
     }
     if (expected.startsWith("error " + Answer.DEADLOCK)
         && sessions.stream()
-            .anyMatch(
-                other -> other != session && (other.mayHaveStartedOver() || isVictim(other)))) {
+            .anyMatch(other -> other != session && (other.mayHaveLostPlace() || isVictim(other)))) {
       return parted("PostgreSQL chose its own victim among two that raised their table locks");
     }
     if (expected.startsWith("error XX000")) {

@@ -16,6 +16,7 @@ final class Session {
 
   private long sentAt;
   private boolean mayHaveStartedOver;
+  private boolean mayHaveLostPlace;
   private @Nullable CompletableFuture<Answer> actual;
   private @Nullable CompletableFuture<Answer> expected;
 
@@ -28,6 +29,7 @@ final class Session {
     transaction.statements.add(statement);
     sentAt = System.nanoTime();
     mayHaveStartedOver = false;
+    mayHaveLostPlace = false;
     actual = tested.start(statement.sql());
   }
 
@@ -40,9 +42,19 @@ final class Session {
     expected = null;
   }
 
-  /** A statement that waits through a flip or a crash is run again, on a newer snapshot. */
+  /** A statement that waits through a crash or a forced flip is run again, on a newer snapshot. */
   void mayStartOver() {
     mayHaveStartedOver = true;
+    mayLosePlace();
+  }
+
+  /** A statement that waits through any flip asks the new writer for its lock. */
+  void mayLosePlace() {
+    mayHaveLostPlace = true;
+  }
+
+  boolean mayHaveLostPlace() {
+    return isBusy() && mayHaveLostPlace;
   }
 
   boolean mayHaveStartedOver() {
