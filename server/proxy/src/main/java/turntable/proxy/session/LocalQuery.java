@@ -31,6 +31,7 @@ import turntable.proxy.wire.Replies.Field;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.Binder;
+import turntable.sql.function.ScalarFunction;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.parse.Parser;
 import turntable.sql.plan.Expr;
@@ -77,17 +78,41 @@ final class LocalQuery {
             .local(session.services().kernel(), slot -> data.apply(slot).estimatedRows())
             .open(data, arguments, context);
     RowFormat format = new RowFormat(fields, context);
-    return RowSource.of(
-        () -> {
-          Batch batch = batches.next();
-          return batch == null
-              ? null
-              : format.encode(
-                  IntStream.range(0, batch.size())
-                      .mapToObj(row -> Batches.row(batch, row))
-                      .toList());
-        },
-        batches::close);
+    RowSource rows =
+        RowSource.of(
+            () -> {
+              Batch batch = batches.next();
+              return batch == null
+                  ? null
+                  : format.encode(
+                      IntStream.range(0, batch.size())
+                          .mapToObj(row -> Batches.row(batch, row))
+                          .toList());
+            },
+            batches::close);
+    return confirmed.plan().statement().tableIds().length > 0
+            && confirmed.plan().bound().volatility() != ScalarFunction.Volatility.VOLATILE
+        ? started(rows)
+        : rows;
+  }
+
+  /**
+   * Takes the first rows now, while a statement whose table has been replaced can still run again.
+   */
+  private static RowSource started(RowSource rows) {
+    try {
+      Chunk first = rows.next();
+      RowSource taken = RowSource.of(first == null ? List.of() : List.of(first));
+      return RowSource.of(
+          () -> {
+            Chunk chunk = taken.next();
+            return chunk != null || first == null ? chunk : rows.next();
+          },
+          rows::close);
+    } catch (RuntimeException failure) {
+      rows.close();
+      throw failure;
+    }
   }
 
   /** A literal such as {@code 't'::regclass} must name something, even if no row needs it. */

@@ -79,6 +79,7 @@ class ClusterSimulationTest {
             "takeover during a commit: committed 1, locked 1",
             "write under a lost lock: committed 11, answered 40001",
             "read of a swapped table: 1",
+            "read of a swapped table and a view: 1",
             "routes of a swapped table: rebuilt",
             "kept lock and then no catalog: 40001 in time",
             "lock kept for long: 2");

@@ -28,7 +28,11 @@ public final class Scenarios {
     play(arguments, "takeover after a commit", bed -> takeOverFromPeer(bed, 0));
     play(arguments, "takeover during a commit", bed -> takeOverFromPeer(bed, 500));
     play(arguments, "write under a lost lock", Scenarios::writeUnderLostLock);
-    play(arguments, "read of a swapped table", Scenarios::readSwappedTable);
+    play(arguments, "read of a swapped table", bed -> readSwappedTable(bed, "rebuilt"));
+    play(
+        arguments,
+        "read of a swapped table and a view",
+        bed -> readSwappedTable(bed, "rebuilt, pg_namespace WHERE nspname = 'public'"));
     play(arguments, "routes of a swapped table", Scenarios::listSwappedTable);
     play(arguments, "kept lock and then no catalog", Scenarios::loseCatalogAfterKeptLock);
     play(arguments, "lock kept for long", Scenarios::keepLockForLong);
@@ -121,7 +125,7 @@ public final class Scenarios {
   }
 
   /** The table goes between the read's read point and its arrival at a node that never had it. */
-  private static String readSwappedTable(Testbed bed) {
+  private static String readSwappedTable(Testbed bed, String from) {
     Client reader = bed.client(1);
     Client other = bed.client(2);
     createCounter(other, "rebuilt");
@@ -129,7 +133,7 @@ public final class Scenarios {
     reader.run("SELECT 1");
     bed.delayToAll(bed.proxy(1), Role.ENGINE_B, 150);
     CompletableFuture<String> count =
-        bed.meanwhile(() -> reader.run("SELECT count(*) FROM rebuilt").number());
+        bed.meanwhile(() -> reader.run("SELECT count(*) FROM " + from).number());
     while (!count.isDone() && bed.world().now() < Duration.ofSeconds(5).toNanos()) {
       swap(other);
       bed.pause(100);
