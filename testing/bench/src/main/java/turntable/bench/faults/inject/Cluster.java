@@ -24,10 +24,10 @@ public final class Cluster implements AutoCloseable {
   private static final int STOP_SECONDS = 30;
   private static final Pattern EXPORT = Pattern.compile("export (\\w+)='(.*)'");
 
-  record Result(boolean succeeded, String output) {
+  record Result(boolean succeeded, String output, String errors) {
     String checked() {
       if (!succeeded) {
-        throw new IllegalStateException(output.strip());
+        throw new IllegalStateException((output + errors).strip());
       }
       return output;
     }
@@ -228,21 +228,23 @@ public final class Cluster implements AutoCloseable {
 
   private Result run(List<String> command) throws IOException {
     Path output = Files.createTempFile(directory, "command", ".out");
+    Path errors = Files.createTempFile(directory, "command", ".err");
     Process process =
         new ProcessBuilder(command)
-            .redirectErrorStream(true)
+            .redirectError(errors.toFile())
             .redirectOutput(output.toFile())
             .start();
     try {
       return new Result(
           process.waitFor(COMMAND_MINUTES, TimeUnit.MINUTES) && process.exitValue() == 0,
-          Files.readString(output));
+          Files.readString(output), Files.readString(errors));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new IllegalStateException("interrupted", e);
     } finally {
       process.destroyForcibly();
       Files.delete(output);
+      Files.delete(errors);
     }
   }
 
