@@ -9,6 +9,9 @@
   </parent>
   <artifactId>parquet</artifactId>
   <description>Reads other programs' Parquet files, for COPY</description>
+  <properties>
+    <brotli.version>1.24.0</brotli.version>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>turntable</groupId>
@@ -29,9 +32,20 @@
       <version>3.6</version>
     </dependency>
     <dependency>
-      <groupId>org.brotli</groupId>
-      <artifactId>dec</artifactId>
-      <version>0.1.2</version>
+      <groupId>com.aayushatharva.brotli4j</groupId>
+      <artifactId>brotli4j</artifactId>
+      <version>${brotli.version}</version>
+    </dependency>
+    <!-- The build adds only its own platform, and a release must run on both of these. -->
+    <dependency>
+      <groupId>com.aayushatharva.brotli4j</groupId>
+      <artifactId>native-linux-x86_64</artifactId>
+      <version>${brotli.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.aayushatharva.brotli4j</groupId>
+      <artifactId>native-linux-aarch64</artifactId>
+      <version>${brotli.version}</version>
     </dependency>
     <dependency>
       <groupId>org.duckdb</groupId>

@@ -1,5 +1,7 @@
 package turntable.parquet;
 
+import com.aayushatharva.brotli4j.Brotli4jLoader;
+import com.aayushatharva.brotli4j.decoder.BrotliInputStream;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import io.airlift.compress.v3.MalformedInputException;
@@ -13,7 +15,6 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.zip.GZIPInputStream;
 import org.apache.parquet.format.CompressionCodec;
-import org.brotli.dec.BrotliInputStream;
 import turntable.sql.SqlException;
 
 /** Decompresses pages. */
@@ -40,8 +41,11 @@ final class Codecs {
                 case ZSTD -> Zstd.decompressByteArray(out, 0, size, in, start, length);
                 case GZIP ->
                     fill(new GZIPInputStream(new ByteArrayInputStream(in, start, length)), out);
-                case BROTLI ->
-                    fill(new BrotliInputStream(new ByteArrayInputStream(in, start, length)), out);
+                case BROTLI -> {
+                  Brotli4jLoader.ensureAvailability();
+                  yield fill(
+                      new BrotliInputStream(new ByteArrayInputStream(in, start, length)), out);
+                }
                 case LZ4_RAW ->
                     new Lz4NativeDecompressor().decompress(in, start, length, out, 0, size);
                 case LZ4 -> {

@@ -92,11 +92,21 @@ record FileType(Kind kind, UnaryOperator<Object> decode) {
               Kind.INT96,
               value -> {
                 ByteBuffer in = littleEndian(value);
-                long micros = micros(in.getLong(), TimeUnit.NANOSECONDS);
-                return Math.addExact(
-                    scaled(in.getInt() - (long) JULIAN_DAY_OF_1970, MICROS_PER_DAY), micros);
+                return int96(in.getLong(), in.getInt());
               });
     };
+  }
+
+  /**
+   * Microseconds since 1970. Spark counts from the first Julian day in 64 bits, so its latest 6,700
+   * years wrap around to days that are far too early to be meant.
+   */
+  static long int96(long nanosOfDay, int julianDay) {
+    long micros = micros(nanosOfDay, TimeUnit.NANOSECONDS);
+    return julianDay < 0
+        ? Math.addExact(scaled(julianDay, MICROS_PER_DAY), micros)
+            - JULIAN_DAY_OF_1970 * MICROS_PER_DAY
+        : Math.addExact(scaled(julianDay - (long) JULIAN_DAY_OF_1970, MICROS_PER_DAY), micros);
   }
 
   private static @Nullable FileType logical(SchemaElement element, LogicalType type) {

@@ -237,7 +237,8 @@ public final class Cluster implements AutoCloseable {
     try {
       return new Result(
           process.waitFor(COMMAND_MINUTES, TimeUnit.MINUTES) && process.exitValue() == 0,
-          Files.readString(output), Files.readString(errors));
+          Files.readString(output),
+          Files.readString(errors));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new IllegalStateException("interrupted", e);

@@ -1,0 +1,29 @@
+package turntable.parquet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Instant;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FileTypeTest {
+  private static final long MICROS_PER_DAY = TimeUnit.DAYS.toMicros(1);
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "0001-01-01T00:00:00Z",
+        "1969-12-31T23:59:59.999999Z",
+        "2024-01-01T20:34:56.123456Z",
+        "+287000-01-01T00:00:01Z",
+        "+290000-12-30T23:00:00Z",
+        "+294000-06-01T12:00:00.000001Z"
+      })
+  void readsTimestampsAsSparkWritesThem(Instant time) {
+    long micros = time.getEpochSecond() * 1_000_000 + time.getNano() / 1_000;
+    long julian = micros + 2_440_588 * MICROS_PER_DAY;
+    assertThat(FileType.int96(julian % MICROS_PER_DAY * 1_000, (int) (julian / MICROS_PER_DAY)))
+        .isEqualTo(micros);
+  }
+}
