@@ -130,14 +130,9 @@ public final class EngineProtocol {
 
   /**
    * Ends a transaction. {@code position} is that of its commit, or 0 if there was none. {@code
-   * made} is by table. {@code others} shared the commit, and end likewise.
+   * made} is by table.
    */
-  public record Finish(long transaction, long position, Map<Long, Made> made, long[] others)
-      implements Freeing {
-    public Finish(long transaction, long position, Map<Long, Made> made) {
-      this(transaction, position, made, new long[0]);
-    }
-
+  public record Finish(long transaction, long position, Map<Long, Made> made) implements Freeing {
     /** The position of a commit that may have applied, or may yet. */
     public static final long IN_DOUBT = -1;
   }

@@ -30,7 +30,11 @@ public enum LockMode {
   /** On a row that the holder will add to when it commits. Any number share it. */
   INCREMENT,
 
-  /** On a row whose increments are being added to it. It agrees with INCREMENT. */
+  /**
+   * On a row whose increment is being committed, and must not meet a barrier. Any number share it.
+   */
+  SEAL,
+  /** On a row that the holder has added to ahead of its commit. It agrees with INCREMENT. */
   APPLY,
 
   /**
@@ -58,7 +62,8 @@ public enum LockMode {
       case CHANGE -> range(FOR_SHARE, LOOK);
       case CHANGE_KEY -> range(FOR_KEY_SHARE, LOOK);
       case INCREMENT -> range(FOR_SHARE, CHANGE_KEY) | LOOK.bit();
-      case APPLY -> range(FOR_SHARE, CHANGE_KEY) | bits(APPLY, LOOK);
+      case SEAL -> APPLY.bit();
+      case APPLY -> range(FOR_SHARE, CHANGE_KEY) | bits(SEAL, APPLY, LOOK);
       case LOOK -> 0;
     };
   }

@@ -3,6 +3,7 @@ package turntable.engineapi;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Addition;
 import turntable.catalog.api.Part;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -51,7 +52,7 @@ public sealed interface Reply {
   record Drafted(Draft draft) implements Reply {}
 
   /** {@code id} names it to the writer that made it. */
-  record Sealed(long id, Part part) implements Reply {}
+  record Sealed(long id, Part part, List<Addition> additions) implements Reply {}
 
   /** The locks are held under this tenure, and were kept through this position and version. */
   record Reclaimed(long tenure, long position, long version) implements Reply {}

@@ -98,7 +98,7 @@ public record Request(
   }
 
   /**
-   * Lets an update that only adds to one row be staged as an increment.
+   * Lets a write that only adds to one row be staged as an increment.
    *
    * @param columns the indexes of those that it adds to
    * @param orNothing whether the transaction has other increments waiting in the table, after which
@@ -173,7 +173,7 @@ public record Request(
    *
    * @param before the table's committed definition
    * @param after its definition once the transaction commits
-   * @param increments to be added to their rows, which are locked in {@code step}
+   * @param step in which the rows of any pending increments are locked
    * @param tenure that the transaction's locks are held under
    */
   public record Seal(
@@ -182,8 +182,7 @@ public record Request(
       Definition.Table after,
       long tenure,
       List<StagedPart> parts,
-      int step,
-      List<StagedPart> increments)
+      int step)
       implements Work {}
 
   /**

@@ -94,6 +94,17 @@ public record StagedPart(
         grant);
   }
 
+  /**
+   * The increments that have yet to be added to their rows. Any later part with rows has done that.
+   */
+  public static List<StagedPart> pendingIncrements(List<StagedPart> parts) {
+    return parts.reversed().stream()
+        .takeWhile(part -> part.kind == Kind.INCREMENT || part.kind == Kind.LOCKS)
+        .filter(part -> part.kind == Kind.INCREMENT)
+        .toList()
+        .reversed();
+  }
+
   /** What the parts did together. Locks are named only if nothing else was done. */
   public static String operationOf(List<StagedPart> parts) {
     List<String> operations =

@@ -1,6 +1,5 @@
 package turntable.engine;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -120,7 +119,7 @@ public final class EngineNode implements AutoCloseable {
         EngineProtocol.FINISH,
         finish -> {
           transactions.expectFinish(finish.transaction());
-          Arrays.stream(finish.others()).forEach(transactions::expectFinish);
+
           return CompletableFuture.supplyAsync(
               () -> silently(transactions::finish).apply(finish), EagerThreads::start);
         });

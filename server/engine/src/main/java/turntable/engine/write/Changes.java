@@ -25,6 +25,8 @@ public final class Changes {
   /** More rows than this go through a ChangeWriter, which may make files of them. */
   public static final int MAX_LISTED_ROWS = 1_000;
 
+  public static final Change NONE = new Change.Rows(List.of());
+
   private static final int MAX_LISTED_BYTES = 256 << 10;
 
   /** History is read in slices of this many versions, so that little of it is in memory at once. */

@@ -68,7 +68,7 @@ public final class Layout {
   }
 
   /** The columns' types, then those of the row id and the stamp. */
-  List<SqlType> fieldTypes() {
+  public List<SqlType> fieldTypes() {
     return fieldTypes;
   }
 

@@ -6,6 +6,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.run.AgainException;
 import turntable.engine.write.lock.Holder;
+import turntable.engine.write.seal.AddedRows;
 import turntable.net.Address;
 import turntable.table.Change;
 
@@ -13,7 +14,7 @@ import turntable.table.Change;
  * What one transaction, or one lone statement, holds on this node. The monitor guards its fields.
  */
 public final class OpenTransaction {
-  private record Seal(long id, Change change) {}
+  record Seal(long id, Change change, AddedRows added) {}
 
   private final long id;
   private final Address caller;
@@ -58,13 +59,13 @@ public final class OpenTransaction {
   }
 
   /** Remembers the last change sealed for a table, which spares fetching it once it commits. */
-  public synchronized void sealed(TableWriter writer, long seal, Change change) {
-    seals.put(writer, new Seal(seal, change));
+  public synchronized void sealed(TableWriter writer, long seal, Change change, AddedRows added) {
+    seals.put(writer, new Seal(seal, change, added));
   }
 
-  synchronized @Nullable Change sealedChange(TableWriter writer, long seal) {
+  synchronized @Nullable Seal seal(TableWriter writer, long seal) {
     Seal last = seals.get(writer);
-    return last != null && last.id() == seal ? last.change() : null;
+    return last != null && last.id() == seal ? last : null;
   }
 
   private void requireOpen() {

@@ -21,7 +21,6 @@ import turntable.net.Address;
 import turntable.net.Deadline;
 import turntable.net.TimeLimits;
 import turntable.net.Transport;
-import turntable.table.Change;
 
 /**
  * The transactions that hold locks on this node, and the ways in which they let go. Calls block.
@@ -122,16 +121,6 @@ public final class Transactions {
    * it.
    */
   public void finish(EngineProtocol.Finish finish) {
-    finishOne(
-        finish.others().length == 0
-            ? finish
-            : new EngineProtocol.Finish(finish.transaction(), finish.position(), finish.made()));
-    for (long other : finish.others()) {
-      finishOne(new EngineProtocol.Finish(other, finish.position(), finish.made()));
-    }
-  }
-
-  private void finishOne(EngineProtocol.Finish finish) {
     OpenTransaction transaction = open.get(finish.transaction());
     if (transaction == null) {
       return;
@@ -169,10 +158,10 @@ public final class Transactions {
     EngineProtocol.Made made = finish.made().get(writer.tableId());
     if (made != null && !writer.locks().retired()) {
       Version version = new Version(made.version(), finish.position());
-      Change change = transaction.sealedChange(writer, made.seal());
+      OpenTransaction.Seal seal = transaction.seal(writer, made.seal());
       writer.head().settle();
-      if (change != null) {
-        writer.changes().committed(version, change);
+      if (seal != null && seal.added().areAsStored(writer.head().snapshot(), version)) {
+        writer.changes().committed(version, seal.change());
       }
       writer.head().catchUp(version);
     }

@@ -229,10 +229,15 @@ final class WriteRequest {
     if (merge != null && locking != null) {
       StagedPart increment =
           proposals.size() == 1
-              ? Merging.stage(run, locking, merge, run.toProposals(proposals).getFirst())
+              ? new Merging(run, locking, merge).stage(run.toProposals(proposals).getFirst())
               : null;
       if (increment != null) {
-        return now(new Reply.Written(1, Reply.Rows.NONE, increment));
+        return now(
+            new Reply.Written(
+                1,
+                Reply.Rows.NONE,
+                withScan(increment),
+                Sealing.ahead(run, locking, increment, Changes.NONE, new long[0])));
       }
       if (merge.orNothing()) {
         throw new AgainException(Reply.Why.NOT_MERGED);
@@ -322,7 +327,10 @@ final class WriteRequest {
             held.step(), new StagedRegion(held.writer(), change, base), listed, null, run.job());
       }
     }
-    StagedPart kept = held.keep(part, listed, effect.beyondRows(), sawNewer);
+    return withScan(held.keep(part, listed, effect.beyondRows(), sawNewer));
+  }
+
+  private StagedPart withScan(StagedPart kept) {
     return scannedAt == 0 ? kept : kept.with(requireNonNull(kept.grant()).afterScanAt(scannedAt));
   }
 

@@ -1,6 +1,5 @@
 package turntable.engine.write;
 
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -249,37 +248,16 @@ public final class Writer {
       return new Sealing(services, request).sealNew();
     }
     TableWriter writer = transactions.writers().of(request.target(), request.before());
-    OpenTransaction transaction = transactions.of(job.owner(), job.caller());
-    if (writer.locks().tenureOf(transaction.holderIn(writer)) != request.tenure()) {
+    Locking locking = locking(job, request.step(), LockMode.ROW_EXCLUSIVE, writer);
+    if (writer.locks().tenureOf(locking.holder()) != request.tenure()) {
       return new Reply.Again(Reply.Why.TENURE_ENDED);
     }
     try {
-      return new Sealing(services, withIncrementsApplied(job, request, writer))
-          .seal(transaction, writer);
+      return new Sealing(services, request).seal(locking);
     } catch (RuntimeException failure) {
       writer.gate().leave(job.owner());
       throw failure;
     }
-  }
-
-  private Request.Seal withIncrementsApplied(Job job, Request.Seal request, TableWriter writer) {
-    if (request.increments().isEmpty()) {
-      return request;
-    }
-    Locking locking = locking(job, request.step(), LockMode.ROW_EXCLUSIVE, writer);
-    List<StagedPart> parts = new ArrayList<>(request.parts());
-    parts.add(Merging.apply(locking, request.increments(), services.ids().next()).part());
-    if (writer.locks().tenureOf(locking.holder()) != request.tenure()) {
-      throw new AgainException(Reply.Why.TENURE_ENDED);
-    }
-    return new Request.Seal(
-        request.target(),
-        request.before(),
-        request.after(),
-        request.tenure(),
-        parts,
-        request.step(),
-        List.of());
   }
 
   public Reply settle(Job job, Request.Settle request) {
@@ -287,9 +265,8 @@ public final class Writer {
         locking(
             job, request.step(), LockMode.ROW_EXCLUSIVE, request.target(), request.definition());
     try {
-      Merging.Applied applied = Merging.apply(locking, request.increments(), services.ids().next());
       return new Reply.Written(
-          0, Reply.Rows.NONE, locking.keep(applied.part(), applied.keys(), false, false));
+          0, Reply.Rows.NONE, new Settling(services, locking, request).stage());
     } catch (RuntimeException failure) {
       locking.releaseStep();
       throw failure;

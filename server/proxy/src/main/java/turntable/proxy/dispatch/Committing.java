@@ -1,13 +1,15 @@
 package turntable.proxy.dispatch;
 
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import turntable.catalog.api.Addition;
 import turntable.catalog.api.Commit;
 import turntable.catalog.api.CommitId;
 import turntable.catalog.api.LockTrace;
 import turntable.catalog.api.Outcome;
-import turntable.catalog.api.Part;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Reply;
 import turntable.sql.SqlException;
@@ -23,7 +25,7 @@ final class Committing {
   private final LockOwner owner;
   private final StagedWork work;
   private final RetryBudget budget;
-  private final List<Sealer.Table> tables;
+  private final List<StagedTable> tables;
   private final List<StagedTable> locked;
 
   Committing(Links links, LockOwner owner, StagedWork work, RetryBudget budget) {
@@ -32,10 +34,7 @@ final class Committing {
     this.work = work;
     this.budget = budget;
 
-    this.tables =
-        work.written().stream()
-            .map(table -> new Sealer.Table(List.of(table), work.definitionAtCommit(table)))
-            .toList();
+    this.tables = work.written();
     this.locked = work.locked();
   }
 
@@ -45,27 +44,18 @@ final class Committing {
 
   /** Returns the commit's position, having told the writers. */
   long commit() {
-    long shared = links.groups().commit(links, owner, work, budget);
-    if (shared != 0) {
-      return shared;
-    }
     if (links.positions().fresh() == 0
         || !locked.stream().allMatch(table -> table.locks().areAt(links.writerOf(table)))) {
       refresh();
     }
     while (true) {
       int unsealed = owner.step();
-      List<Reply.Sealed> seals =
-          new Sealer(links, owner, budget).seal(tables, work.changes().isEmpty());
+      List<Reply.Sealed> seals = new Sealer(links, owner, work, budget).seal(tables);
       long position = links.positions().fresh();
       if (seals != null && position != 0) {
-        List<Part> parts = Sealer.partsOf(seals);
-        Outcome outcome =
-            submit(
-                new Commit(
-                    new CommitId(position, links.newId()), parts, List.copyOf(work.changes())));
+        Outcome outcome = submit(seals, position);
         if (outcome instanceof Outcome.Committed committed) {
-          Map<Long, EngineProtocol.Made> made = Sealer.made(seals, committed);
+          Map<Long, EngineProtocol.Made> made = made(seals, committed);
           owner.committed(
               committed.position(),
               made,
@@ -84,7 +74,26 @@ final class Committing {
     }
   }
 
-  private Outcome submit(Commit commit) {
+  /** By table, what the writers must hear of a commit of these seals. */
+  private static Map<Long, EngineProtocol.Made> made(
+      List<Reply.Sealed> seals, Outcome.Committed committed) {
+    Map<Long, EngineProtocol.Made> made = new HashMap<>();
+    for (int i = 0; i < seals.size(); i++) {
+      made.put(
+          seals.get(i).part().tableId(),
+          new EngineProtocol.Made(committed.versions()[i], seals.get(i).id()));
+    }
+    return made;
+  }
+
+  private Outcome submit(List<Reply.Sealed> seals, long position) {
+    Commit commit =
+        new Commit(
+            new CommitId(position, links.newId()),
+            seals.stream().map(Reply.Sealed::part).toList(),
+            List.copyOf(work.changes()));
+    List<Addition> additions = new ArrayList<>(0);
+    seals.forEach(seal -> additions.addAll(seal.additions()));
     NamedLocks guard = work.guard();
     List<LockTrace> traces =
         Stream.concat(
@@ -93,7 +102,9 @@ final class Committing {
             .toList();
     try {
       return links.submit(
-          commit.id(), deadline -> links.catalog().commit(commit, traces, deadline), budget);
+          commit.id(),
+          deadline -> links.catalog().commit(commit, traces, additions, deadline),
+          budget);
     } catch (SqlException failure) {
       if (failure.state() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
         owner.inDoubt();

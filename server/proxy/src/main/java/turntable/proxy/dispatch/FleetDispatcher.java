@@ -56,8 +56,7 @@ public final class FleetDispatcher implements Dispatcher {
             new OpenWork(transport),
             new Shipments(),
             new Positions(catalog),
-            new RecentTargets(),
-            new GroupCommits());
+            new RecentTargets());
     this.sequences = new SequenceAccess(links);
   }
 

@@ -1,10 +1,14 @@
 package turntable.proxy.dispatch;
 
+import static java.util.Objects.requireNonNull;
+
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.function.ScalarFunction;
@@ -19,8 +23,8 @@ import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 
 /**
- * An update that only adds to columns of the row with one primary key, and so commutes with others
- * of its kind.
+ * An update or upsert that only adds to columns of the row with one primary key, and so commutes
+ * with others of its kind.
  *
  * @param columns the indexes of those that it adds to
  * @param scales by parameter, the most digits after the point that it may have. With more, rounding
@@ -32,30 +36,48 @@ record IncrementShape(List<Integer> columns, Map<Integer, Integer> scales) {
     Program.Write<Plan> write = (Program.Write<Plan>) bound.program();
     Definition.Table table = (Definition.Table) bound.relations().get(write.target()).definition();
     Definition.Key key = table.primaryKey();
-    if (write.command() != Program.Command.UPDATE
-        || write.returning() != null
-        || key == null
-        || !(write.changes()
-            instanceof Plan.Project(Plan.Filter(Plan.Scan scan, Expr condition), var outputs))
-        || !Exprs.conjuncts(condition).stream()
-            .allMatch(
-                term -> key.columnIds().contains(KeyedWrites.columnFixedBy(term, scan, table)))
-        || Exprs.conjuncts(condition).stream()
-                .map(term -> KeyedWrites.columnFixedBy(term, scan, table))
-                .distinct()
-                .count()
-            < key.columnIds().size()) {
+    if (write.returning() != null || key == null) {
       return null;
     }
+    if (write.command() == Program.Command.UPDATE
+        && write.changes()
+            instanceof Plan.Project(Plan.Filter(Plan.Scan scan, Expr condition), var outputs)) {
+      Set<Integer> fixed = new HashSet<>();
+      Exprs.conjuncts(condition)
+          .forEach(term -> fixed.add(KeyedWrites.columnFixedBy(term, scan, table)));
+      return fixed.equals(Set.copyOf(key.columnIds())) ? of(write, table, scan, outputs) : null;
+    }
+    Program.OnConflict<Plan> conflict = write.onConflict();
+    return conflict != null
+            && key.columnIds().equals(conflict.arbiter())
+            && conflict.update() instanceof Plan.Project(Plan.Scan scan, var outputs)
+        ? of(write, table, scan, outputs)
+        : null;
+  }
+
+  /**
+   * The scan's fields begin with the stored row, and go on with any row that an upsert proposes.
+   */
+  private static @Nullable IncrementShape of(
+      Program.Write<Plan> write,
+      Definition.Table table,
+      Plan.Scan scan,
+      List<Plan.Assignment> outputs) {
+    Set<Column> proposed = new HashSet<>();
+    for (int i = 0; i < scan.fields().size(); i++) {
+      if (scan.fields().get(i) >= table.columns().size() + 2) {
+        proposed.add(scan.output().get(i));
+      }
+    }
     // The action, the row's id, its stamp and its old key come first.
-    int first = 3 + key.columnIds().size();
+    int first = 3 + requireNonNull(table.primaryKey()).columnIds().size();
     IncrementShape shape = new IncrementShape(new ArrayList<>(), new HashMap<>());
     for (int index = 0; index < table.columns().size(); index++) {
       Expr old = new Expr.Reference(scan.output().get(scan.fields().indexOf(index)));
       Expr value = outputs.get(first + index).value();
       if (!value.equals(old)) {
         if (isInKey(table, index)
-            || !shape.adds(value, old)
+            || !shape.adds(value, old, proposed)
             || !allowsRanges(write.violations(), index)) {
           return null;
         }
@@ -70,7 +92,7 @@ record IncrementShape(List<Integer> columns, Map<Integer, Integer> scales) {
         .anyMatch(key -> key.columnIds().contains(table.columns().get(index).id()));
   }
 
-  private boolean adds(Expr value, Expr old) {
+  private boolean adds(Expr value, Expr old, Set<Column> proposed) {
     SqlType type = old.type();
     boolean decimal = type.kind() == TypeKind.NUMERIC;
     if (!KeyedWrites.EXACT.contains(type.kind())
@@ -92,21 +114,25 @@ record IncrementShape(List<Integer> columns, Map<Integer, Integer> scales) {
     boolean adds = function.intrinsic() == ScalarFunction.Intrinsic.ADD;
     return (adds || function.intrinsic() == ScalarFunction.Intrinsic.SUBTRACT)
         && (KeyedWrites.widened(sides.getFirst()).equals(old)
-            ? isAmount(sides.getLast(), scale)
+            ? isAmount(sides.getLast(), scale, proposed)
             : adds
                 && KeyedWrites.widened(sides.getLast()).equals(old)
-                && isAmount(sides.getFirst(), scale));
+                && isAmount(sides.getFirst(), scale, proposed));
   }
 
-  private boolean isAmount(Expr expr, int scale) {
+  private boolean isAmount(Expr expr, int scale, Set<Column> proposed) {
     Expr amount = KeyedWrites.widened(expr);
     if (amount instanceof Expr.Call(ScalarFunction function, List<Expr> arguments)
         && function.intrinsic() == ScalarFunction.Intrinsic.NEGATE) {
-      return isAmount(arguments.getFirst(), scale);
+      return isAmount(arguments.getFirst(), scale, proposed);
     }
     if (amount instanceof Expr.Parameter parameter) {
       scales.merge(parameter.index(), scale, Math::min);
       return true;
+    }
+    if (amount instanceof Expr.Reference(Column column) && proposed.contains(column)) {
+      SqlType type = column.type();
+      return type.kind() != TypeKind.NUMERIC || (type.hasModifier() && type.scale() <= scale);
     }
     return amount instanceof Expr.Constant constant
         ? fits(constant.value(), scale)

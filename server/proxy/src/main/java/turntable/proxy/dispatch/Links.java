@@ -29,8 +29,7 @@ record Links(
     OpenWork open,
     Shipments shipments,
     Positions positions,
-    RecentTargets written,
-    GroupCommits groups) {
+    RecentTargets written) {
 
   @Nullable Member writerOf(StagedTable table) {
     return nodes.writer(table.target().head().route().engine(), table.id());

@@ -129,19 +129,6 @@ final class LockOwner {
     finish(new EngineProtocol.Finish(id, position, made), !wroteAllItLocked);
   }
 
-  /** Ends this and the transactions that shared its commit, with one message to each node. */
-  void finishWith(List<LockOwner> others, long position, Map<Long, EngineProtocol.Made> made) {
-    others.forEach(other -> contacted.addAll(other.contacted));
-    finish(
-        new EngineProtocol.Finish(
-            id, position, made, others.stream().mapToLong(other -> other.id).toArray()),
-        false);
-    for (LockOwner other : others) {
-      other.contacted.clear();
-      other.abort();
-    }
-  }
-
   void inDoubt() {
     finish(new EngineProtocol.Finish(id, EngineProtocol.Finish.IN_DOUBT, Map.of()), false);
   }

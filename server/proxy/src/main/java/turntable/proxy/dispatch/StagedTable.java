@@ -48,6 +48,7 @@ final class StagedTable {
   private Request.Target target;
   private int firstVisible;
   private boolean emptied;
+  private boolean hadIncrements;
   private boolean beyondUse;
 
   /** The part from which on it has the table to itself. */
@@ -140,22 +141,11 @@ final class StagedTable {
   }
 
   boolean hasIncrements() {
-    return !parts.isEmpty() && parts.getLast().kind() == StagedPart.Kind.INCREMENT;
+    return hadIncrements && !increments().isEmpty();
   }
 
-  /**
-   * The increments that have yet to be added to their rows. The part after any others has done
-   * that.
-   */
   List<StagedPart> increments() {
-    return parts.reversed().stream()
-        .takeWhile(part -> part.kind() == StagedPart.Kind.INCREMENT)
-        .toList()
-        .reversed();
-  }
-
-  List<StagedPart> partsButIncrements() {
-    return parts.stream().filter(part -> part.kind() != StagedPart.Kind.INCREMENT).toList();
+    return StagedPart.pendingIncrements(parts);
   }
 
   boolean hasLocks() {
@@ -281,6 +271,7 @@ final class StagedTable {
       lock = part;
     }
     sealed = null;
+    hadIncrements |= part.kind() == StagedPart.Kind.INCREMENT;
     oldestEpoch = Math.min(oldestEpoch, part.epoch());
     parts.add(part);
   }

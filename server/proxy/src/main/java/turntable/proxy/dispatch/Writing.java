@@ -8,6 +8,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.CommitId;
 import turntable.catalog.api.Engine;
+import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.Outcome;
 import turntable.catalog.api.ReadPoint;
@@ -26,6 +27,9 @@ import turntable.sql.schema.Relation;
 
 /** Gets one write run by its table's writer, following the table through flips and failures. */
 final class Writing {
+  /** Their rows ride in the log entry. With more in one table, they are added at once. */
+  private static final int MAX_INCREMENTS = 100;
+
   private final Links links;
   private final Statement statement;
   private final Invocation invocation;
@@ -88,12 +92,17 @@ final class Writing {
   }
 
   /**
-   * A short write is committed by its writer. A long one comes back staged, and is committed here.
+   * A short write is committed by its writer. A long one, or an increment that shares its row,
+   * comes back staged, and is committed here.
    */
   private boolean commit(Done done, StagedPart part) {
     StagedWork work = new StagedWork();
     work.add(
-        owner.step(), done.target(), StagedTransaction.definitionOf(table), part, done.writer());
+            owner.step(), done.target(), StagedTransaction.definitionOf(table), part, done.writer())
+        .sealedAhead(done.sealed());
+    if (early != null) {
+      work.add(owner.step(), new EntryChange.RequireUnchanged(early.assumed().definitionsAt()));
+    }
     budget.renew();
     try {
       new Committing(links, owner, work, budget).commit();
@@ -102,6 +111,15 @@ final class Writing {
       owner.releaseAfter(0);
       soFar = new WrittenSoFar();
       retry("the table kept changing writers");
+      return false;
+    } catch (SqlException refusal) {
+      if (refusal.state() != SqlState.SERIALIZATION_FAILURE
+          || part.kind() != StagedPart.Kind.INCREMENT) {
+        throw refusal;
+      }
+      // As any short write, it runs again after a forced flip or a change of definition.
+      owner.releaseAfter(0);
+      retry(String.valueOf(refusal.getMessage()));
       return false;
     }
   }
@@ -169,7 +187,7 @@ final class Writing {
         scope.noteCached(statement, shipment, node);
         if (early == null && target.head().definedAt() != 0) {
           links.written().note(target);
-        } else if (early != null && !lone) {
+        } else if (early != null && written.staged() != null) {
           target = requireNewest(target, written, meanwhile);
         }
         HeldResult rows = collect(exchange, written, engine);
@@ -283,7 +301,8 @@ final class Writing {
     if (shape != null
         && mode == Request.Mode.READ_COMMITTED
         && invocation.watched().watches().isEmpty()
-        && shape.suits(invocation.parameters())) {
+        && shape.suits(invocation.parameters())
+        && (staged == null || staged.increments().size() < MAX_INCREMENTS)) {
       return new Request.Merge(shape.columns(), pending);
     }
     if (pending) {

@@ -32,4 +32,22 @@ public record Part(
     long rowDelta,
     String operation,
     long shape,
-    byte[] change) {}
+    byte[] change) {
+  public Part withChange(byte[] other) {
+    return new Part(
+        tableId,
+        engine,
+        epoch,
+        computedEpoch,
+        definedAt,
+        baseVersion,
+        chain,
+        link,
+        keys,
+        oldestFilePosition,
+        rowDelta,
+        operation,
+        shape,
+        other);
+  }
+}

@@ -50,6 +50,7 @@ public final class CommandStream {
                     switch (command) {
                       case Command.Write write -> write.commit();
                       case Command.WriteUnderLocks write -> write.commit();
+                      case Command.WriteAdding write -> write.commit();
                       default -> null;
                     };
                 if (commit != null) {

@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Addition;
 import turntable.catalog.api.Commit;
 import turntable.catalog.api.CommitId;
 import turntable.catalog.api.Engine;
@@ -79,6 +80,7 @@ public final class CatalogState {
         case StateChunk.EntryRun run -> run.entries().forEach(entries::add);
         case StateChunk.TableRun run -> run.tables().forEach(tables::put);
         case StateChunk.LockRun run -> run.tables().forEach(locks::put);
+        case StateChunk.TotalRun run -> run.rows().forEach(tables.totals()::put);
         case StateChunk.KeyRun run -> run.writes().forEach(tables.recentKeys()::add);
         case StateChunk.OutcomeRun run -> run.outcomes().forEach(ids::add);
         case StateChunk.SequenceRun run -> run.sequences().forEach(sequences::put);
@@ -90,9 +92,12 @@ public final class CatalogState {
   public synchronized Result apply(Command command, long timeMillis) {
     position++;
     return switch (command) {
-      case Command.Write(Commit commit) -> new Result.Ended(write(commit, List.of(), timeMillis));
+      case Command.Write(Commit commit) ->
+          new Result.Ended(write(commit, List.of(), List.of(), timeMillis));
       case Command.WriteUnderLocks(Commit commit, List<LockTrace> traces) ->
-          new Result.Ended(write(commit, traces, timeMillis));
+          new Result.Ended(write(commit, traces, List.of(), timeMillis));
+      case Command.WriteAdding(Commit commit, List<LockTrace> traces, List<Addition> additions) ->
+          new Result.Ended(write(commit, traces, additions, timeMillis));
       case Command.Resolve(CommitId id) ->
           new Result.Ended(once(id, () -> new Rejected(Reason.CANCELLED, 0)));
       case Command.Flip flip ->
@@ -141,8 +146,9 @@ public final class CatalogState {
     return outcome;
   }
 
-  private Outcome write(Commit commit, List<LockTrace> traces, long timeMillis) {
-    Outcome outcome = once(commit.id(), () -> attempt(commit, traces, timeMillis));
+  private Outcome write(
+      Commit commit, List<LockTrace> traces, List<Addition> additions, long timeMillis) {
+    Outcome outcome = once(commit.id(), () -> attempt(commit, traces, additions, timeMillis));
     if (outcome instanceof Rejected) {
       for (Part part : commit.parts()) {
         tables.updateIfPresent(part.tableId(), table -> table.withChainEnded(part.chain()));
@@ -151,8 +157,9 @@ public final class CatalogState {
     return outcome;
   }
 
-  private Outcome attempt(Commit commit, List<LockTrace> traces, long timeMillis) {
-    Rejected rejected = checkParts(commit);
+  private Outcome attempt(
+      Commit commit, List<LockTrace> traces, List<Addition> additions, long timeMillis) {
+    Rejected rejected = checkParts(commit, additions);
     if (rejected == null) {
       rejected = checkLocks(traces);
     }
@@ -175,7 +182,7 @@ public final class CatalogState {
     sequences.commit(commit.changes(), position);
     long[] versions = new long[commit.parts().size()];
     for (int i = 0; i < versions.length; i++) {
-      versions[i] = tables.commit(commit.parts().get(i), position, timeMillis);
+      versions[i] = tables.commit(commit.parts().get(i), additions, position, timeMillis);
     }
     for (EntryChange change : commit.changes()) {
       switch (change) {
@@ -195,7 +202,7 @@ public final class CatalogState {
     return new Outcome.Committed(position, versions);
   }
 
-  private @Nullable Rejected checkParts(Commit commit) {
+  private @Nullable Rejected checkParts(Commit commit, List<Addition> additions) {
     Set<Long> seen = commit.parts().size() > 1 ? new HashSet<>() : null;
     for (Part part : commit.parts()) {
       TableState table = tables.get(part.tableId());
@@ -208,7 +215,7 @@ public final class CatalogState {
       // Two parts for one table would not be checked against each other.
       Reason reason =
           seen == null || seen.add(part.tableId())
-              ? tables.check(part, table, horizon)
+              ? tables.check(part, additions, table, horizon)
               : Reason.ORDER;
       if (reason != null) {
         return new Rejected(reason, part.tableId());
@@ -373,6 +380,7 @@ public final class CatalogState {
       chunks.add(longMemory);
     }
     split(entries.all(), run -> chunks.add(new StateChunk.EntryRun(run)));
+    split(tables.totals().all(), run -> chunks.add(new StateChunk.TotalRun(run)));
     split(locks.all(), run -> chunks.add(new StateChunk.LockRun(run)));
     tables.recentKeys().runs().forEach(run -> chunks.add(new StateChunk.KeyRun(run)));
     ids.runs().forEach(run -> chunks.add(new StateChunk.OutcomeRun(run)));

@@ -1,6 +1,7 @@
 package turntable.catalog.state;
 
 import java.util.List;
+import turntable.catalog.api.Addition;
 import turntable.catalog.api.Commit;
 import turntable.catalog.api.CommitId;
 import turntable.catalog.api.Engine;
@@ -35,6 +36,9 @@ public sealed interface Command {
 
   /** From now on, ids and keys are remembered for {@link Limits#LONGER_MEMORY} times as long. */
   record LengthenMemory() implements Command {}
+
+  record WriteAdding(Commit commit, List<LockTrace> locks, List<Addition> additions)
+      implements Command {}
 
   /** What applying a command gave. */
   sealed interface Result {

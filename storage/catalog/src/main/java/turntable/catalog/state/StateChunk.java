@@ -35,4 +35,6 @@ public sealed interface StateChunk {
    * forgotten by then.
    */
   record LongMemory(long oldestIdPosition) implements StateChunk {}
+
+  record TotalRun(List<RowTotals.Row> rows) implements StateChunk {}
 }

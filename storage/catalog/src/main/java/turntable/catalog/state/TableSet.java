@@ -6,13 +6,19 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Addition;
+import turntable.catalog.api.Corrected;
 import turntable.catalog.api.Outcome.Reason;
 import turntable.catalog.api.Part;
 import turntable.catalog.api.TableHead;
 
 /** Every table's state, and the checks that a part must pass. */
 final class TableSet {
+  /** Additions do not conflict with one another, just as the links of a chain do not. */
+  private static final long ADDING = -1;
+
   private final Limits limits;
+  private final RowTotals totals = new RowTotals();
   private final Long2ObjectLinkedOpenHashMap<TableState> byId =
       new Long2ObjectLinkedOpenHashMap<>();
   private final KeyWindow recentKeys;
@@ -41,6 +47,10 @@ final class TableSet {
     return recentKeys;
   }
 
+  RowTotals totals() {
+    return totals;
+  }
+
   long tailBytes() {
     return tailBytes;
   }
@@ -67,7 +77,7 @@ final class TableSet {
   }
 
   /** Why the part may not commit to the table, or null if it may. */
-  @Nullable Reason check(Part part, TableState table, long horizon) {
+  @Nullable Reason check(Part part, List<Addition> additions, TableState table, long horizon) {
     TableHead head = table.head();
     long[] keys = part.keys();
     if (part.engine() != head.route().engine() || part.epoch() != head.route().epoch()) {
@@ -90,6 +100,13 @@ final class TableSet {
         : recentKeys.writtenAfter(head.id(), part.baseVersion(), part.chain(), keys)) {
       return Reason.ROWS;
     }
+    for (Addition addition : additions) {
+      if (addition.tableId() == head.id()
+          && recentKeys.writtenAfter(
+              head.id(), part.baseVersion(), ADDING, new long[] {addition.key()})) {
+        return Reason.ROWS;
+      }
+    }
     if (part.oldestFilePosition() < horizon) {
       return Reason.FILES;
     }
@@ -100,9 +117,13 @@ final class TableSet {
   }
 
   /** Applies a part that has passed its checks, and returns the table's new version. */
-  long commit(Part part, long position, long timeMillis) {
+  long commit(Part part, List<Addition> additions, long position, long timeMillis) {
+    TableState before = Objects.requireNonNull(get(part.tableId()));
     TableState table =
-        Objects.requireNonNull(get(part.tableId())).committed(part, position, timeMillis);
+        before.committed(
+            additions.isEmpty() ? part : add(part, additions, before.head().version() + 1),
+            position,
+            timeMillis);
     put(table);
     long[] keys = part.keys();
     if (keys != null && keys.length > 0) {
@@ -113,6 +134,31 @@ final class TableSet {
       KeyWindow.Written forgotten = recentKeys.forgetOldest();
       updateIfPresent(forgotten.tableId(), each -> each.withFloorAtLeast(forgotten.version()));
     }
+    for (RowTotals.Row row = totals.forgetOneTooMany();
+        row != null;
+        row = totals.forgetOneTooMany()) {
+      long version = row.version();
+      updateIfPresent(row.id().tableId(), each -> each.withFloorAtLeast(version));
+    }
     return table.head().version();
+  }
+
+  /** Returns the part as it is to be stored. */
+  private Part add(Part part, List<Addition> additions, long version) {
+    List<Corrected.Value> values = new ArrayList<>();
+    for (Addition addition : additions) {
+      if (addition.tableId() == part.tableId()) {
+        recentKeys.add(
+            new KeyWindow.Written(
+                part.tableId(),
+                version,
+                addition.isBarrier() ? 0 : ADDING,
+                new long[] {addition.key()}));
+        if (!addition.isBarrier()) {
+          values.addAll(totals.add(addition, part.baseVersion(), version));
+        }
+      }
+    }
+    return part.withChange(new Corrected(part.change(), values).toBytes());
   }
 }

@@ -13,8 +13,10 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import turntable.catalog.api.Addition;
 import turntable.catalog.api.Commit;
 import turntable.catalog.api.CommitId;
+import turntable.catalog.api.Corrected;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryChange;
@@ -124,6 +126,51 @@ class CatalogStateTest {
     Part earlier = part(head(1), 5);
     run(new Command.ForceFlip(id(), new long[] {1}, A));
     rejected(commit(resealed(earlier, head(1).route(), Long.MAX_VALUE)), Reason.DISTRUSTED);
+  }
+
+  private Outcome add(TableHead base, long rowId, int column, String amount, String result) {
+    return add(
+        base, new Addition(1, 5, rowId, List.of(new Addition.Amount(column, amount, result))));
+  }
+
+  private Outcome add(TableHead base, Addition addition) {
+    return run(new Command.WriteAdding(write(id(), part(base)), List.of(), List.of(addition)));
+  }
+
+  private List<Corrected.Value> lastCorrections() {
+    return Corrected.fromBytes(state.tableLog(1, 0).orElseThrow().tail().getLast().change())
+        .values();
+  }
+
+  @Test
+  void additionsBuildOnEachOtherThroughASnapshotUntilTheRowIsWritten() {
+    TableHead base = head(1);
+    committed(add(base, 9, 0, "1.50", "11.50"), 1);
+    assertThat(lastCorrections()).isEmpty();
+    Codec<StateChunk> codec = Codec.of(StateChunk.class);
+    state =
+        new CatalogState(
+            LIMITS, state.snapshot().stream().map(codec::toBytes).map(codec::fromBytes).toList());
+    committed(add(base, 9, 1, "2", "2"), 2);
+    assertThat(lastCorrections()).containsExactly(new Corrected.Value(9, 0, "11.50"));
+    committed(add(base, 9, 0, "-4.00", "6.00"), 3);
+    assertThat(lastCorrections())
+        .containsExactly(new Corrected.Value(9, 0, "7.50"), new Corrected.Value(9, 1, "2"));
+    rejected(commit(part(base, 5)), Reason.ROWS);
+
+    TableHead beforeWrite = head(1);
+    committed(commit(part(beforeWrite, 5)), 4);
+    rejected(add(beforeWrite, 9, 0, "1.00", "8.50"), Reason.ROWS);
+    committed(add(head(1), 9, 0, "1.00", "1.00"), 5);
+    assertThat(lastCorrections()).isEmpty();
+  }
+
+  @Test
+  void aBarrierPassesAdditionsAndRejectsThoseBasedBeforeIt() {
+    TableHead base = head(1);
+    committed(add(base, 9, 0, "1", "1"), 1);
+    committed(add(base, Addition.barrier(1, 5)), 2);
+    rejected(add(base, 9, 0, "1", "1"), Reason.ROWS);
   }
 
   private Outcome commitLocks(long tenure, long since) {

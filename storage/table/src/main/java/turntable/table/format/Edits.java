@@ -2,6 +2,7 @@ package turntable.table.format;
 
 import java.util.ArrayList;
 import java.util.List;
+import turntable.catalog.api.Corrected;
 import turntable.catalog.api.TableLog;
 import turntable.table.Change;
 import turntable.table.Row;
@@ -46,7 +47,23 @@ public record Edits(List<Edit> steps) {
 
   /** A flip's change has no bytes at all. */
   public static Edits fromBytes(byte[] bytes) {
-    return bytes.length == 0 ? NONE : STORED.unwrap(bytes);
+    if (bytes.length == 0) {
+      return NONE;
+    }
+    Corrected stored = Corrected.fromBytes(bytes);
+    Edits edits = STORED.unwrap(stored.change());
+    return stored.values().isEmpty() ? edits : edits.corrected(stored.values());
+  }
+
+  /** The rows that were added to are in the last step. */
+  private Edits corrected(List<Corrected.Value> values) {
+    List<Edit> all = new ArrayList<>(steps);
+    Edit.Put put = (Edit.Put) all.removeLast();
+    all.add(
+        new Edit.Put(
+            put.layout(),
+            put.rows().stream().map(row -> put.layout().corrected(row, values)).toList()));
+    return new Edits(all);
   }
 
   public byte[] toBytes() {

@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Corrected;
 import turntable.sql.type.SqlType;
 import turntable.table.Row;
 
@@ -63,16 +65,36 @@ public record RowLayout(List<Integer> columnIds, List<Integer> keyIds, List<SqlT
 
   /** The row as another definition sees it. */
   Row decode(byte[] row, Schema schema) {
-    ByteBuffer in = values(row);
-    @Nullable Object[] stored = new Object[columnIds.size() + 2];
-    for (int i = 0; i < stored.length; i++) {
-      stored[i] = Values.read(in);
-    }
+    @Nullable Object[] stored = fields(row);
     @Nullable Object[] fields = new Object[schema.fieldCount()];
     for (int i = 0; i < fields.length; i++) {
       int index = indexOf(schema.field(i).id());
       fields[i] = index < 0 ? schema.field(i).missingValue() : stored[index];
     }
     return Schema.row(fields, isDelete(row));
+  }
+
+  private @Nullable Object[] fields(byte[] row) {
+    ByteBuffer in = values(row);
+    @Nullable Object[] stored = new Object[columnIds.size() + 2];
+    for (int i = 0; i < stored.length; i++) {
+      stored[i] = Values.read(in);
+    }
+    return stored;
+  }
+
+  /** The row with those of these values that are meant for it. */
+  byte[] corrected(byte[] bytes, List<Corrected.Value> values) {
+    Row row = Schema.row(fields(bytes), isDelete(bytes));
+    for (Corrected.Value value : values) {
+      if (value.rowId() == row.id()) {
+        BigDecimal number = new BigDecimal(value.number());
+        row.values()[value.column()] =
+            row.values()[value.column()] instanceof BigDecimal
+                ? number
+                : (Object) number.longValueExact();
+      }
+    }
+    return encode(row);
   }
 }

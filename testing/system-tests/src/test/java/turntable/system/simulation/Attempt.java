@@ -115,6 +115,17 @@ final class Attempt {
     run("COMMIT");
   }
 
+  /** Sends the rest of the transaction in one piece. */
+  void commitAfter(String statements) {
+    inTransaction = false;
+    try {
+      run(statements + "; COMMIT");
+    } catch (Client.Failure e) {
+      inTransaction = !e.state.startsWith("08");
+      throw e;
+    }
+  }
+
   /** Says that its writes must never show, whatever COMMIT answers. */
   void expectNoEffect() {
     mustNotCommit = true;

@@ -19,6 +19,8 @@ final class Books {
   /** More rows than a write takes locks for. */
   private static final int LARGE_ROWS = 4_200;
 
+  final Funds funds;
+
   private final World world;
   private final Journal journal;
   private final Cluster cluster;
@@ -29,6 +31,7 @@ final class Books {
     this.world = world;
     this.journal = journal;
     this.large = large;
+    this.funds = new Funds(world, journal);
   }
 
   private static int keys(Ledger ledger) {
@@ -43,6 +46,7 @@ final class Books {
                 "CREATE TABLE %s (k bigint PRIMARY KEY, n bigint, latest bigint, total bigint, trail text, seen text%s)"
                     .formatted(ledger.table(), ledger.extraColumns()));
     persist(client, Stream.concat(ledgers, Mutex.SET_UP.stream()).collect(Collectors.joining(";")));
+    funds.setUp().forEach(statement -> persist(client, statement));
     for (Ledger ledger : LEDGERS) {
       if (world.oneIn(2)) {
         persist(client, "ALTER TABLE " + ledger.table() + " SET ENGINE b");
@@ -75,6 +79,7 @@ final class Books {
       journal.events.add(
           new Event.Serial(Long.parseLong(row[0]), Long.parseLong(row[1]), Long.parseLong(row[2])));
     }
+    funds.audit(sql -> persist(client, sql));
     if (large) {
       auditSweeps(client);
     }

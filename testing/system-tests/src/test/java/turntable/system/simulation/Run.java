@@ -207,7 +207,9 @@ final class Run {
                 new Attempt(world, journal, client, kind.name(), session, process.name, ++attempts);
             underWay.put(attempt, process);
             attempt.perform(
-                () -> new Script(world, journal, attempt).run(kind), calm, cluster.watchCleanUp());
+                () -> new Script(world, journal, attempt, books.funds).run(kind),
+                calm,
+                cluster.watchCleanUp());
             underWay.remove(attempt);
           }
         }

@@ -34,6 +34,8 @@ final class Script {
     READ_INSIDE,
     ORDER,
     UPSERT_REBUILT,
+    MOVE,
+    TIP,
     SLOW_WRITE,
     SWEEP,
     FLIP,
@@ -59,15 +61,18 @@ final class Script {
       Stream.of(
               Books.LEDGERS.stream().map(Ledger::table),
               Mutex.TABLES.stream(),
-              Stream.of("accounts", "accounts", "savings", "savings", "latches"))
+              Stream.of(
+                  "accounts", "accounts", "savings", "savings", "latches", "cash", "cash", "bank"))
           .flatMap(tables -> tables)
           .toList();
 
   private final World world;
   private final Journal journal;
   private final Attempt attempt;
+  private final Funds funds;
 
-  Script(World world, Journal journal, Attempt attempt) {
+  Script(World world, Journal journal, Attempt attempt, Funds funds) {
+    this.funds = funds;
     this.world = world;
     this.journal = journal;
     this.attempt = attempt;
@@ -129,6 +134,8 @@ final class Script {
         readUnderOwnChanges();
         attempt.commit();
       }
+      case MOVE -> funds.move(attempt);
+      case TIP -> funds.tip(attempt);
       case ORDER -> order();
       case SLOW_WRITE ->
           write(

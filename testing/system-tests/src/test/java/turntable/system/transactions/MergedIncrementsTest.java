@@ -1,6 +1,7 @@
 package turntable.system.transactions;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -9,6 +10,8 @@ import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
@@ -16,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import turntable.system.EmbeddedCluster;
 
 /** Tables that are set to merge increments. */
@@ -72,6 +76,12 @@ class MergedIncrementsTest {
           v = v + 1; UPDATE t SET v = v + 1 WHERE id = 1 AND v > 0; error 55P03
           v = v + 1; UPDATE t SET v = v + 1 WHERE id = 1 RETURNING v; error 55P03
           v = v + 1; UPDATE t SET v = v * 2 WHERE id = 1; error 55P03
+          v = v + 1; INSERT INTO t VALUES (1, 7) ON CONFLICT (id) DO UPDATE SET v = t.v + excluded.v; 1 rows
+          v = v + 1; INSERT INTO t VALUES (1, -7) ON CONFLICT (id) DO UPDATE SET v = t.v + excluded.v; error 23514
+          v = v + 1; INSERT INTO t VALUES (1, 7) ON CONFLICT (id) DO UPDATE SET v = excluded.v; error 55P03
+          v = v + 1; INSERT INTO t VALUES (1, 7) ON CONFLICT (id) DO UPDATE SET v = t.v + 1 WHERE t.v > 0; error 55P03
+          v = v + 1; INSERT INTO t (id, money) VALUES (1, 0.5) ON CONFLICT (id) DO UPDATE SET v = t.v + excluded.money; error 55P03
+          v = v + 1; INSERT INTO t VALUES (3, 7) ON CONFLICT (id) DO UPDATE SET v = t.v + excluded.v; 1 rows
           v = v + 1; DELETE FROM t WHERE id = 1; error 55P03
           v = v + 1; SELECT id FROM t WHERE id = 1 FOR SHARE; error 55P03
           v = v + 1; SELECT v FROM t WHERE id = 1; 100
@@ -103,6 +113,47 @@ class MergedIncrementsTest {
     one.must("UPDATE t SET v = v + 5 WHERE id = 2", "COMMIT");
 
     assertThat(two.must("SELECT v, money FROM t ORDER BY id")).isEqualTo("211|1.50, 105|null");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b"})
+  void incrementsCommitInAnyOrderAndEachKeepsTheOthersColumns(String engine) {
+    Client lone = connect();
+    lone.must("ALTER TABLE t SET ENGINE " + engine, "SET lock_timeout = '5s'");
+    one.must("BEGIN", "UPDATE t SET v = v + 1 WHERE id = 1");
+    two.must("BEGIN", "UPDATE t SET v = v + 10, money = money - 0.25 WHERE id = 1");
+    lone.must(
+        "UPDATE t SET small = small + 1 WHERE id = 1",
+        "INSERT INTO t (id, v, money) VALUES (1, 100, 2) ON CONFLICT (id) DO UPDATE SET v = t.v + excluded.v, money = excluded.money + t.money");
+    String row = "SELECT v, small, money FROM t WHERE id = 1";
+    assertThat(lone.must(row)).isEqualTo("200|32001|3.00");
+    assertThat(two.must("COMMIT", row)).isEqualTo("210|32001|2.75");
+    assertThat(one.must("COMMIT", row)).isEqualTo("211|32001|2.75");
+    assertThat(one.must("UPDATE t SET v = v * 2 WHERE id = 1 RETURNING v, small, money"))
+        .isEqualTo("422|32001|2.75");
+  }
+
+  @Test
+  void anEarlierIncrementCannotCommitUnderOneThatHasReadTheRow() {
+    String read = "SELECT v FROM t WHERE id = 1";
+    two.must("BEGIN", "UPDATE t SET v = v + 10 WHERE id = 1");
+    assertThat(one.must("BEGIN", "UPDATE t SET v = v + 1 WHERE id = 1", read)).isEqualTo("101");
+    CompletableFuture<String> commit = two.start("COMMIT");
+    assertThatThrownBy(() -> commit.get(150, TimeUnit.MILLISECONDS))
+        .isInstanceOf(TimeoutException.class);
+    assertThat(one.must(read)).isEqualTo("101");
+    one.must("COMMIT");
+    commit.join();
+    assertThat(one.must(read)).isEqualTo("111");
+  }
+
+  @Test
+  void aTransactionAddsToMoreRowsThanRideInTheLog() {
+    one.must("INSERT INTO t SELECT i, 0 FROM generate_series(3, 250) i", "BEGIN");
+    for (int id = 3; id <= 250; id++) {
+      one.must("UPDATE t SET v = v + 1 WHERE id = " + id);
+    }
+    assertThat(one.must("COMMIT", "SELECT sum(v) FROM t WHERE id > 2")).isEqualTo("248");
   }
 
   @Test

@@ -18,6 +18,10 @@ public final class Headroom {
       return new Reach(amount.min(BigDecimal.ZERO), amount.max(BigDecimal.ZERO));
     }
 
+    public BigDecimal toward(boolean top) {
+      return top ? up : down;
+    }
+
     private Reach plus(Reach other) {
       return new Reach(down.add(other.down), up.add(other.up));
     }
@@ -32,6 +36,7 @@ public final class Headroom {
   private static final class Pending {
     final Map<Integer, Reach> byColumn = new HashMap<>(2);
     int increments;
+    boolean sealed;
   }
 
   private final Map<RowKey, Pending> rows = new HashMap<>(0);
@@ -62,6 +67,22 @@ public final class Headroom {
       }
       return freed;
     });
+  }
+
+  void setSealed(RowKey key, boolean sealed) {
+    Pending row = rows.get(key);
+    if (row != null) {
+      row.sealed = sealed;
+    }
+  }
+
+  boolean isSealed(RowKey key) {
+    Pending row = rows.get(key);
+    return row != null && row.sealed;
+  }
+
+  boolean isReserved(RowKey key) {
+    return rows.containsKey(key);
   }
 
   boolean isReservedByOthers(Holder holder, RowKey key) {

@@ -76,11 +76,14 @@ final class Lock {
     return waiters.size();
   }
 
+  /** It may be true for a while after such a waiter has been let in. */
+  boolean isWanted(LockMode mode) {
+    return (wantedByWaiters & mode.bit()) != 0;
+  }
+
   /** How long a newcomer would wait, as far as the queue has been seen to move. */
   long expectedWaitNanos() {
-    return key == null || (wantedByWaiters & LockMode.INCREMENT.bit()) != 0
-        ? 0
-        : waiters.size() * turnNanos;
+    return key == null || isWanted(LockMode.INCREMENT) ? 0 : waiters.size() * turnNanos;
   }
 
   private void noteTurn() {

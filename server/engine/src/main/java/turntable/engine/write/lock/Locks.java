@@ -175,7 +175,7 @@ public final class Locks {
       long version = claimsVersion;
       Claim claim = key == null ? null : claimOver(key, mode, holder, apart);
       // One who holds keys passes a claim that is still waiting, as it may be waiting for them.
-      if (claim != null && (claim.granted || !(holder.holdsKeys || mode == LockMode.APPLY))) {
+      if (claim != null && (claim.granted || !holder.holdsKeys)) {
         if (claim.granted && !patient && !claim.holder.leaving) {
           return false;
         }
@@ -459,6 +459,42 @@ public final class Locks {
 
   public synchronized boolean isIncrementedByOthers(Holder holder, RowKey key) {
     return headroom.isReservedByOthers(holder, key);
+  }
+
+  /** Whether an ordinary write to the key would have to wait for an increment. */
+  public synchronized boolean isIncremented(RowKey key) {
+    Lock lock = keys.get(key);
+    return lock != null && (headroom.isReserved(key) || lock.isWanted(LockMode.INCREMENT));
+  }
+
+  /**
+   * From now on it may commit these at any time. False, and it may not, if another has a row alone.
+   */
+  public synchronized boolean noteSealed(Holder holder, List<Increment> increments) {
+    for (Increment increment : increments) {
+      Lock lock = keys.get(increment.key());
+      if (lock == null || lock.obstacle(holder, LockMode.SEAL) != null) {
+        return false;
+      }
+    }
+    increments.forEach(increment -> headroom.setSealed(increment.key(), true));
+    return true;
+  }
+
+  /** Whether another may commit an increment of the key without asking here first. */
+  public synchronized boolean isSealedByOthers(Holder holder, RowKey key) {
+    return headroom.isSealed(key) && headroom.isReservedByOthers(holder, key);
+  }
+
+  /** For when a barrier has voided the key's seals. */
+  public synchronized void noteUnsealed(RowKey key) {
+    headroom.setSealed(key, false);
+  }
+
+  /** For an increment that another writer may have sealed. */
+  synchronized void reserveAgain(Holder holder, int step, Increment increment) {
+    reserve(holder, step, increment);
+    headroom.setSealed(increment.key(), true);
   }
 
   synchronized Map<Integer, Headroom.Reach> reserve(Holder holder, int step, Increment increment) {

@@ -13,8 +13,10 @@ import turntable.engine.write.OpenTransaction;
 import turntable.engine.write.TableWriter;
 import turntable.engine.write.WriteRun;
 import turntable.engine.write.chain.Version;
+import turntable.engine.write.lock.Increment;
 import turntable.engine.write.lock.Locking;
 import turntable.engineapi.Call;
+import turntable.engineapi.LockMode;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.StagedPart;
@@ -43,7 +45,7 @@ public final class Sealing {
 
   /** For a table that the transaction itself creates. */
   public Reply.Sealed sealNew() {
-    return new Reply.Sealed(0, part(change(), 0, null));
+    return new Reply.Sealed(0, part(change(), 0, null), List.of());
   }
 
   /**
@@ -64,53 +66,79 @@ public final class Sealing {
     for (StagedPart part : parts) {
       bytes += isListed(part) ? part.change().length : MAX_BYTES_AHEAD;
     }
-    if (bytes >= MAX_BYTES_AHEAD || bytes == 0) {
+    TableWriter writer = locking.writer();
+    List<Increment> sums = sumsOf(parts, writer);
+    // The base was read first. So whoever takes a row alone after this puts its barrier behind it.
+    if (bytes >= MAX_BYTES_AHEAD
+        || (sums.isEmpty() ? bytes == 0 : !writer.locks().noteSealed(locking.holder(), sums))) {
       return null;
     }
     Definition.Table definition = run.view().committed().definition();
     Sealing sealing =
         new Sealing(
             run.services(),
-            new Request.Seal(
-                run.request().target(), definition, definition, 0, parts, 0, List.of()));
+            new Request.Seal(run.request().target(), definition, definition, 0, parts, 0));
+    Version base = new Version(last.baseVersion(), last.basePosition());
     return parts.size() == 1
-        ? sealing.sealed(locking.transaction(), locking.writer(), change, last.baseVersion(), keys)
+        ? sealing.sealed(locking, change, sums, base, keys)
         : sealing.sealed(
-            locking.transaction(),
-            locking.writer(),
-            sealing.change(),
-            last.baseVersion(),
-            sealing.expectations(locking.writer()).hashes());
+            locking, sealing.change(), sums, base, sealing.expectations(writer).hashes());
+  }
+
+  private static List<Increment> sumsOf(List<StagedPart> parts, TableWriter writer) {
+    return parts.getLast().kind() == StagedPart.Kind.ROWS
+        ? List.of()
+        : Increment.sumsOf(StagedPart.pendingIncrements(parts), writer.layout());
   }
 
   private static boolean isListed(StagedPart part) {
-    return part.kind() == StagedPart.Kind.ROWS || part.kind() == StagedPart.Kind.LOCKS;
+    return part.kind() == StagedPart.Kind.ROWS
+        || part.kind() == StagedPart.Kind.LOCKS
+        || part.kind() == StagedPart.Kind.INCREMENT;
   }
 
   private Expectations expectations(TableWriter writer) {
     Expectations expectations = new Expectations();
-    parts.forEach(part -> expectations.addAll(part.expectations(), writer.layout()));
+    parts.stream()
+        .filter(part -> part.kind() != StagedPart.Kind.INCREMENT)
+        .forEach(part -> expectations.addAll(part.expectations(), writer.layout()));
     return expectations;
   }
 
   private Reply.Sealed sealed(
-      OpenTransaction transaction,
-      TableWriter writer,
-      Change change,
-      long base,
-      long @Nullable [] keys) {
+      Locking locking, Change written, List<Increment> sums, Version base, long @Nullable [] keys) {
+    TableWriter writer = locking.writer();
     long id = services.ids().next();
+    AddedRows added =
+        sums.isEmpty()
+            ? AddedRows.NONE
+            : AddedRows.of(sums, writer.changes().at(base), id, writer.layout());
+    Change rows = new Change.Rows(added.rows());
+    Change change =
+        sums.isEmpty()
+            ? written
+            : written.equals(Changes.NONE) ? rows : new Change.Several(List.of(written, rows));
     if (request.before().equals(request.after())) {
-      transaction.sealed(writer, id, change);
+      locking.transaction().sealed(writer, id, change, added);
     }
-    return new Reply.Sealed(id, part(change, base, keys));
+    return new Reply.Sealed(id, part(change, base.number(), keys), added.additions());
   }
 
   /**
    * The transaction's locks keep its rows as it found them, and the catalog checks that it kept
    * those.
    */
-  public Reply.Sealed seal(OpenTransaction transaction, TableWriter writer) {
+  public Reply.Sealed seal(Locking locking) {
+    OpenTransaction transaction = locking.transaction();
+    TableWriter writer = locking.writer();
+    List<Increment> sums = sumsOf(parts, writer);
+    if (!sums.isEmpty()) {
+      sums.forEach(sum -> locking.acquire(sum.key(), LockMode.SEAL, true));
+      writer.locks().noteSealed(locking.holder(), sums);
+      if (writer.locks().tenureOf(locking.holder()) != request.tenure()) {
+        throw new AgainException(Reply.Why.TENURE_ENDED);
+      }
+    }
     Change change = change();
     Expectations expectations = expectations(writer);
     boolean listed =
@@ -125,8 +153,7 @@ public final class Sealing {
     if (base == null) {
       throw new AgainException(Reply.Why.LOCK_LOST);
     }
-    return sealed(
-        transaction, writer, change, base.number(), listed ? expectations.hashes() : null);
+    return sealed(locking, change, sums, base, listed ? expectations.hashes() : null);
   }
 
   /** The parts that still have an effect: those since the table was last emptied. */
@@ -152,7 +179,9 @@ public final class Sealing {
     effective().stream()
         .filter(part -> part.change().length > 0)
         .forEach(part -> all.add(changes.decode(part.change())));
-    return all.size() == 1 ? all.getFirst() : changes.combine(all, request.target().position());
+    return all.isEmpty()
+        ? Changes.NONE
+        : all.size() == 1 ? all.getFirst() : changes.combine(all, request.target().position());
   }
 
   private Part part(Change change, long baseVersion, long @Nullable [] keys) {

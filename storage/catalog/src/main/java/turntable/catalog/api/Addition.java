@@ -1,0 +1,25 @@
+package turntable.catalog.api;
+
+import java.util.List;
+
+/**
+ * Says that one row of a part only adds to the row at the part's base. It does not conflict with
+ * other additions: the catalog adds it to their total. Numbers are in decimal notation, with the
+ * column's scale.
+ *
+ * @param key the hash of the row's key, which the part does not list
+ * @param amounts none for a barrier, which changes nothing and rejects the additions based before
+ *     it
+ */
+public record Addition(long tableId, long key, long rowId, List<Amount> amounts) {
+  /** {@code result} is what the part's own row has in the column with this index. */
+  public record Amount(int column, String amount, String result) {}
+
+  public static Addition barrier(long tableId, long key) {
+    return new Addition(tableId, key, 0, List.of());
+  }
+
+  public boolean isBarrier() {
+    return amounts.isEmpty();
+  }
+}

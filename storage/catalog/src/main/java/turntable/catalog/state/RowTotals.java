@@ -1,0 +1,76 @@
+package turntable.catalog.state;
+
+import static java.util.Objects.requireNonNull;
+
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Addition;
+import turntable.catalog.api.Corrected;
+
+/**
+ * What the latest additions made of their rows. It is bounded by a count, so every member forgets
+ * at the same moment.
+ */
+final class RowTotals {
+  /** A busy row is never the oldest, and forgetting any other costs at most one more seal. */
+  private static final int MAX_ROWS = 50_000;
+
+  record RowId(long tableId, long id) {}
+
+  record Total(int column, long version, String number) {}
+
+  /** {@code version} is that of the last addition. */
+  record Row(RowId id, long version, List<Total> totals) {}
+
+  /** The last one added to comes last. */
+  private final LinkedHashMap<RowId, Row> rows = new LinkedHashMap<>();
+
+  /**
+   * Nothing but additions may have written the row since {@code base}. Returns its columns that are
+   * not as the part has them.
+   */
+  List<Corrected.Value> add(Addition addition, long base, long version) {
+    RowId id = new RowId(addition.tableId(), addition.rowId());
+    Row known = rows.get(id);
+    Map<Integer, Total> totals = new TreeMap<>();
+    if (known != null) {
+      known.totals().forEach(total -> totals.put(total.column(), total));
+    }
+    List<Integer> newer =
+        totals.values().stream()
+            .filter(total -> total.version() > base)
+            .map(Total::column)
+            .toList();
+    for (Addition.Amount amount : addition.amounts()) {
+      Total last = totals.get(amount.column());
+      String number =
+          last != null && last.version() > base
+              ? new BigDecimal(last.number()).add(new BigDecimal(amount.amount())).toPlainString()
+              : amount.result();
+      totals.put(amount.column(), new Total(amount.column(), version, number));
+    }
+    put(new Row(id, version, List.copyOf(totals.values())));
+    return newer.stream()
+        .map(column ->
+            new Corrected.Value(id.id(), column, requireNonNull(totals.get(column)).number()))
+        .toList();
+  }
+
+  void put(Row row) {
+    rows.putLast(row.id(), row);
+  }
+
+  /** Null if there is room. The caller must raise the table's floor to the row's version. */
+  @Nullable Row forgetOneTooMany() {
+    return rows.size() > MAX_ROWS ? rows.pollFirstEntry().getValue() : null;
+  }
+
+  List<Row> all() {
+    return new ArrayList<>(rows.values());
+  }
+}
