@@ -191,14 +191,19 @@ public final class Entries {
 
   /** These entries with a transaction's changes laid on top. */
   public Entries with(List<EntryChange> staged) {
+    return with(staged, EMPTY);
+  }
+
+  /**
+   * Keeps the items that {@code earlier} has of the same changes, and so the plans made on them.
+   */
+  public Entries with(List<EntryChange> staged, Entries earlier) {
     Entries result = this;
     for (EntryChange change : staged) {
       result =
           switch (change) {
-            case EntryChange.Create create ->
-                result.put(new Item(create.entry(), UnaryOperator.identity()));
-            case EntryChange.Replace replace ->
-                result.put(new Item(replace.entry(), UnaryOperator.identity()));
+            case EntryChange.Create create -> result.put(earlier.itemOf(create.entry()));
+            case EntryChange.Replace replace -> result.put(earlier.itemOf(replace.entry()));
             case EntryChange.Drop drop -> result.remove(drop.id());
             case EntryChange.Require _,
                 EntryChange.RequireNoChildren _,
@@ -208,6 +213,13 @@ public final class Entries {
           };
     }
     return result;
+  }
+
+  private Item itemOf(Entry entry) {
+    Item known = byId(entry.id());
+    return known != null && known.entry().equals(entry)
+        ? known
+        : new Item(entry, UnaryOperator.identity());
   }
 
   Entries updated(EntryUpdates updates, UnaryOperator<List<Definition.TableColumn>> share) {

@@ -97,6 +97,11 @@ public final class SequenceUse {
     return new SequenceRequest.Holder(alteration, links.self());
   }
 
+  /** As in PostgreSQL, one who has altered a sequence counts as its user even if that is undone. */
+  public void noteAltered(long sequenceId) {
+    used.add(sequenceId);
+  }
+
   /** Unless it was committed, the next to use the sequence releases it. */
   public void endAlteration(long alteration) {
     alterations.remove(alteration);

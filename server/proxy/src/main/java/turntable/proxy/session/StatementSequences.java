@@ -83,6 +83,7 @@ record StatementSequences(Session session, List<Relation> drawnLater) implements
     SequenceRequest.Holder holder = use.beginAlteration();
     try {
       SequenceState state = withClient(client -> alter(client, sequence, holder, options, restart));
+      use.noteAltered(sequence.id());
       session.transaction().stage(new EntryChange.KeepSequence(sequence.id(), holder.alteration()));
       return state;
     } catch (RuntimeException failure) {

@@ -309,7 +309,7 @@ final class TransactionState {
     }
     if (!committed.equals(overlayBase)) {
       overlayBase = committed;
-      overlay = committed.with(staged);
+      overlay = committed.with(staged, overlay);
     }
     return overlay;
   }

@@ -112,7 +112,8 @@ final class Sequences {
           when claim != null && !request.ahead() && standsBehind(action, claim) ->
           new SequenceReply.Held(claim, true);
       case SequenceRequest.Claim(Holder holder) -> {
-        put(sequence.withClaim(sequence.altered().isEmpty() ? holder : null));
+        // One that goes ahead of a claim leaves it, for later users to stand behind.
+        put(sequence.withClaim(claim != null ? claim : holder));
         yield new SequenceReply.Done(state, 0);
       }
       case SequenceRequest.Draw(int wanted) -> {
@@ -132,7 +133,7 @@ final class Sequences {
                 from.last(), from.called(), alter.increment(), alter.min(), alter.max());
         List<Altered> altered = new ArrayList<>(sequence.with(own, state).altered());
         altered.add(new Altered(alter.holder(), changed));
-        put(sequence.withAltered(altered).withClaim(null));
+        put(sequence.withAltered(altered).withClaim(alter.holder().equals(claim) ? null : claim));
         yield new SequenceReply.Done(changed, 0);
       }
     };
@@ -160,7 +161,8 @@ final class Sequences {
       if (change instanceof EntryChange.KeepSequence(long id, long alteration)) {
         byId.computeIfPresent(
             id,
-            (_, old) -> new Stored(id, old.seenBy(alteration), List.of(), old.droppedAt(), null));
+            (_, old) ->
+                new Stored(id, old.seenBy(alteration), List.of(), old.droppedAt(), old.claim()));
       } else if (change instanceof EntryChange.Drop drop) {
         byId.computeIfPresent(
             drop.id(), (id, old) -> new Stored(id, old.committed(), old.altered(), position, null));

@@ -87,6 +87,17 @@ class EarlierReadsTest extends TwoClients {
   }
 
   @Test
+  void changesToOtherTablesDoNotOutrunItsOwn() {
+    one.must("ALTER TABLE t ADD w int", "CREATE TABLE own (a int)");
+    CompletableFuture<String> changes =
+        other.start("CREATE TABLE x (); COMMIT; DROP TABLE x; COMMIT;".repeat(100));
+    while (!changes.isDone()) {
+      one.must("INSERT INTO own SELECT w FROM t");
+    }
+    assertThat(changes.join()).isEqualTo("0 rows");
+  }
+
+  @Test
   void aReadIsForgottenWithItsSavepoint() {
     other.must("TRUNCATE t");
     assertThat(one.must("ROLLBACK TO unread", "SELECT count(*) FROM t")).isEqualTo("0");

@@ -174,6 +174,15 @@ class SequencesTest extends TwoClients {
   }
 
   @Test
+  void anAlterationThatWasUndoneStillKeepsOthersWaiting() {
+    one.must("BEGIN", "SAVEPOINT s", "ALTER SEQUENCE t_id_seq RESTART 50", "ROLLBACK TO s");
+    CompletableFuture<String> second = other.start("ALTER SEQUENCE t_id_seq RESTART 70");
+    assertWaits(second);
+    one.must("COMMIT");
+    assertThat(second.join()).isEqualTo("0 rows");
+  }
+
+  @Test
   void twoUsersThatBothAlterDeadlock() {
     one.must("BEGIN", ON_PROXY);
     other.must("BEGIN", ON_ENGINE);

@@ -37,7 +37,10 @@ final class Transaction {
   private final Set<String> redefinedSinceSnapshot = new HashSet<>();
   private final Set<String> redefinedSinceRead = new HashSet<>();
   private boolean mayHaveLostRead;
-  private boolean hasLostRead;
+
+  /** The number of the first statement that could see a table emptied which it had read. */
+  private int refusedFrom = Integer.MAX_VALUE;
+
   private boolean mayHaveLostLocks;
 
   boolean keepsSnapshot() {
@@ -117,7 +120,11 @@ final class Transaction {
           && !Collections.disjoint(read, statement.targets())) {
         redefinedSinceRead.addAll(statement.targets());
         mayHaveLostRead |= statement.emptiesOrReplaces() || statement.contains(" TYPE ");
-        hasLostRead |= statement.emptiesOrReplaces() && other.lastStarting("ROLLBACK TO") < 0;
+        if (statement.emptiesOrReplaces() && other.lastStarting("ROLLBACK TO") < 0) {
+          // A statement that is under way on another table has its snapshot already.
+          boolean apart = waiting && !statements.getLast().targets().equals(statement.targets());
+          refusedFrom = Math.min(refusedFrom, statements.size() + (apart ? 1 : 0));
+        }
       }
     }
     if (keepsSnapshot()) {
@@ -135,7 +142,7 @@ final class Transaction {
 
   /** Under READ COMMITTED, PostgreSQL would have kept the tables that it has read as they were. */
   boolean mustBeRefused(Statement statement) {
-    return hasLostRead
+    return statements.size() >= refusedFrom
         && !keepsSnapshot()
         && lastStarting("ROLLBACK TO") < 0
         && usesTables(statement);
