@@ -13,13 +13,13 @@ import java.util.concurrent.locks.LockSupport;
  */
 public final class HeapGrowth {
   private static final String SOFT_LIMIT = "SoftMaxHeapSize";
-  private static final Duration PERIOD = Duration.ofSeconds(1);
+  private static final Duration PERIOD = Duration.ofMillis(250);
 
   /** The share of the time for which collections may be under way. */
   private static final double MOST_BUSY = 0.1;
 
   /** How much each period counts in that share. One long collection is no sign of pressure. */
-  private static final double WEIGHT = 0.05;
+  private static final double WEIGHT = 0.0125;
 
   private static final double STEP = 1.25;
 
@@ -56,7 +56,7 @@ public final class HeapGrowth {
       long before = collectingMillis();
       LockSupport.parkNanos(PERIOD.toNanos());
       busy += WEIGHT * ((double) (collectingMillis() - before) / PERIOD.toMillis() - busy);
-      makePagesFor(runtime.totalMemory(), false);
+      makePagesFor(runtime.totalMemory(), true);
       if (busy > MOST_BUSY) {
         limit = Math.min(runtime.maxMemory(), (long) (limit * STEP));
         makePagesFor(limit, false);

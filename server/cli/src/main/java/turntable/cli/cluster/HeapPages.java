@@ -69,11 +69,16 @@ final class HeapPages {
     }
   }
 
-  /** Makes those of the heap's first {@code bytes} that are not made yet. */
+  /** Makes those of the heap's first {@code bytes} that are neither made nor in use yet. */
   void makeUpTo(long bytes, boolean inParallel) {
-    long wanted = Math.min(Math.ceilDiv(bytes, CHUNK), Runtime.getRuntime().maxMemory() / CHUNK);
+    Runtime runtime = Runtime.getRuntime();
+    long wanted = Math.min(Math.ceilDiv(bytes, CHUNK), runtime.maxMemory() / CHUNK);
     LongStream chunks = LongStream.range(chunksMade, wanted);
-    (inParallel ? chunks.parallel() : chunks).forEach(chunk -> make(chunk * CHUNK));
+    (inParallel ? chunks.parallel() : chunks)
+        .map(chunk -> chunk * CHUNK)
+        // The collector would have to wait for a chunk that it is about to reach.
+        .filter(offset -> offset > runtime.totalMemory() + CHUNK)
+        .forEach(this::make);
     chunksMade = Math.max(chunksMade, wanted);
   }
 
