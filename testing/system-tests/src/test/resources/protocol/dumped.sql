@@ -43,3 +43,11 @@ CREATE TABLE books.mandates (payer int REFERENCES books.payers ON UPDATE CASCADE
 INSERT INTO books.payers VALUES (1, 'eu', 'a', 2), (2, 'us', 'b', NULL);
 INSERT INTO books.mandates VALUES (1, 'eu', 'a'), (2, 'gone', 'x');
 ALTER TABLE books.mandates ADD FOREIGN KEY (code, region) REFERENCES books.payers (code, region) MATCH FULL NOT VALID;
+CREATE TYPE books.stage AS ENUM ('due', 'paid');
+ALTER TYPE books.stage ADD VALUE 'held' BEFORE 'paid';
+CREATE DOMAIN books.code AS char(3) NOT NULL DEFAULT 'EUR' CHECK (VALUE ~ '^[A-Z]{3}$');
+CREATE DOMAIN books.an_open_stage AS books.stage CHECK (VALUE <> 'paid');
+COMMENT ON TYPE books.stage IS 'Where a payout stands';
+CREATE TABLE books.payouts (stage books.stage DEFAULT 'held', currency books.code, earlier books.an_open_stage);
+CREATE INDEX ON books.payouts (currency) WHERE stage = 'due';
+INSERT INTO books.payouts VALUES ('paid', 'USD', 'due'), ('held', DEFAULT, NULL);

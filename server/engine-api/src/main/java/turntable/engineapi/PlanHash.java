@@ -23,7 +23,9 @@ import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Program;
 import turntable.sql.plan.Rewritten;
+import turntable.sql.type.NamedType;
 import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeBytes;
 import turntable.sql.type.Types;
 
 /**
@@ -62,6 +64,8 @@ public record PlanHash(long high, long low) {
     switch (part) {
       case null -> out.writeByte(0);
       case Column column -> write(column.type(), out.writeByte(1).writeInt(column.id()));
+      case SqlType type when type.named() instanceof NamedType.Declared ->
+          out.writeByte(9).writeBytes(TypeBytes.of(type));
       case SqlType type ->
           write(type.kind(), out.writeByte(2).writeInt(type.typmod()).writeBoolean(type.array()));
       // Stored quarantines name shapes by hashes that have no strength in them.

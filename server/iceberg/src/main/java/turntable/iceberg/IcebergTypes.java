@@ -66,7 +66,7 @@ final class IcebergTypes {
       case TIME -> Types.TimeType.get();
       case TIMESTAMP -> Types.TimestampType.withoutZone();
       case TIMESTAMPTZ -> Types.TimestampType.withZone();
-      case INTERVAL, CHAR, REGCLASS, REGTYPE, REGPROC, REGNAMESPACE, VOID, RECORD, UNKNOWN ->
+      case INTERVAL, CHAR, REGCLASS, REGTYPE, REGPROC, REGNAMESPACE, VOID, RECORD, UNKNOWN, ENUM ->
           throw refusal(column);
     };
   }

@@ -16,10 +16,15 @@ import org.pcollections.TreePSet;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.EntryUpdates;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.schema.Definition;
+import turntable.sql.schema.ObjectIds;
 import turntable.sql.schema.Relation;
 import turntable.sql.schema.StoredObject;
+import turntable.sql.type.NamedType;
+import turntable.sql.type.SqlType;
 import turntable.sql.type.Texts;
 
 /** The entries at one moment. Immutable; a change costs time logarithmic in their number. */
@@ -108,6 +113,34 @@ public final class Entries {
             new Entry.Name(Entry.Space.RECORD, parent + 1, ""))
         .values()
         .stream();
+  }
+
+  /** The enum, the domain or the array of one that has this id. */
+  public @Nullable SqlType type(long oid) {
+    Item item = byId(ObjectIds.relationOf(oid));
+    if (item == null || item.kind() != Entry.Kind.TYPE) {
+      return null;
+    }
+    return oid == item.id()
+        ? item.type()
+        : oid == ObjectIds.arrayType(item.id()) ? item.type().asArray() : null;
+  }
+
+  /** A type as it is now defined, if it is a declared one. */
+  public SqlType current(SqlType type) {
+    if (!(type.named() instanceof NamedType.Declared declared)) {
+      return type;
+    }
+    Item item = byId(declared.entryId());
+    if (item == null) {
+      throw new SqlException(
+          SqlState.UNDEFINED_OBJECT, "type \"" + declared.name() + "\" does not exist");
+    }
+    return type.as(item.type().named());
+  }
+
+  public boolean hasAny(Entry.Kind kind) {
+    return byKind.containsKey(kind);
   }
 
   public String schemaName(Item relation) {

@@ -12,6 +12,7 @@ import turntable.sql.schema.Access;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.schema.StoredObject.Rel;
+import turntable.sql.type.SqlType;
 
 /**
  * An entry with its bytes decoded. Each definition of an entry is one instance, so identity tells
@@ -79,6 +80,10 @@ public final class Item {
     return (Definition.Table) rel().definition();
   }
 
+  public SqlType type() {
+    return ((Definition.Type) rel().definition()).type();
+  }
+
   public StoredObject.ForeignKey foreignKey() {
     return (StoredObject.ForeignKey) object();
   }
@@ -121,6 +126,9 @@ public final class Item {
     } else if (object instanceof Rel rel
         && rel.definition() instanceof Definition.Sequence sequence) {
       ids.add(sequence.ownerTableId());
+    }
+    if (object instanceof Rel rel) {
+      ids.addAll(rel.typeIds());
     }
     if (kind() == Entry.Kind.TABLE) {
       table().columns().stream()

@@ -28,7 +28,8 @@ public enum Form {
           REGCLASS,
           REGTYPE,
           REGPROC,
-          REGNAMESPACE ->
+          REGNAMESPACE,
+          ENUM ->
           LONGS;
       case FLOAT4, FLOAT8 -> DOUBLES;
       case NUMERIC -> DECIMALS;

@@ -1,6 +1,7 @@
 package turntable.sql.bind;
 
 import java.util.List;
+import turntable.sql.SqlException;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Folding;
@@ -12,9 +13,11 @@ import turntable.sql.schema.Namespace;
 import turntable.sql.schema.Relation;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.Modification;
+import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.Query;
 import turntable.sql.syntax.Statement;
 import turntable.sql.syntax.TypeName;
+import turntable.sql.type.NamedType;
 import turntable.sql.type.SqlType;
 
 /**
@@ -113,11 +116,25 @@ public final class Binder {
   }
 
   public static SqlType resolveType(TypeName name) {
-    return Coercions.type(name);
+    return TypeNames.resolve(name, Namespace.EMPTY);
   }
 
   public static SqlType resolveType(TypeName name, Namespace namespace) {
-    return Coercions.type(name, namespace);
+    return TypeNames.resolve(name, namespace);
+  }
+
+  /** Whether a type's name finds it without its schema. */
+  public static boolean isVisible(NamedType.Declared type, Namespace namespace) {
+    try {
+      return resolveType(
+                      new TypeName(new QualifiedName(null, type.name(), 0), List.of(), null, false),
+                      namespace)
+                  .named()
+              instanceof NamedType.Declared found
+          && found.entryId() == type.entryId();
+    } catch (SqlException _) {
+      return false;
+    }
   }
 
   /** Binds a view's query as any statement that reads the view does. */

@@ -18,10 +18,8 @@ import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.PlanningTime;
 import turntable.sql.plan.Plans;
-import turntable.sql.schema.Namespace;
-import turntable.sql.syntax.TypeName;
 import turntable.sql.type.Environment;
-import turntable.sql.type.IntervalModifier;
+import turntable.sql.type.NamedType;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
@@ -54,48 +52,8 @@ final class Coercions {
 
   private Coercions() {}
 
-  static SqlType type(TypeName name) {
-    try {
-      String schema = name.name().schema();
-      if (schema != null && !schema.equals("pg_catalog")) {
-        throw new SqlException(
-            SqlState.UNDEFINED_OBJECT, "type \"" + name.name() + "\" does not exist");
-      }
-      SqlType type =
-          name.intervalFields() == null
-              ? Types.named(name.name().name(), name.modifiers())
-              : IntervalModifier.type(
-                  name.intervalFields(),
-                  name.modifiers().isEmpty() ? -1 : name.modifiers().getFirst());
-      return name.array() ? type.asArray() : type;
-    } catch (SqlException e) {
-      throw e.at(name.name().position());
-    }
-  }
-
-  /**
-   * As {@link #type(TypeName)}, but refuses the name of a relation, which PostgreSQL would take.
-   */
-  static SqlType type(TypeName name, Namespace namespace) {
-    try {
-      return type(name);
-    } catch (SqlException e) {
-      String schema = name.name().schema();
-      if (e.state() == SqlState.UNDEFINED_OBJECT && "information_schema".equals(schema)) {
-        throw SqlException.unsupported("a domain of information_schema").at(name.name().position());
-      }
-      if (e.state() == SqlState.UNDEFINED_OBJECT
-          && (schema == null ? namespace.searchPath() : List.of(schema))
-              .stream().anyMatch(each -> namespace.find(each, name.name().name()) != null)) {
-        throw SqlException.unsupported("naming the row type of \"" + name.name() + '"')
-            .at(name.name().position());
-      }
-      throw e;
-    }
-  }
-
   static String name(SqlType type) {
-    return Types.displayName(type.unmodified());
+    return Types.displayName(type.ownUnmodified());
   }
 
   static boolean isUntyped(Expr value) {
@@ -173,6 +131,13 @@ final class Coercions {
 
   /** Null if the context allows no such conversion. */
   static @Nullable Expr attempt(Binding binding, Expr value, SqlType type, Context context) {
+    if (type.named() instanceof NamedType.Domain && !value.type().equals(type)) {
+      Expr base =
+          isUntyped(value) && value instanceof Expr.Parameter parameter
+              ? binding.parameters().infer(parameter.index(), type)
+              : attempt(binding, value, type.plain(), context);
+      return base == null ? null : binding.call(DomainCast.to(type), List.of(base));
+    }
     Expr source =
         isUntyped(value) && type.kind() != TypeKind.UNKNOWN ? resolve(binding, value, type) : value;
     if (source.type().equals(type)) {
@@ -219,7 +184,9 @@ final class Coercions {
             ? null
             : Types.codec(input).fromText(text, NO_SESSION);
     TimeLiterals collected = binding.timeLiterals();
-    if (collected != null && parsed != null && volatility != ScalarFunction.Volatility.IMMUTABLE) {
+    if (collected != null
+        && parsed != null
+        && (volatility != ScalarFunction.Volatility.IMMUTABLE || input.kind() == TypeKind.ENUM)) {
       collected.read(value, text, input);
     }
     return volatility == ScalarFunction.Volatility.IMMUTABLE

@@ -140,10 +140,16 @@ final class ConditionalBinder {
     Expr equal = ComparisonBinder.compare(scope.binding(), Expr.Comparison.EQUAL, left, right);
     Expr value =
         family(left.type().kind()) == family(meeting.kind())
-            ? operand.copy()
+            ? withoutDomain(operand.copy(), scope.binding())
             : Coercions.exact(scope.binding(), operand.copy(), meeting);
     return new Expr.Case(
         List.of(new Expr.When(equal, Coercions.nullOf(value.type()))), value, value.type());
+  }
+
+  private static Expr withoutDomain(Expr value, Binding binding) {
+    return value.type().isDomain()
+        ? Coercions.exact(binding, value, value.type().unmodified())
+        : value;
   }
 
   private static TypeKind family(TypeKind kind) {

@@ -82,7 +82,7 @@ final class ExpressionBinder {
         if (scope.clause().isStored()) {
           throw Parameters.undefined(number, position);
         }
-        yield scope.binding().parameters().reference(number, position);
+        yield scope.binding().parameters().reference(number, position, scope.binding());
       }
       case Infix infix -> infix(infix, scope);
       case Prefix prefix ->
@@ -195,10 +195,10 @@ final class ExpressionBinder {
   }
 
   private static Expr cast(Cast cast, Scope scope) {
-    SqlType type = Coercions.type(cast.type(), scope.binding().slots().namespace());
+    SqlType type = TypeNames.resolve(cast.type(), scope.binding());
     Expr operand =
         type.array() && cast.operand() instanceof ArrayOf array
-            ? CompositeBinder.array(array, type, scope)
+            ? CompositeBinder.array(array, type.plain(), scope)
             : scope.bind(cast.operand());
     try {
       return Coercions.convert(scope.binding(), operand, type, Casts.Context.EXPLICIT);

@@ -17,6 +17,7 @@ import turntable.sql.plan.Plans;
 import turntable.sql.plan.Source;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Definition;
+import turntable.sql.schema.MissingRelations;
 import turntable.sql.schema.Relation;
 import turntable.sql.syntax.FromItem;
 import turntable.sql.syntax.Query;
@@ -154,6 +155,7 @@ final class FromBinder {
             false,
             scope);
       }
+      case Definition.Type _ -> throw MissingRelations.error(table.name());
       case Definition.Sequence _ -> {
         Plan state = state(relation.id(), binding);
         yield rows(

@@ -52,7 +52,12 @@ final class InsertBinder {
     target.need(Access.Privilege.INSERT);
     List<Integer> indexes =
         indexes(target, names.stream().map(name -> new ColumnTarget(name, 0)).toList());
-    List<Column> columns = binding.columns(indexes.stream().map(target.columns()::get).toList());
+    // The rows come as their domains' base types, to be checked here.
+    List<Column> columns =
+        indexes.stream()
+            .map(target.columns()::get)
+            .map(column -> binding.column(column.name(), column.type().plain()))
+            .toList();
     Plan rows =
         Slots.scan(
             binding.slots().add(table, Slots.keyless(Source.Role.SUPPLIED, columns)), columns);
@@ -189,7 +194,9 @@ final class InsertBinder {
       WriteTarget target, List<Integer> indexes, List<Expr> values, Overriding overriding) {
     Map<Integer, Expr> byColumn = new HashMap<>();
     for (int i = 0; i < indexes.size(); i++) {
-      byColumn.put(indexes.get(i), given(target, indexes.get(i), values.get(i), overriding));
+      byColumn.put(
+          indexes.get(i),
+          given(target, indexes.get(i), target.assign(indexes.get(i), values.get(i)), overriding));
     }
     return IntStream.range(0, target.columns().size())
         .mapToObj(index -> byColumn.computeIfAbsent(index, target::defaultOf))

@@ -55,7 +55,8 @@ final class JsonRecords {
       }
       fields.add(
           new Field(
-              column.name(), field(object, column.name(), Coercions.type(column.type()), binding)));
+              column.name(),
+              field(object, column.name(), TypeNames.resolve(column.type(), binding), binding)));
     }
     return binding.project(objects, fields);
   }

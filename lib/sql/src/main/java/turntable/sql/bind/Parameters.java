@@ -21,14 +21,15 @@ final class Parameters {
     this.types = new ArrayList<>(declared);
   }
 
-  Expr reference(int number, int position) {
+  Expr reference(int number, int position, Binding binding) {
     if (number < 1) {
       throw undefined(number, position);
     }
     while (types.size() < number) {
       types.add(SqlType.UNKNOWN);
     }
-    return new Expr.Parameter(number - 1, types.get(number - 1));
+    SqlType type = types.get(number - 1);
+    return Coercions.exact(binding, new Expr.Parameter(number - 1, type.plain()), type);
   }
 
   static SqlException undefined(int number, int position) {
@@ -45,7 +46,7 @@ final class Parameters {
               "inconsistent types deduced for parameter $" + (index + 1))
           .with('D', Types.displayName(known) + " versus " + Types.displayName(type));
     }
-    return new Expr.Parameter(index, type);
+    return new Expr.Parameter(index, type.plain());
   }
 
   /** Notes a use that calls for no type, as IS NULL does. */

@@ -38,7 +38,10 @@ public record RowExpression(
 
   static Expr overPlaces(Expression written, boolean condition, Relation table) {
     Scope scope =
-        Scope.root(new Binding(Namespace.EMPTY, List.of())).overRowOf(table).in(Clause.CHECK);
+        Scope.root(
+                new Binding(Namespace.ofTypes(WriteTarget.definition(table).columns()), List.of()))
+            .overRowOf(table)
+            .in(Clause.CHECK);
     List<Expr> row = Field.values(scope.ranges().getFirst().fields());
     return Exprs.rewrite(
         condition ? scope.condition(written) : scope.typed(written),
@@ -57,7 +60,10 @@ public record RowExpression(
         Exprs.freeColumns(value).stream()
             .map(column -> columns.get(row.indexOf(new Expr.Reference(column))))
             .toList(),
-        !anyCall(value, function -> !PlanningTime.computes(function)),
+        !anyCall(
+            value,
+            function ->
+                !PlanningTime.computes(function) && !function.name().equals(DomainCast.NAME)),
         anyCall(value, function -> !function.isTotal()));
   }
 

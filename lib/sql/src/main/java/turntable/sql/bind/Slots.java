@@ -57,7 +57,7 @@ final class Slots {
           seenByView().isEmpty()
               ? namespace.find(schema, name.name())
               : findForView(schema, name.name());
-      if (relation != null) {
+      if (relation != null && !(relation.definition() instanceof Definition.Type)) {
         dependOn(relation);
         return relation;
       }

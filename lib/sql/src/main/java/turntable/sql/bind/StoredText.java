@@ -16,6 +16,7 @@ import turntable.sql.syntax.Query;
 import turntable.sql.syntax.Spelling;
 import turntable.sql.type.Environment;
 import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeKind;
 
 /**
  * Gives the text of a view, a default, a check or an index in a form that keeps its meaning. Such a
@@ -25,8 +26,27 @@ public record StoredText(Namespace namespace, Environment session) {
 
   public String ofQuery(String text) {
     TimeLiterals literals = new TimeLiterals(session);
-    QueryBinder.bind((Query) Parser.parseStatement(text), root(literals));
-    return TokenEdits.replace(text, literals.fixed(_ -> false));
+    Query tree = (Query) Parser.parseStatement(text);
+    QueryBinder.bind(tree, root(literals));
+    Set<Integer> underCasts = underCasts(tree);
+    String fixed =
+        TokenEdits.replace(
+            text,
+            literals.fixed((position, type) ->
+                type.kind() == TypeKind.ENUM && !underCasts.contains(position)));
+    return TypeMentions.qualify(fixed, Parser::parseStatement, namespace);
+  }
+
+  /** The positions of the literals whose types are written. */
+  private static Set<Integer> underCasts(Object tree) {
+    Set<Integer> positions = new HashSet<>();
+    for (Object part : Spelling.parts(tree)) {
+      if (part instanceof Expression.Cast cast
+          && cast.operand() instanceof Expression.Literal literal) {
+        positions.add(literal.position());
+      }
+    }
+    return positions;
   }
 
   /**
@@ -43,18 +63,16 @@ public record StoredText(Namespace namespace, Environment session) {
     if (type != null) {
       Coercions.assign(root.binding(), value, "", type);
     }
-    Set<Integer> underCasts = new HashSet<>();
+    Set<Integer> underCasts = underCasts(tree);
     Map<Integer, String> edits = new HashMap<>();
     for (Object part : Spelling.parts(tree)) {
-      if (part instanceof Expression.Cast cast
-          && cast.operand() instanceof Expression.Literal literal) {
-        underCasts.add(literal.position());
-      } else if (part instanceof Expression.ColumnName name && name.parts().size() == 2) {
+      if (part instanceof Expression.ColumnName name && name.parts().size() == 2) {
         edits.put(name.position(), "");
       }
     }
-    edits.putAll(literals.fixed(position -> !underCasts.contains(position)));
-    return TokenEdits.replace(text, edits);
+    edits.putAll(literals.fixed((position, _) -> !underCasts.contains(position)));
+    return TypeMentions.qualify(
+        TokenEdits.replace(text, edits), Parser::parseExpression, namespace);
   }
 
   private Scope root(TimeLiterals literals) {

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Map;
-import java.util.function.IntPredicate;
+import java.util.function.BiPredicate;
 import turntable.sql.pack.FixedZone;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.plan.Expr;
@@ -15,7 +15,8 @@ import turntable.sql.type.Types;
 
 /**
  * Finds the literals of one text whose values depend on the session's zone or clock, such as {@code
- * '2024-01-01'} as a timestamptz, or {@code 'today'}.
+ * '2024-01-01'} as a timestamptz, or {@code 'today'}; and the labels of enums, which may be
+ * renamed.
  */
 final class TimeLiterals {
   private final IdentityHashMap<Expr, Integer> positions = new IdentityHashMap<>();
@@ -38,7 +39,7 @@ final class TimeLiterals {
   }
 
   /** For each one's position, a literal of the same value in every session. */
-  Map<Integer, String> fixed(IntPredicate needsCast) {
+  Map<Integer, String> fixed(BiPredicate<Integer, SqlType> needsCast) {
     Map<Integer, String> fixed = new HashMap<>();
     values.forEach((position, constant) ->
         fixed.put(
@@ -46,7 +47,9 @@ final class TimeLiterals {
             Identifiers.literal(
                     Types.codec(constant.type())
                         .toText(requireNonNull(constant.value()), FixedZone.UTC))
-                + (needsCast.test(position) ? "::" + Types.displayName(constant.type()) : "")));
+                + (needsCast.test(position, constant.type())
+                    ? "::" + Types.sqlName(constant.type())
+                    : "")));
     return fixed;
   }
 }

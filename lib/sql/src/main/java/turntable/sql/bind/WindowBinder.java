@@ -254,9 +254,9 @@ final class WindowBinder {
     return Plans.mapKeys(
         order,
         key ->
-            key.type().equals(SqlType.DATE)
+            key.type().plain().equals(SqlType.DATE)
                 ? Coercions.exact(binding, key, SqlType.TIMESTAMP)
-                : key.type().equals(SqlType.INT8)
+                : key.type().plain().equals(SqlType.INT8)
                     ? Coercions.exact(binding, key, SqlType.NUMERIC)
                     : key);
   }
@@ -269,7 +269,10 @@ final class WindowBinder {
     Scope inner = scope.in(Clause.FRAME);
     Expr offset =
         unit == Unit.RANGE
-            ? distance(order.getFirst().value().type(), inner.bind(bound.offset()), scope.binding())
+            ? distance(
+                order.getFirst().value().type().plain(),
+                inner.bind(bound.offset()),
+                scope.binding())
             : inner.argument(bound.offset(), SqlType.INT8, unit.name());
     if (scope.block().readsInput(offset)) {
       throw new SqlException(

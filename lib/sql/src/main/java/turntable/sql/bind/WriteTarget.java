@@ -62,7 +62,7 @@ final class WriteTarget {
       case Definition.View _ ->
           throw SqlException.unsupported(
               "writing or locking rows through view \"" + relation.name() + '"');
-      case Definition.Sequence _ ->
+      case Definition.Sequence _, Definition.Type _ ->
           throw new SqlException(
               SqlState.WRONG_OBJECT_TYPE, "cannot change sequence \"" + relation.name() + '"');
       case Definition.SystemView _ ->
@@ -136,9 +136,12 @@ final class WriteTarget {
 
   Expr defaultOf(int index) {
     TableColumn column = columns().get(index);
-    String text = column.defaultExpression();
-    if (text == null || column.generated()) {
+    String text = column.effectiveDefault();
+    if (column.generated()) {
       return Coercions.nullOf(column.type());
+    }
+    if (text == null) {
+      return assign(index, Coercions.nullOf(column.type().plain()));
     }
     Supplier<Expr> value =
         () ->

@@ -90,13 +90,13 @@ public final class Casts {
     boolean truncate = context == Context.EXPLICIT;
     String name = !truncate && to.hasModifier() && isString(to.kind()) ? "assignment_cast" : "cast";
     Intrinsic intrinsic =
-        keepsValue(from, to)
+        keepsValue(from.plain(), to.plain())
             ? Intrinsic.IDENTITY
             : isNumber(from) && isNumber(to) ? Intrinsic.CONVERT : Intrinsic.NONE;
     Conversions.Conversion conversion =
         intrinsic == Intrinsic.IDENTITY
             ? (value, _) -> value
-            : Conversions.between(from, to, truncate);
+            : Conversions.between(from.plain(), to.plain(), truncate);
     return new ScalarFunction(
         name,
         List.of(from),
@@ -104,7 +104,7 @@ public final class Casts {
         volatility(from, to),
         true,
         intrinsic,
-        new Body(from, to, conversion));
+        new Body(from.plain(), to.plain(), conversion));
   }
 
   /**
@@ -139,6 +139,11 @@ public final class Casts {
   private static @Nullable Context neededContext(SqlType from, SqlType to) {
     if (from.kind() == TypeKind.UNKNOWN && !from.array()) {
       return Context.IMPLICIT;
+    }
+    if (from.kind() == TypeKind.ENUM
+        && to.kind() == TypeKind.ENUM
+        && !from.plain().equals(to.plain())) {
+      return null;
     }
     if (from.array() == to.array()) {
       Context direct = neededContext(from.kind(), to.kind());

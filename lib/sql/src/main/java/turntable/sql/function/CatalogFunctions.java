@@ -8,7 +8,6 @@ import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.parse.Keywords;
-import turntable.sql.schema.ObjectIds;
 import turntable.sql.type.Environment;
 import turntable.sql.type.ObjectNames;
 import turntable.sql.type.RowValue;
@@ -23,6 +22,9 @@ import turntable.sql.type.Types;
  */
 final class CatalogFunctions {
   private static final long UTF8_ENCODING = 6;
+
+  /** No type below this id belongs to a schema of users. */
+  private static final long FIRST_DECLARED = 16_384;
 
   /** Each describes an object, and gives NULL for an id that names none of its kind. */
   private static final List<String> OF_ABSENT_OBJECTS =
@@ -41,8 +43,6 @@ final class CatalogFunctions {
         "format_type(oid, int4): text",
         a -> a.isNull(0) ? null : formatType(a.int8(0), (Long) a.nullable(1), a.environment()));
 
-    r.add(
-        "pg_type_is_visible(oid): bool", a -> Types.ofOid(a.int4(0)) == null ? null : Boolean.TRUE);
     r.add(
         "pg_function_is_visible or pg_collation_is_visible or pg_operator_is_visible or pg_opclass_is_visible or pg_opfamily_is_visible or pg_conversion_is_visible or pg_statistics_obj_is_visible or pg_ts_config_is_visible or pg_ts_dict_is_visible or pg_ts_parser_is_visible or pg_ts_template_is_visible(oid): bool",
         _ -> true);
@@ -63,9 +63,8 @@ final class CatalogFunctions {
                   return formatType(type, null, a.environment());
                 })
                 .collect(Collectors.joining(", ")));
-    // There are no domains, so a column's own type is its true one.
-    r.add("_pg_truetypid(record, record): oid", a -> field(a, "atttypid"));
-    r.add("_pg_truetypmod(record, record): int4", a -> field(a, "atttypmod"));
+    r.add("_pg_truetypid(record, record): oid", a -> ofColumn(a, "atttypid", "typbasetype"));
+    r.add("_pg_truetypmod(record, record): int4", a -> ofColumn(a, "atttypmod", "typtypmod"));
     r.add("pg_client_encoding or getdatabaseencoding(): name", _ -> "UTF8");
     r.put(
         "pg_options_to_table(text[]): text",
@@ -83,12 +82,17 @@ final class CatalogFunctions {
         new Registry.Table(List.of("word"), List.of(), true, _ -> Keywords.quoted().iterator()));
   }
 
-  private static @Nullable Object field(Arguments a, String name) {
-    RowValue attribute = (RowValue) a.get(0);
-    if (!attribute.names().contains(name)) {
-      throw Errors.invalid("the first argument is not a row of pg_attribute");
+  /** A fact of a row of pg_attribute, or of its row of pg_type if that is a domain. */
+  private static @Nullable Object ofColumn(Arguments a, String own, String ofDomain) {
+    return "d".equals(field(a, 1, "typtype")) ? field(a, 1, ofDomain) : field(a, 0, own);
+  }
+
+  private static @Nullable Object field(Arguments a, int index, String name) {
+    RowValue row = (RowValue) a.get(index);
+    if (!row.names().contains(name)) {
+      throw Errors.invalid("the arguments are not rows of pg_attribute and pg_type");
     }
-    return attribute.get(attribute.names().indexOf(name));
+    return row.get(row.names().indexOf(name));
   }
 
   private static long encodingNamed(String name) {
@@ -102,7 +106,7 @@ final class CatalogFunctions {
     SqlType type = Types.ofOid((int) oid);
     if (type == null) {
       String row =
-          ObjectIds.relationOf(oid) == oid
+          oid < FIRST_DECLARED
               ? null
               : environment.service(ObjectNames.class).nameOf(TypeKind.REGTYPE, oid);
       return row != null ? row : oid == 0 ? "-" : "???";

@@ -18,6 +18,10 @@ final class CommonTypes {
   /** Null if the types have none. */
   static @Nullable SqlType find(List<SqlType> types) {
     SqlType chosen = choose(types);
+    if (!types.isEmpty()
+        && types.stream().allMatch(type -> type.isDomain() && type.equals(types.getFirst()))) {
+      return types.getFirst();
+    }
     return types.stream()
             .allMatch(type -> fitsCategory(type, chosen) && Casts.isImplicit(type, chosen))
         ? chosen
@@ -93,7 +97,7 @@ final class CommonTypes {
     if (left.kind() == TypeKind.UNKNOWN) {
       return right;
     }
-    if (left.array() || right.array()) {
+    if (left.array() || right.array() || left.kind() == right.kind()) {
       return null;
     }
     Set<TypeKind> kinds = Set.of(left.kind(), right.kind());
@@ -108,6 +112,6 @@ final class CommonTypes {
   }
 
   static String name(SqlType type) {
-    return Types.displayName(type.unmodified());
+    return Types.displayName(type.ownUnmodified());
   }
 }

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.bind.DomainCast;
 import turntable.sql.function.AggregateFunction.Accumulator;
 import turntable.sql.function.ScalarFunction.Intrinsic;
 import turntable.sql.function.ScalarFunction.Volatility;
@@ -181,6 +182,9 @@ public final class Functions {
               parameters.getFirst(),
               result,
               name.equals("cast") ? Casts.Context.EXPLICIT : Casts.Context.ASSIGNMENT));
+    }
+    if (name.equals(DomainCast.NAME)) {
+      return DomainCast.to(result);
     }
     if (name.equals("field")) {
       return field(result);

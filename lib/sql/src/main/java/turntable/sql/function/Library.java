@@ -52,6 +52,7 @@ final class Library {
     JsonRecordFunctions.register(registry);
     ElementEdits.register(registry);
     Hashes.register(registry);
+    EnumFunctions.register(registry);
     return registry;
   }
 

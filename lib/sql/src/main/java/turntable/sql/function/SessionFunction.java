@@ -24,6 +24,7 @@ public enum SessionFunction {
   IS_OTHER_TEMP_SCHEMA("pg_is_other_temp_schema(oid): bool"),
   ROLE_NAME("pg_get_userbyid(oid): name"),
   DEFAULT_ACCESS("acldefault(char, oid): text[]"),
+  TYPE_IS_VISIBLE("pg_type_is_visible(oid): bool"),
   TABLE_IS_VISIBLE("pg_table_is_visible(oid): bool"),
   EXPRESSION("pg_get_expr(text, oid; bool): text"),
   CONSTRAINT_DEFINITION("pg_get_constraintdef(oid; bool): text"),

@@ -7,6 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.type.NamedType;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Texts;
 import turntable.sql.type.TypeKind;
@@ -15,8 +16,8 @@ import turntable.sql.type.Types;
 /**
  * An overload's name and declared types, written as {@code substr(text, int4): text}. Besides the
  * names in pg_type, a type may be polymorphic: {@code any}, {@code anyelement}, {@code
- * anynonarray}, {@code anyarray}, {@code anycompatible} or {@code anycompatiblearray}. A last
- * parameter that ends in {@code ...} takes one or more arguments.
+ * anynonarray}, {@code anyenum}, {@code anyarray}, {@code anycompatible} or {@code
+ * anycompatiblearray}. A last parameter that ends in {@code ...} takes one or more arguments.
  */
 record Signature(String name, List<Slot> parameters, boolean variadic, Slot result) {
   /** A declared type. */
@@ -28,6 +29,7 @@ record Signature(String name, List<Slot> parameters, boolean variadic, Slot resu
     ANY,
     ANYELEMENT,
     ANYNONARRAY,
+    ANYENUM,
     ANYARRAY,
     ANYCOMPATIBLE,
     ANYCOMPATIBLEARRAY
@@ -82,13 +84,17 @@ record Signature(String name, List<Slot> parameters, boolean variadic, Slot resu
                 case Fixed(SqlType type) -> Casts.isImplicit(argument, type);
                 case Polymorphic.ANY, Polymorphic.ANYELEMENT, Polymorphic.ANYCOMPATIBLE -> true;
                 case Polymorphic.ANYNONARRAY -> !argument.array();
+                case Polymorphic.ANYENUM ->
+                    !argument.array() && argument.named() instanceof NamedType.Enumeration;
                 case Polymorphic.ANYARRAY, Polymorphic.ANYCOMPATIBLEARRAY -> argument.array();
               };
       if (!fits) {
         return false;
       }
     }
-    return elementType(arguments) != null;
+    SqlType element = elementType(arguments);
+    return element != null
+        && (element.kind() == TypeKind.ENUM || !parameters.contains(Polymorphic.ANYENUM));
   }
 
   /**
@@ -98,7 +104,10 @@ record Signature(String name, List<Slot> parameters, boolean variadic, Slot resu
   private @Nullable SqlType elementType(List<SqlType> arguments) {
     List<SqlType> seen = new ArrayList<>();
     for (int i = 0; i < arguments.size(); i++) {
-      SqlType argument = arguments.get(i).unmodified();
+      SqlType argument =
+          arguments.get(i).array()
+              ? arguments.get(i).unmodified()
+              : arguments.get(i).ownUnmodified();
       if (parameter(i) instanceof Polymorphic slot
           && slot != Polymorphic.ANY
           && argument.kind() != TypeKind.UNKNOWN) {

@@ -1,16 +1,25 @@
 package turntable.sql.pack;
 
+import java.util.Base64;
 import java.util.Locale;
+import turntable.sql.type.NamedType;
 import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeBytes;
 import turntable.sql.type.TypeKind;
 
 /**
  * The names by which calls of the pack state a PostgreSQL type, such as {@code numeric(12,2)[]}.
  */
 public final class TypeLabel {
+  /** Starts the label of an enum or a domain, which holds its whole definition. */
+  private static final String DECLARED = "@";
+
   private TypeLabel() {}
 
   public static String of(SqlType type) {
+    if (type.named() instanceof NamedType.Declared) {
+      return DECLARED + Base64.getUrlEncoder().encodeToString(TypeBytes.of(type));
+    }
     String name = type.kind().name().toLowerCase(Locale.ROOT);
     if (type.hasModifier()) {
       name +=
@@ -24,6 +33,9 @@ public final class TypeLabel {
   }
 
   public static SqlType parse(String text) {
+    if (text.startsWith(DECLARED)) {
+      return TypeBytes.read(Base64.getUrlDecoder().decode(text.substring(DECLARED.length())));
+    }
     if (text.endsWith("[]")) {
       return parse(text.substring(0, text.length() - 2)).asArray();
     }

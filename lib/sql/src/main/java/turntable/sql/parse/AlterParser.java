@@ -51,6 +51,9 @@ final class AlterParser {
       return setting(in, Statement.AlterSystem::new);
     }
     ObjectKind kind = SchemaParser.kind(in, "ALTER");
+    if (kind == ObjectKind.TYPE || kind == ObjectKind.DOMAIN) {
+      return UserTypeParser.alter(in, kind);
+    }
     boolean ifExists = SchemaParser.ifExists(in);
     QualifiedName name = FromParser.relation(in);
     if (in.accept("rename")) {
@@ -91,7 +94,7 @@ final class AlterParser {
     return changes;
   }
 
-  private static Alteration rename(Tokens in) {
+  static Alteration rename(Tokens in) {
     if (in.accept("to")) {
       return new RenameTo(in.name());
     }
@@ -183,7 +186,7 @@ final class AlterParser {
     return new AddColumn(TableParser.column(in), ifNotExists);
   }
 
-  private static Alteration drop(Tokens in) {
+  static Alteration drop(Tokens in) {
     boolean constraint = in.acceptAny("constraint", "column").equals("constraint");
     boolean ifExists = SchemaParser.ifExists(in);
     String name = in.name();
@@ -193,7 +196,7 @@ final class AlterParser {
         : new DropColumn(name, ifExists, cascade);
   }
 
-  private static Alteration alterColumn(Tokens in, String column) {
+  static Alteration alterColumn(Tokens in, String column) {
     if (in.accept("set", "default")) {
       return new SetDefault(column, in.sourced(ExpressionParser::expression));
     }
@@ -232,7 +235,7 @@ final class AlterParser {
         column, type, in.accept("using") ? in.sourced(ExpressionParser::expression) : null);
   }
 
-  private static SqlException other(Tokens in, String statement) {
+  static SqlException other(Tokens in, String statement) {
     if (!in.at(Token.Kind.WORD)) {
       return in.unexpected();
     }

@@ -83,12 +83,14 @@ final class SchemaParser {
             in.accept("owned", "by") ? owningColumn(in) : null);
       }
       case SCHEMA -> schema(in);
+      case TYPE -> UserTypeParser.createType(in);
+      case DOMAIN -> UserTypeParser.createDomain(in);
       case COLUMN -> throw in.unexpected();
     };
   }
 
   static ObjectKind kind(Tokens in, String verb) {
-    String word = in.acceptAny("table", "view", "index", "sequence", "schema");
+    String word = in.acceptAny("table", "view", "index", "sequence", "schema", "type", "domain");
     if (word.isEmpty()) {
       throw otherObject(in, verb);
     }

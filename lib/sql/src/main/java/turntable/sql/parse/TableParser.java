@@ -136,7 +136,10 @@ final class TableParser {
   }
 
   static ColumnDefinition column(Tokens in) {
-    String name = in.name();
+    return column(in.name(), in);
+  }
+
+  static ColumnDefinition column(String name, Tokens in) {
     TypeName type = TypeParser.type(in);
     String behindSerial = type.array() ? null : SERIAL_TYPES.get(type.name().name());
     Boolean notNull = behindSerial != null ? Boolean.TRUE : null;

@@ -1,12 +1,17 @@
 package turntable.sql.parse;
 
+import java.util.HashMap;
 import java.util.Map;
+import turntable.sql.type.Texts;
 
 /** Changes single tokens of a text, found by their positions, and keeps the rest as written. */
 public final class TokenEdits {
   private TokenEdits() {}
 
-  /** A token that is replaced by nothing takes the dot after it along, as a qualifier must. */
+  /**
+   * A token that is replaced by nothing takes the dot after it along, as a qualifier must. Any
+   * other takes the rest of a dotted name.
+   */
   public static String replace(String text, Map<Integer, String> byPosition) {
     StringBuilder edited = new StringBuilder();
     int copied = 0;
@@ -16,8 +21,23 @@ public final class TokenEdits {
       if (replacement != null) {
         edited.append(text, copied, token.start()).append(replacement);
         copied = (replacement.isEmpty() ? in.next() : token).end();
+        while (!replacement.isEmpty() && in.accept(".")) {
+          copied = in.next().end();
+        }
       }
     }
     return edited.append(text, copied, text.length()).toString();
+  }
+
+  /** Spells a word in capitals wherever it stands unquoted. */
+  public static String capitalize(String text, String word) {
+    Map<Integer, String> edits = new HashMap<>();
+    for (Tokens in = new Tokens(text); !in.at(Token.Kind.END); ) {
+      Token token = in.next();
+      if (token.is(word) && !in.at(".")) {
+        edits.put(token.position(), Texts.upper(word));
+      }
+    }
+    return replace(text, edits);
   }
 }

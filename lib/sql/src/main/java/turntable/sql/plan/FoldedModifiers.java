@@ -40,7 +40,7 @@ public final class FoldedModifiers {
   public static Expr asWritten(Expr branch) {
     return branch instanceof Expr.Call(var function, var arguments)
             && function.intrinsic() == ScalarFunction.Intrinsic.IDENTITY
-            && arguments.getFirst().type().unmodified().equals(branch.type())
+            && arguments.getFirst().type().ownUnmodified().equals(branch.type())
         ? arguments.getFirst()
         : branch;
   }

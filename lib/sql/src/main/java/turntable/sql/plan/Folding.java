@@ -12,6 +12,7 @@ import turntable.sql.SqlException;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.pack.FixedZone;
 import turntable.sql.plan.Expr.Comparison;
+import turntable.sql.type.Environment;
 import turntable.sql.type.SqlArrays;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Types;
@@ -46,6 +47,9 @@ public final class Folding {
   private final @Nullable List<@Nullable Object> parameters;
   private final UnaryOperator<Plan> subqueries;
 
+  /** Null unless every function is to be called, and not only those that a planner would call. */
+  private @Nullable Environment environment;
+
   /** With {@code parameters}, a constant that fails throws. */
   Folding(@Nullable List<@Nullable Object> parameters, UnaryOperator<Plan> subqueries) {
     this.parameters = parameters;
@@ -55,6 +59,14 @@ public final class Folding {
   /** The query without what its constants make needless. */
   public static Plan prune(Plan query) {
     return ConstantColumns.fold(query);
+  }
+
+  /** The value of an expression that reads only parameters. */
+  public static @Nullable Object evaluate(
+      Expr expr, List<@Nullable Object> parameters, Environment environment) {
+    Folding folding = new Folding(parameters, UnaryOperator.identity());
+    folding.environment = environment;
+    return folding.fold(expr).value();
   }
 
   /** A parameter, or the value of an expression of constants that does not fail. */
@@ -171,14 +183,20 @@ public final class Folding {
 
   private Folded call(Expr.Call call) {
     ScalarFunction function = call.function();
-    if (!PlanningTime.computes(function)) {
+    if (environment == null && !PlanningTime.computes(function)) {
       List<Folded> arguments = foldAll(call.arguments());
       return function.strict() && isNull(arguments)
           ? Folded.constant(null, call.type())
           : unknown(call, arguments);
     }
     Folded folded =
-        operation(call, function.strict(), values -> function.body().apply(values, FixedZone.UTC));
+        operation(
+            call,
+            function.strict(),
+            values ->
+                function
+                    .body()
+                    .apply(values, Objects.requireNonNullElse(environment, FixedZone.UTC)));
     return folded.known() == Knowledge.GIVEN_PARAMETERS && !function.isTotal()
         ? new Folded(folded.expr(), folded.known(), null, true)
         : folded;

@@ -20,6 +20,9 @@ public final class PlanningTime {
           "concat_ws",
           "convert_from",
           "convert_to",
+          "enum_first",
+          "enum_last",
+          "enum_range",
           "format",
           "format_type",
           "json_build_array",
@@ -53,6 +56,6 @@ public final class PlanningTime {
   }
 
   private static boolean hasStableText(SqlType type) {
-    return "ACDTP".indexOf(Types.category(type)) >= 0;
+    return "ACDETP".indexOf(Types.category(type)) >= 0;
   }
 }

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import turntable.net.Since;
+import turntable.sql.type.NamedType;
 import turntable.sql.type.SequenceRef;
 import turntable.sql.type.SqlType;
 
@@ -98,6 +99,12 @@ public sealed interface Definition {
     }
   }
 
+  /**
+   * An enum or a domain. It is no relation, but has its name among them, as a table's row type
+   * does.
+   */
+  record Type(SqlType type) implements Definition {}
+
   /** A view that the proxy computes. */
   record SystemView(List<TableColumn> columns) implements Definition {}
 
@@ -142,6 +149,15 @@ public sealed interface Definition {
     @Override
     public int hashCode() {
       return 31 * (31 * id + name.hashCode()) + type.hashCode();
+    }
+
+    /** Its own default, or else that of its domain. */
+    public @Nullable String effectiveDefault() {
+      return defaultExpression == null
+              && type.isDomain()
+              && type.named() instanceof NamedType.Domain domain
+          ? domain.defaultExpression()
+          : defaultExpression;
     }
 
     public boolean isIdentity() {

@@ -21,6 +21,33 @@ public interface Namespace {
   /** Finds a relation in one schema. */
   @Nullable Relation find(String schema, String name);
 
+  /** Finds an enum or a domain in one schema. */
+  default @Nullable Relation findType(String schema, String name) {
+    Relation found = find(schema, name);
+    return found != null && found.definition() instanceof Definition.Type ? found : null;
+  }
+
+  /** Holds just the enums and domains that these columns are made of. */
+  static Namespace ofTypes(List<Definition.TableColumn> columns) {
+    return new Namespace() {
+      @Override
+      public List<String> searchPath() {
+        return List.of();
+      }
+
+      @Override
+      public @Nullable Relation find(String schema, String name) {
+        return columns.stream()
+            .flatMap(column -> column.type().declared().stream())
+            .filter(type -> type.schema().equals(schema) && type.name().equals(name))
+            .map(type ->
+                new Relation(type.entryId(), schema, name, new Definition.Type(type.type())))
+            .findFirst()
+            .orElse(null);
+      }
+    };
+  }
+
   /** The schemas tried for a bare name, in order, the implicit ones included. */
   List<String> searchPath();
 }

@@ -5,6 +5,7 @@ package turntable.sql.schema;
  * a number, in one oid.
  */
 public final class ObjectIds {
+  public static final long TYPE_CATALOG = 1247;
   public static final long CLASS_CATALOG = 1259;
   public static final long NAMESPACE_CATALOG = 2615;
   private static final long PART = 1L << 31;

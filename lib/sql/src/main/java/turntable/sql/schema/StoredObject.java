@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import turntable.net.Since;
 import turntable.sql.parse.Parser;
 import turntable.sql.syntax.IndexShape;
 
@@ -13,20 +14,30 @@ public sealed interface StoredObject {
   record Schema(Access access, @Nullable String comment) implements StoredObject {}
 
   /**
-   * A table, view or sequence.
+   * A table, view, sequence or type.
    *
    * @param comments by column id; 0 is the relation's own
    * @param options storage parameters such as {@code fillfactor=100}, which change no answer; and
    *     the marks of row security
+   * @param typeIds the enums and domains that its columns and texts use, at any depth
    */
   record Rel(
-      Definition definition, Access access, Map<Integer, String> comments, List<String> options)
+      Definition definition,
+      Access access,
+      Map<Integer, String> comments,
+      List<String> options,
+      @Since(3) List<Long> typeIds)
       implements StoredObject {
     // No storage parameter looks like these, as each has an equals sign.
     public static final String ROW_SECURITY = "row security";
     public static final String FORCED_ROW_SECURITY = "forced row security";
 
     public static final String MERGE_INCREMENTS = "merge_increments";
+
+    public Rel(
+        Definition definition, Access access, Map<Integer, String> comments, List<String> options) {
+      this(definition, access, comments, options, List.of());
+    }
 
     public boolean mergesIncrements() {
       return options.contains(MERGE_INCREMENTS + "=on");
@@ -37,11 +48,23 @@ public sealed interface StoredObject {
     }
 
     public Rel with(Definition changed) {
-      return new Rel(changed, access, comments, options);
+      return new Rel(changed, access, comments, options, typeIds);
     }
 
     public Rel with(Access changed) {
-      return new Rel(definition, changed, comments, options);
+      return new Rel(definition, changed, comments, options, typeIds);
+    }
+
+    public Rel withComments(Map<Integer, String> changed) {
+      return new Rel(definition, access, changed, options, typeIds);
+    }
+
+    public Rel withOptions(List<String> changed) {
+      return new Rel(definition, access, comments, changed, typeIds);
+    }
+
+    public Rel withTypeIds(List<Long> changed) {
+      return new Rel(definition, access, comments, options, changed);
     }
   }
 

@@ -11,7 +11,6 @@ import turntable.sql.parse.Parser;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Definition.TableColumn;
-import turntable.sql.schema.Namespace;
 import turntable.sql.schema.Relation;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.QualifiedName;
@@ -23,7 +22,7 @@ import turntable.sql.type.Texts;
  * Shows stored texts as PostgreSQL does. Each result is bound again and compared with the stored
  * text, since dumps rely on it. If it differs or has a form that is not handled, there is none.
  */
-public record Definitions(Style style, Namespace namespace) {
+public record Definitions(Style style) {
 
   /**
    * A relation that a view reads, as it is now.
@@ -51,7 +50,7 @@ public record Definitions(Style style, Namespace namespace) {
                       new QueryPrinter.Header(true, names, List.of()))
                   .text());
       BoundStatement shown =
-          Binder.bindAsWritten((Query) Parser.parseStatement(text), namespace, List.of());
+          Binder.bindAsWritten((Query) Parser.parseStatement(text), style.namespace(), List.of());
       boolean same =
           shown.results().stream()
                   .map(column -> List.of(column.name(), column.type()))
@@ -60,7 +59,7 @@ public record Definitions(Style style, Namespace namespace) {
                       view.columns().stream()
                           .map(column -> List.of(column.name(), column.type()))
                           .toList())
-              && meaning(shown).equals(meaning(Binder.bindView(relation, namespace)));
+              && meaning(shown).equals(meaning(Binder.bindView(relation, style.namespace())));
       return same ? Optional.of(text) : Optional.empty();
     } catch (SqlException _) {
       return Optional.empty();
@@ -100,7 +99,7 @@ public record Definitions(Style style, Namespace namespace) {
   }
 
   private List<Object> meaning(Expression expression, Relation table) {
-    RowExpression bound = RowExpression.of(expression, false, table, namespace);
+    RowExpression bound = RowExpression.of(expression, false, table, style.namespace());
     return Meaning.of(
         List.of(bound.value(), bound.columns().stream().map(TableColumn::id).toList()),
         List.of(),

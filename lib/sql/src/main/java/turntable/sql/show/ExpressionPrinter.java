@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import turntable.sql.bind.Binder;
 import turntable.sql.function.Casts;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.show.Shown.Form;
@@ -30,7 +29,7 @@ record ExpressionPrinter(Level level, int indent) {
       case Expression.Literal literal -> style.literal(literal);
       case Expression.ColumnName name -> level.column(name.parts());
       case Expression.Star star -> level.wholeRow(star.qualifier().getLast());
-      case Expression.Cast cast -> cast(cast.operand(), Binder.resolveType(cast.type()));
+      case Expression.Cast cast -> cast(cast.operand(), style().resolve(cast.type()));
       case Expression.Infix(var symbol, Expression.RowOf left, Expression.RowOf right, var _)
           when left.fields().size() == right.fields().size() ->
           operators.rows(symbol, show(left.fields()), show(right.fields()));
@@ -137,7 +136,7 @@ record ExpressionPrinter(Level level, int indent) {
       return style().cast(show(operand), type);
     }
     return array.elements().isEmpty()
-        ? new Shown("ARRAY[]::" + Style.typeName(type), type, Form.CLOSED)
+        ? new Shown("ARRAY[]::" + style().typeName(type), type, Form.CLOSED)
         : OperatorPrinter.array(
             array.elements().stream()
                 .map(element ->
@@ -261,7 +260,7 @@ record ExpressionPrinter(Level level, int indent) {
     if (key.form() == Form.CONSTANT) {
       return key.text().contains("::")
           ? key.text()
-          : key.text() + "::" + Style.typeName(key.type());
+          : key.text() + "::" + style().typeName(key.type());
     }
     return key.form() == Form.CALL || (style().pretty() && key.form() != Form.COLUMN)
         ? "(" + key.text() + ")"

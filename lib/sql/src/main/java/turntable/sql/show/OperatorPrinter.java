@@ -44,6 +44,8 @@ record OperatorPrinter(Style style) {
     List<TypeKind> kinds = List.of(left.kind(), right.kind());
     return !left.array()
         && !right.array()
+        && !left.isDomain()
+        && !right.isDomain()
         && (Set.of(TypeKind.INT2, TypeKind.INT4, TypeKind.INT8).containsAll(kinds)
             || Set.of(TypeKind.FLOAT4, TypeKind.FLOAT8).containsAll(kinds)
             || (comparison

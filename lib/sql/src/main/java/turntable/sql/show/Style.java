@@ -1,12 +1,16 @@
 package turntable.sql.show;
 
 import java.util.List;
+import turntable.sql.bind.Binder;
 import turntable.sql.function.Casts;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.parse.Identifiers;
+import turntable.sql.schema.Namespace;
 import turntable.sql.show.Shown.Form;
 import turntable.sql.syntax.Expression;
+import turntable.sql.syntax.TypeName;
 import turntable.sql.type.Environment;
+import turntable.sql.type.NamedType;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeCodec;
 import turntable.sql.type.TypeKind;
@@ -17,8 +21,9 @@ import turntable.sql.type.Types;
  *
  * @param pretty whether to leave out the parentheses that PostgreSQL's pretty form does
  * @param session gives the zone in which times are shown
+ * @param namespace decides which types need their schemas
  */
-public record Style(boolean pretty, Environment session) {
+public record Style(boolean pretty, Environment session, Namespace namespace) {
 
   Shown literal(Expression.Literal literal) {
     return switch (literal.kind()) {
@@ -49,10 +54,13 @@ public record Style(boolean pretty, Environment session) {
 
   /** Converts an operand, which may keep its own modifier. */
   Shown convert(Shown value, SqlType type) {
-    return value.type().unmodified().equals(type) ? value : cast(value, type);
+    return value.type().ownUnmodified().equals(type) ? value : cast(value, type);
   }
 
   Shown cast(Shown value, SqlType type) {
+    if (value.isUntyped() && type.named() instanceof NamedType.Domain) {
+      return cast(cast(value, type.plain().unmodified()), type);
+    }
     if (value.isUntyped()) {
       return value.form() == Form.NULL
           ? new Shown("NULL::" + typeName(type), type, Form.CONSTANT)
@@ -89,7 +97,14 @@ public record Style(boolean pretty, Environment session) {
     return values.stream().map(Shown::type).toList();
   }
 
-  static String typeName(SqlType type) {
+  SqlType resolve(TypeName name) {
+    return Binder.resolveType(name, namespace);
+  }
+
+  String typeName(SqlType type) {
+    if (type.named() instanceof NamedType.Declared declared) {
+      return Binder.isVisible(declared, namespace) ? Types.displayName(type) : Types.sqlName(type);
+    }
     return type.element().equals(SqlType.of(TypeKind.BPCHAR))
         ? "bpchar" + (type.array() ? "[]" : "")
         : Types.displayName(type);

@@ -13,7 +13,9 @@ public sealed interface SchemaChange extends Statement {
     VIEW,
     INDEX,
     SEQUENCE,
-    COLUMN
+    COLUMN,
+    TYPE,
+    DOMAIN
   }
 
   enum OnCommit {
@@ -131,6 +133,11 @@ public sealed interface SchemaChange extends Statement {
       @Nullable ColumnOf owner)
       implements SchemaChange {}
 
+  record CreateEnum(QualifiedName name, List<String> labels) implements SchemaChange {}
+
+  /** {@code value} is the domain's value as a column, whose constraints are all checks. */
+  record CreateDomain(QualifiedName name, ColumnDefinition value) implements SchemaChange {}
+
   record Drop(
       ObjectKind kind,
       List<QualifiedName> names,
@@ -222,6 +229,12 @@ public sealed interface SchemaChange extends Statement {
   record OwnedBy(@Nullable ColumnOf column) implements Alteration {}
 
   record ColumnOf(QualifiedName table, String column) {}
+
+  /** With no neighbour, the label goes last. */
+  record AddLabel(String label, boolean ifNotExists, @Nullable String neighbour, boolean before)
+      implements Alteration {}
+
+  record RenameLabel(String label, String newLabel) implements Alteration {}
 
   record SetOwner(String role) implements Alteration {}
 

@@ -1,5 +1,8 @@
 package turntable.sql.type;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.schema.Definition;
 import turntable.sql.schema.ObjectIds;
 
 /** A type that a schema holds. Its {@link SqlType} says how its values are held. */
@@ -21,6 +24,121 @@ public sealed interface NamedType {
     @Override
     public long oid() {
       return ObjectIds.part(entryId, 0);
+    }
+  }
+
+  /** A type that a user has declared. Whatever uses it holds a copy, which ALTER replaces. */
+  sealed interface Declared extends NamedType {
+    String schema();
+
+    @Override
+    default long oid() {
+      return entryId();
+    }
+
+    SqlType type();
+
+    Declared at(String newSchema, String newName);
+  }
+
+  /**
+   * An enum. A value is the rank of its label, so values sort as numbers do, and a label can be
+   * renamed without a change to any row.
+   *
+   * @param labels in order of rank
+   */
+  record Enumeration(long entryId, String schema, String name, List<Label> labels)
+      implements Declared {
+    public @Nullable Label find(String text) {
+      for (Label label : labels) {
+        if (label.text().equals(text)) {
+          return label;
+        }
+      }
+      return null;
+    }
+
+    @Override
+    public SqlType type() {
+      return SqlType.of(TypeKind.ENUM).as(this);
+    }
+
+    public Enumeration with(List<Label> changed) {
+      return new Enumeration(entryId, schema, name, List.copyOf(changed));
+    }
+
+    @Override
+    public Enumeration at(String newSchema, String newName) {
+      return new Enumeration(entryId, newSchema, newName, labels);
+    }
+
+    @Override
+    public int hashCode() {
+      return Long.hashCode(entryId);
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Enumeration that
+          && entryId == that.entryId
+          && schema.equals(that.schema)
+          && name.equals(that.name)
+          && labels.equals(that.labels);
+    }
+  }
+
+  /** {@code oid} and {@code sortOrder} are for pg_enum. */
+  record Label(long rank, String text, long oid, double sortOrder) {}
+
+  /** The values of {@code base} that pass the checks, which call them {@code value}. */
+  record Domain(
+      long entryId,
+      String schema,
+      String name,
+      SqlType base,
+      boolean notNull,
+      @Nullable String defaultExpression,
+      List<Definition.Check> checks)
+      implements Declared {
+    public static final String VALUE = "value";
+
+    @Override
+    public SqlType type() {
+      return base.as(this);
+    }
+
+    /** A table whose rows the checks can be bound over. */
+    public Definition.Table asTable() {
+      return new Definition.Table(
+          List.of(
+              new Definition.TableColumn(
+                  1, VALUE, base, false, null, Definition.Identity.NONE, null)),
+          null,
+          List.of(),
+          checks,
+          2);
+    }
+
+    @Override
+    public Domain at(String newSchema, String newName) {
+      return new Domain(entryId, newSchema, newName, base, notNull, defaultExpression, checks);
+    }
+
+    public Domain withBase(SqlType changed) {
+      return new Domain(entryId, schema, name, changed, notNull, defaultExpression, checks);
+    }
+
+    public Domain withNotNull(boolean changed) {
+      return new Domain(entryId, schema, name, base, changed, defaultExpression, checks);
+    }
+
+    public Domain withDefault(@Nullable String changed) {
+      return new Domain(entryId, schema, name, base, notNull, changed, checks);
+    }
+
+    public Domain withChecks(List<Definition.Check> changed) {
+      return new Domain(
+          entryId, schema, name, base, notNull, defaultExpression, List.copyOf(changed));
     }
   }
 }

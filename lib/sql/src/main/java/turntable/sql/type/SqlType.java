@@ -1,7 +1,10 @@
 package turntable.sql.type;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.net.Since;
+import turntable.sql.SqlException;
 
 /**
  * A type with PostgreSQL's type modifier, which is -1 when there is none.
@@ -67,12 +70,49 @@ public record SqlType(
     return typmod - HEADER;
   }
 
+  /** The type that functions and operators take it for, which is no domain. */
   public SqlType unmodified() {
-    return new SqlType(kind, -1, array, named);
+    return isDomain() ? plain().unmodified() : ownUnmodified();
+  }
+
+  /** As {@link #unmodified}, but a domain stays one, and so keeps the modifier of its base. */
+  public SqlType ownUnmodified() {
+    return named instanceof NamedType.Domain ? this : new SqlType(kind, -1, array, named);
   }
 
   public SqlType element() {
-    return new SqlType(kind, isVector() ? -1 : typmod, false, named);
+    return named instanceof NamedType.Domain domain && domain.base().array()
+        ? domain.base().element()
+        : new SqlType(kind, isVector() ? -1 : typmod, false, named);
+  }
+
+  /** False for an array of a domain. */
+  public boolean isDomain() {
+    return named instanceof NamedType.Domain domain && domain.base().array() == array;
+  }
+
+  /**
+   * The enum, and the domains over it or over a built-in type, that this is made of; outermost
+   * first.
+   */
+  public List<NamedType.Declared> declared() {
+    List<NamedType.Declared> chain = new ArrayList<>();
+    for (NamedType each = named;
+        each instanceof NamedType.Declared declared;
+        each = each instanceof NamedType.Domain domain ? domain.base().named : null) {
+      chain.add(declared);
+    }
+    return chain;
+  }
+
+  /** The same type, made of the newer form of a declared one. */
+  public SqlType with(NamedType.Declared newer) {
+    if (named != null && named.entryId() == newer.entryId()) {
+      return as(newer);
+    }
+    return named instanceof NamedType.Domain domain
+        ? as(domain.withBase(domain.base().with(newer)))
+        : this;
   }
 
   public boolean isVector() {
@@ -80,6 +120,9 @@ public record SqlType(
   }
 
   public SqlType asArray() {
+    if (array && isDomain()) {
+      throw SqlException.unsupported("an array of a domain over an array");
+    }
     return new SqlType(kind, typmod, true, named);
   }
 
@@ -93,6 +136,11 @@ public record SqlType(
 
   /** Without a name that changes only what clients are told, and not how values behave. */
   public SqlType plain() {
-    return named == null ? this : as(null);
+    return switch (named) {
+      case null -> this;
+      case NamedType.Enumeration _ -> this;
+      case NamedType.Row _ -> as(null);
+      case NamedType.Domain domain -> as(domain.base().plain().named);
+    };
   }
 }

@@ -5,8 +5,8 @@ package turntable.sql.type;
  *
  * <ul>
  *   <li>{@code Boolean} for bool; {@code Double} for both floats;
- *   <li>{@code Long} for integers and object ids, for a date (days since 1970), a time
- *       (microseconds since midnight) and both timestamps (microseconds since 1970), whose
+ *   <li>{@code Long} for integers, object ids and an enum's ranks, for a date (days since 1970), a
+ *       time (microseconds since midnight) and both timestamps (microseconds since 1970), whose
  *       infinities are the two ends of {@code long};
  *   <li>{@code BigDecimal}, whose scale is the display scale and never negative, or {@link
  *       NonFinite} for numeric;
@@ -44,5 +44,6 @@ public enum TypeKind {
   REGNAMESPACE,
   VOID,
   RECORD,
-  UNKNOWN
+  UNKNOWN,
+  ENUM
 }

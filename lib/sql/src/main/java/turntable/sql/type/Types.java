@@ -1,6 +1,7 @@
 package turntable.sql.type;
 
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -78,7 +79,9 @@ public final class Types {
     if (type.array()) {
       return new ArrayCodec(type, codec(type.element()));
     }
-    return type.hasModifier() ? newCodec(type) : PLAIN_CODECS.get(type.kind().ordinal());
+    return type.hasModifier() || type.kind() == TypeKind.ENUM
+        ? newCodec(type.plain())
+        : PLAIN_CODECS.get(type.kind().ordinal());
   }
 
   /** Every type, without modifiers. */
@@ -88,7 +91,8 @@ public final class Types {
 
   public static int oid(SqlType type) {
     if (type.named() != null) {
-      return (int) (type.array() ? type.named().arrayOid() : type.named().oid());
+      return (int)
+          (type.array() && !type.isDomain() ? type.named().arrayOid() : type.named().oid());
     }
     if (type.isVector()) {
       return type.kind() == TypeKind.INT2 ? INT2VECTOR_OID : OIDVECTOR_OID;
@@ -135,7 +139,7 @@ public final class Types {
     if (type.isVector()) {
       return catalogName(type);
     }
-    if (type.array()) {
+    if (type.array() && !type.isDomain()) {
       return displayName(type.element()) + "[]";
     }
     if (type.named() != null) {
@@ -152,6 +156,23 @@ public final class Types {
       case INTERVAL -> name + IntervalModifier.of(type.typmod());
       default -> name;
     };
+  }
+
+  /** A name that means this type in every session. */
+  public static String sqlName(SqlType type) {
+    return type.named() instanceof NamedType.Declared declared
+        ? Identifiers.quote(declared.schema()) + "." + displayName(type)
+        : displayName(type);
+  }
+
+  /** The modifier as the catalogs show it. That of a domain's base belongs to the domain. */
+  public static int modifier(SqlType type) {
+    return type.named() == null ? Math.max(-1, type.typmod()) : -1;
+  }
+
+  /** Whether PostgreSQL has a built-in type of this name. */
+  public static boolean isBuiltIn(String name) {
+    return exists(name) || KNOWN_BUT_MISSING.contains(name);
   }
 
   /** Finds a type by its name in pg_type or in SQL, and applies the numbers written after it. */
@@ -259,6 +280,7 @@ public final class Types {
       case VOID -> new Facts(2278, 0, 4, 'P', "void");
       case RECORD -> new Facts(2249, 2287, -1, 'P', "record");
       case UNKNOWN -> new Facts(705, 0, -2, 'X', "unknown");
+      case ENUM -> new Facts(3500, 0, 4, 'E', "anyenum");
     };
   }
 
@@ -276,12 +298,17 @@ public final class Types {
       case JSON, JSONB -> new JsonCodec(type.kind());
       case OID, REGCLASS, REGTYPE, REGPROC, REGNAMESPACE -> new ObjectIdCodec(type.kind());
       case RECORD -> new RecordCodec();
+      case ENUM ->
+          new EnumCodec(
+              type.named() instanceof NamedType.Enumeration labels
+                  ? labels
+                  : new NamedType.Enumeration(0, "", "", List.of()));
     };
   }
 
   private static List<SqlType> listAll() {
     List<SqlType> types = new ArrayList<>(List.of(SqlType.INT2VECTOR, SqlType.OIDVECTOR));
-    for (TypeKind kind : TypeKind.values()) {
+    for (TypeKind kind : EnumSet.complementOf(EnumSet.of(TypeKind.ENUM))) {
       SqlType type = SqlType.of(kind);
       types.add(type);
       if (facts(type).arrayOid() != 0) {

@@ -112,6 +112,10 @@ public final class ValueBytes {
 
   private static void writeType(DataOutput out, SqlType type) throws IOException {
     out.writeByte(type.kind().ordinal());
+    if (type.kind() == TypeKind.ENUM) {
+      writeBytes(out, TypeBytes.of(type));
+      return;
+    }
     out.writeInt(type.typmod());
     out.writeBoolean(type.array());
   }
@@ -122,7 +126,11 @@ public final class ValueBytes {
     @Nullable Object[] values = new Object[in.getInt()];
     for (int i = 0; i < values.length; i++) {
       names.add(new String(readBytes(in), UTF_8));
-      types.add(new SqlType(TypeKind.values()[in.get()], in.getInt(), in.get() != 0));
+      TypeKind kind = TypeKind.values()[in.get()];
+      types.add(
+          kind == TypeKind.ENUM
+              ? TypeBytes.read(readBytes(in))
+              : new SqlType(kind, in.getInt(), in.get() != 0));
       values[i] = read(in);
     }
     return new RowValue(names, types, values);

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import turntable.sql.SqlException;
 import turntable.sql.function.Registry.Overload;
 import turntable.sql.type.Environment;
+import turntable.sql.type.NamedType;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeCodec;
 import turntable.sql.type.Types;
@@ -165,11 +166,18 @@ class EdgeValuesTest {
     assertThat(faults).isEmpty();
   }
 
+  private static final SqlType ONE_LABEL =
+      new NamedType.Enumeration(1, "s", "e", List.of(new NamedType.Label(1, "0", 1, 1))).type();
+
   private void exercise(Signature signature, Overload overload) {
     Signature.Concrete types =
         signature.instantiate(
             signature.parameters().stream()
-                .map(slot -> Signature.concrete(slot, SqlType.INT4, SqlType.INT4))
+                .map(slot ->
+                    Signature.concrete(
+                        slot,
+                        slot == Signature.Polymorphic.ANYENUM ? ONE_LABEL : SqlType.INT4,
+                        SqlType.INT4))
                 .toList());
     if (types.parameters().stream().anyMatch(type -> samples(type).isEmpty())) {
       return;

@@ -111,6 +111,13 @@ final class Alterations {
   }
 
   private void apply(Item item, Alteration alteration) {
+    if (item.kind() == Entry.Kind.TYPE
+        && !(alteration instanceof RenameTo
+            || alteration instanceof SetSchema
+            || alteration instanceof SetOwner)) {
+      new UserTypes(editor).alter(item, alteration);
+      return;
+    }
     switch (alteration) {
       case SetEngine set -> {
         editor.rights().requireAdministrator("move a table to another engine");
@@ -145,6 +152,8 @@ final class Alterations {
           new Constraints(editor).rename(item, rename.name(), rename.newName());
         }
       }
+      case SchemaChange.AddLabel _, SchemaChange.RenameLabel _ ->
+          throw new IllegalStateException(item.name() + " is no type");
       case RenameTo rename -> rename(item, rename.newName());
       case SetSchema set -> move(item, editor.schema(set.schema()));
       case SetOwner set -> setOwner(item, editor.role(set.role()));
@@ -198,8 +207,7 @@ final class Alterations {
     if (change.set()) {
       options.addAll(NewTables.storageOptions(change.options(), editor));
     }
-    editor.replace(
-        table, new StoredObject.Rel(rel.definition(), rel.access(), rel.comments(), options));
+    editor.replace(table, rel.withOptions(options));
   }
 
   private void setRowSecurity(Item table, SetRowSecurity set) {
@@ -211,8 +219,7 @@ final class Alterations {
     if (set.on()) {
       options.add(mark);
     }
-    editor.replace(
-        table, new StoredObject.Rel(rel.definition(), rel.access(), rel.comments(), options));
+    editor.replace(table, rel.withOptions(options));
   }
 
   private boolean hasConstraint(Item table, String name, boolean ifExists) {
@@ -230,7 +237,11 @@ final class Alterations {
       SchemaChanges.claimSchema(name, false, editor);
       Entries before = editor.entries();
       editor.replace(item, new Entry.Name(Entry.Space.SCHEMA, 0, name), item.object());
-      before.dependents(item.id()).forEach(relation -> followName(relation, before));
+      new UserTypes(editor).followSchema(item, name);
+      before
+          .dependents(item.id())
+          .filter(each -> each.kind() != Entry.Kind.TYPE)
+          .forEach(relation -> followName(relation, before));
     } else if (item.object() instanceof StoredObject.Index index
         && index.kind() != StoredObject.IndexKind.PLAIN) {
       new Constraints(editor).rename(editor.get(index.tableId()), item.name(), name);
@@ -251,13 +262,17 @@ final class Alterations {
     editor
         .entries()
         .dependents(item.id())
-        .filter(part -> part.kind() != Entry.Kind.VIEW)
+        .filter(part -> part.kind() == Entry.Kind.INDEX || part.kind() == Entry.Kind.SEQUENCE)
         .forEach(part -> place(part, schema, part.name()));
     place(item, schema, item.name());
   }
 
   private void place(Item item, Item schema, String name) {
     editor.rights().require(schema, Access.Privilege.CREATE);
+    if (item.kind() == Entry.Kind.TYPE) {
+      new UserTypes(editor).place(item, schema, name);
+      return;
+    }
     editor.claim(schema.id(), name, false);
     Entries before = editor.entries();
     Item newest = editor.get(item.id());

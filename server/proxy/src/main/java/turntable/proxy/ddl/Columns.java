@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import turntable.catalog.api.Entry;
 import turntable.metadata.Item;
@@ -19,10 +20,12 @@ import turntable.sql.plan.BoundStatement;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Definition.Identity;
 import turntable.sql.schema.Definition.TableColumn;
+import turntable.sql.schema.Relation;
 import turntable.sql.show.Definitions;
 import turntable.sql.show.Style;
 import turntable.sql.syntax.SchemaChange;
 import turntable.sql.syntax.SchemaChange.*;
+import turntable.sql.type.NamedType;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Types;
 
@@ -51,7 +54,7 @@ final class Columns {
       return;
     }
     TableColumn column = draft.addColumn(add.column());
-    String expression = column.defaultExpression();
+    String expression = column.effectiveDefault();
     draft.checkGeneratedColumns();
     BoundStatement bound =
         expression == null || column.generated()
@@ -63,6 +66,9 @@ final class Columns {
                 editor.workspace().names());
     if (column.generated()) {
       constraints.rewrite(table, draft, Map.of(column.id(), "NULL"));
+    } else if (column.type().named() instanceof NamedType.Domain) {
+      constraints.rewrite(
+          table, draft, Map.of(column.id(), Objects.requireNonNullElse(expression, "NULL")));
     } else if (expression != null
         && bound != null
         && bound.volatility() == ScalarFunction.Volatility.VOLATILE) {
@@ -245,8 +251,12 @@ final class Columns {
         changes.stream()
             .flatMap(set -> indexes.using(table(), column(set.column())).stream())
             .toList();
-    constraints.rewrite(table(), draft, computed);
+    Item before = table();
+    if (!affected.isEmpty()) {
+      draft.save();
+    }
     affected.forEach(index -> indexes.recheck(index, table()));
+    constraints.rewrite(before, draft, computed);
     new ForeignKeys(editor).recheck(tableId, seen);
   }
 
@@ -283,9 +293,11 @@ final class Columns {
 
   /** Writes out the types that an expression has now, which a column's new type must not change. */
   private String withTypesStated(String expression, SqlType type) {
+    Relation table = editor.entries().asRelation(table());
     return new Definitions(
-            new Style(false, editor.workspace().environment()), editor.workspace().names())
-        .expression(expression, type, editor.entries().asRelation(table()))
+            new Style(false, editor.workspace().environment(), editor.workspace().names()))
+        .expression(expression, type, table)
+        .map(text -> editor.storedText().ofExpression(text, table, type))
         .orElse(expression);
   }
 

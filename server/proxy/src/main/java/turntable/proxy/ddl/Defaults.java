@@ -1,5 +1,6 @@
 package turntable.proxy.ddl;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.metadata.Item;
 import turntable.sql.SqlException;
@@ -9,6 +10,7 @@ import turntable.sql.parse.Identifiers;
 import turntable.sql.parse.Parser;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.schema.Definition;
+import turntable.sql.schema.Relation;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.Sourced;
 import turntable.sql.type.SqlType;
@@ -29,7 +31,7 @@ final class Defaults {
             + "::"
             + (type.kind() == TypeKind.BPCHAR && !type.array()
                 ? "bpchar"
-                : Types.displayName(type.unmodified()))
+                : Types.sqlName(type.unmodified()))
         : stored;
   }
 
@@ -37,32 +39,40 @@ final class Defaults {
   static @Nullable String text(
       Sourced<Expression> written, Definition.TableColumn column, Editor editor) {
     Workspace workspace = editor.workspace();
+    // A domain is checked when the default is used.
+    SqlType type = column.type().plain();
     BoundStatement bound =
-        Binder.bindDefault(written.tree(), column.name(), column.type(), workspace.names());
-    if (!bound.dependencies().isEmpty()) {
+        Binder.bindDefault(written.tree(), column.name(), type, workspace.names());
+    List<Relation> sequences =
+        bound.dependencies().stream()
+            .filter(each -> each.definition() instanceof Definition.Sequence)
+            .toList();
+    if (!sequences.isEmpty()) {
       if (!(written.tree() instanceof Expression.FunctionCall call
           && call.name().name().equals("nextval"))) {
         throw SqlException.unsupported("a default that computes with a sequence's value");
       }
-      Item sequence = editor.get(bound.dependencies().getFirst().id());
+      Item sequence = editor.get(sequences.getFirst().id());
       editor.relyOn(sequence);
       return editor.entries().nextValueOf(sequence);
     }
     Expression core =
         written.tree() instanceof Expression.Cast cast ? cast.operand() : written.tree();
     if (core instanceof Expression.Literal
+        && bound.dependencies().isEmpty()
         && bound.volatility() != ScalarFunction.Volatility.IMMUTABLE) {
       // A time such as '2024-01-01' or 'now' is read once, here, in this session's zone.
       Object value = workspace.evaluate(bound);
       return value == null
           ? null
-          : Identifiers.literal(Types.codec(column.type()).toText(value, workspace.environment()))
+          : Identifiers.literal(Types.codec(type).toText(value, workspace.environment()))
               + "::"
-              + Types.displayName(column.type().unmodified());
+              + Types.displayName(type.unmodified());
     }
     return written.tree() instanceof Expression.Literal literal
             && literal.kind() == Expression.LiteralKind.NULL
+            && !column.type().isDomain()
         ? null
-        : editor.storedText().ofExpression(written.text(), null, column.type());
+        : editor.storedText().ofExpression(written.text(), null, type);
   }
 }

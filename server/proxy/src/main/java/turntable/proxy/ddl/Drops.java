@@ -57,6 +57,9 @@ public final class Drops {
 
   /** Does nothing to an entry that has gone already, along with another. */
   public static void dropWithDependents(Item named, Editor editor) {
+    if (named.kind() == Entry.Kind.TYPE) {
+      new TypeUsers(editor).release(named);
+    }
     Entries before = editor.entries();
     before
         .dependents(named.id())
@@ -85,6 +88,11 @@ public final class Drops {
   }
 
   private static boolean exists(Drop drop, QualifiedName name, Editor editor) {
+    if (drop.kind() == ObjectKind.TYPE || drop.kind() == ObjectKind.DOMAIN) {
+      return !drop.ifExists()
+          || new UserTypes(editor).find(name) != null
+          || editor.skip(true, UserTypes.missing(name));
+    }
     boolean schema = drop.kind() == ObjectKind.SCHEMA;
     if (schema
         ? editor.entries().schema(name.name()) != null
@@ -129,6 +137,7 @@ public final class Drops {
           Stream.concat(
                   Views.over(item, editor).stream(), editor.entries().foreignKeysTo(item.id()))
               .toList();
+      case TYPE -> new TypeUsers(editor).of(item);
       case VIEW, INDEX, ROLE, SETTING, RECORD, CONSTRAINT -> Views.over(item, editor);
     };
   }

@@ -90,7 +90,7 @@ public final class Editor {
         throw Rights.denied("permission denied: \"" + name.name() + "\" is a system catalog");
       }
       Item item = workspace.scope().find(entries(), schema, name.name());
-      if (item != null) {
+      if (item != null && item.kind() != Entry.Kind.TYPE) {
         rights().require(get(item.parent()), Privilege.USAGE);
         return item;
       }
@@ -211,6 +211,10 @@ public final class Editor {
    * ifNotExists}.
    */
   boolean claim(long schemaId, String name, boolean ifNotExists) {
+    if (entries().byName(relationName(schemaId, name)) instanceof Item taken
+        && taken.kind() == Entry.Kind.TYPE) {
+      throw UserTypes.exists(name);
+    }
     return !isTaken(schemaId, name)
         || skip(
             ifNotExists,
@@ -226,7 +230,11 @@ public final class Editor {
       throw error;
     }
     boolean duplicate =
-        Set.of(SqlState.DUPLICATE_TABLE, SqlState.DUPLICATE_SCHEMA, SqlState.DUPLICATE_COLUMN)
+        Set.of(
+                SqlState.DUPLICATE_TABLE,
+                SqlState.DUPLICATE_SCHEMA,
+                SqlState.DUPLICATE_COLUMN,
+                SqlState.DUPLICATE_OBJECT)
             .contains(error.state());
     workspace.notice(
         new SqlException(
@@ -243,6 +251,7 @@ public final class Editor {
           case Definition.Table _ -> Entry.Kind.TABLE;
           case Definition.View _, Definition.SystemView _ -> Entry.Kind.VIEW;
           case Definition.Sequence _ -> Entry.Kind.SEQUENCE;
+          case Definition.Type _ -> Entry.Kind.TYPE;
         };
     return create(
         relationName(schemaId, name),
@@ -257,7 +266,7 @@ public final class Editor {
   Item create(long id, Entry.Name name, Entry.Kind kind, StoredObject object) {
     workspace.stage(
         new EntryChange.Create(
-            new Entry(name, id, kind, 0, object.toBytes()),
+            new Entry(name, id, kind, 0, withTypeIds(object).toBytes()),
             ClusterSettings.defaultEngine(entries())));
     Claims.make(get(id), this);
     return get(id);
@@ -278,9 +287,16 @@ public final class Editor {
     long definedAt = item.entry().definedAt();
     workspace.stage(
         new EntryChange.Replace(
-            new Entry(name, item.id(), item.kind(), definedAt, object.toBytes()), definedAt));
+            new Entry(name, item.id(), item.kind(), definedAt, withTypeIds(object).toBytes()),
+            definedAt));
     Claims.make(get(item.id()), this);
     return get(item.id());
+  }
+
+  private StoredObject withTypeIds(StoredObject object) {
+    return object instanceof StoredObject.Rel rel
+        ? rel.withTypeIds(new TypeUsers(this).usedBy(rel.definition()))
+        : object;
   }
 
   void drop(Item item) {

@@ -1,5 +1,7 @@
 package turntable.proxy.ddl;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
@@ -13,10 +15,12 @@ import turntable.metadata.Item;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.RowExpression;
+import turntable.sql.bind.TypeMentions;
 import turntable.sql.parse.Parser;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Definition.TableColumn;
+import turntable.sql.schema.Namespace;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.schema.StoredObject.IndexKind;
 import turntable.sql.syntax.Expression;
@@ -228,10 +232,21 @@ public final class Indexes {
     if (shape.where() != null) {
       immutable(shape.where(), true, table);
     }
-    Function<Sourced<Expression>, String> stored =
-        part ->
-            editor.storedText().ofExpression(part.text(), editor.entries().asRelation(table), null);
+    Function<Sourced<Expression>, String> stored = part -> stored(part, table);
     return Parser.parseIndexShape(shape.text(stored, stored, UnaryOperator.identity()));
+  }
+
+  /** Storage binds it with no more than the table's definition. */
+  private String stored(Sourced<Expression> part, Item table) {
+    String text =
+        editor.storedText().ofExpression(part.text(), editor.entries().asRelation(table), null);
+    Namespace own = Namespace.ofTypes(bind(part, false, table).columns());
+    if (TypeMentions.in(Parser.parseExpression(text)).stream()
+        .anyMatch(name -> own.findType(requireNonNull(name.schema()), name.name()) == null)) {
+      throw SqlException.unsupported(
+          "an index that casts to an enum or a domain other than that of a column it reads");
+    }
+    return text;
   }
 
   private RowExpression immutable(Sourced<Expression> part, boolean condition, Item table) {

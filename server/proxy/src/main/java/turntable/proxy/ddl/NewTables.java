@@ -216,8 +216,7 @@ final class NewTables {
         comments.computeIfAbsent(
             Editor.column(table, from.name()).id(), _ -> source.rel().comments().get(from.id()));
       }
-      editor.replace(
-          table, new StoredObject.Rel(rel.definition(), rel.access(), comments, rel.options()));
+      editor.replace(table, rel.withComments(comments));
     }
   }
 

@@ -201,7 +201,12 @@ final class Roles {
   }
 
   private void requireUnused(Item role) {
-    Stream.of(Entry.Kind.SCHEMA, Entry.Kind.TABLE, Entry.Kind.VIEW, Entry.Kind.SEQUENCE)
+    Stream.of(
+            Entry.Kind.SCHEMA,
+            Entry.Kind.TABLE,
+            Entry.Kind.VIEW,
+            Entry.Kind.SEQUENCE,
+            Entry.Kind.TYPE)
         .flatMap(editor.entries()::ofKind)
         .filter(item ->
             item.access().owner() == role.id()

@@ -44,6 +44,14 @@ public final class SchemaChanges {
         new StoredSequences(editor).create(create);
         yield "CREATE SEQUENCE";
       }
+      case SchemaChange.CreateEnum create -> {
+        new Enums(editor).create(create);
+        yield "CREATE TYPE";
+      }
+      case SchemaChange.CreateDomain create -> {
+        new Domains(editor).create(create);
+        yield "CREATE DOMAIN";
+      }
       case Drop drop -> {
         Drops.drop(drop, editor);
         yield "DROP " + drop.kind();
@@ -67,6 +75,9 @@ public final class SchemaChanges {
   static Item named(ObjectKind kind, QualifiedName name, boolean exactly, Editor editor) {
     if (kind == ObjectKind.SCHEMA) {
       return editor.schema(name.name());
+    }
+    if (kind == ObjectKind.TYPE || kind == ObjectKind.DOMAIN) {
+      return new UserTypes(editor).named(kind, name);
     }
     Item item = editor.relation(name);
     return kind == ObjectKind.COLUMN || (kind == ObjectKind.TABLE && !exactly)
@@ -132,8 +143,7 @@ public final class SchemaChanges {
       comments.compute(
           comment.column() == null ? 0 : Editor.column(item, comment.column()).id(),
           (_, _) -> text);
-      editor.replace(
-          item, new StoredObject.Rel(rel.definition(), rel.access(), comments, rel.options()));
+      editor.replace(item, rel.withComments(comments));
     } else {
       throw SqlException.unsupported("a comment on an index");
     }

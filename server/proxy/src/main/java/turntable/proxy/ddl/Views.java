@@ -90,7 +90,10 @@ final class Views {
             editor.storedText().ofQuery(create.query().text()),
             path,
             columns(query, create.columns()),
-            query.dependencies().stream().map(Views::asSeenNow).toList());
+            query.dependencies().stream()
+                .filter(each -> !(each.definition() instanceof Definition.Type))
+                .map(Views::asSeenNow)
+                .toList());
     read.forEach(editor::relyOn);
     Item old = editor.entries().byName(Editor.relationName(schema.id(), create.name().name()));
     if (old == null || !create.orReplace()) {
@@ -162,7 +165,7 @@ final class Views {
         switch (relation.definition()) {
           case Definition.Table table -> table.columns();
           case Definition.View view -> view.columns();
-          case Definition.Sequence _, Definition.SystemView _ -> List.of();
+          case Definition.Sequence _, Definition.SystemView _, Definition.Type _ -> List.of();
         };
     return new Definition.Dependency(
         relation.id(),

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.stream.IntStream;
+import turntable.sql.type.NamedType;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 
@@ -79,6 +81,9 @@ final class EdgeValues {
 
   /** Whether a value of one type is worth trying in a column of the other. */
   static boolean alike(SqlType one, SqlType other) {
+    if (one.kind() == TypeKind.ENUM || other.kind() == TypeKind.ENUM) {
+      return one.element().plain().equals(other.element().plain());
+    }
     return one.kind() == other.kind() || ordinary(one.kind()).equals(ordinary(other.kind()));
   }
 
@@ -98,6 +103,16 @@ final class EdgeValues {
         });
   }
 
+  /** An enum's first and last labels. */
+  static List<String> ordinary(SqlType type) {
+    return type.plain().named() instanceof NamedType.Enumeration(_, _, _, var labels)
+        ? IntStream.range(0, labels.size())
+            .filter(i -> i < 3 || i >= labels.size() - 2)
+            .mapToObj(i -> labels.get(i).text())
+            .toList()
+        : ordinary(type.kind());
+  }
+
   /** Values that seldom make a statement fail. */
   static List<String> ordinary(TypeKind kind) {
     return switch (kind) {
@@ -114,7 +129,7 @@ final class EdgeValues {
       case UUID ->
           List.of("00000000-0000-0000-0000-000000000001", "ffffffff-0000-4000-8000-00000000000a");
       case JSON, JSONB -> List.of("{\"a\": 1.50, \"b\": [null, \"x\"]}", "[]", "null");
-      case OID, REGCLASS, REGTYPE, REGPROC, REGNAMESPACE, VOID, RECORD -> List.of();
+      case OID, REGCLASS, REGTYPE, REGPROC, REGNAMESPACE, VOID, RECORD, ENUM -> List.of();
     };
   }
 
@@ -144,7 +159,8 @@ final class EdgeValues {
           REGPROC,
           REGNAMESPACE,
           VOID,
-          RECORD ->
+          RECORD,
+          ENUM ->
           ordinary(kind);
     };
   }

@@ -294,7 +294,7 @@ final class Witnesses {
   }
 
   private List<Object> edges(SqlType type) {
-    return edges.computeIfAbsent(type, _ -> parse(type, EdgeValues.ordinary(type.kind())));
+    return edges.computeIfAbsent(type, _ -> parse(type, EdgeValues.ordinary(type)));
   }
 
   private @Nullable Object arbitrary(SqlType type) {

@@ -14,6 +14,8 @@ import turntable.sql.SqlState;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Namespace;
 import turntable.sql.schema.Relation;
+import turntable.sql.type.NamedType;
+import turntable.sql.type.SqlType;
 
 /** The stored and system relations under one scope. It notes each stored name that is looked up. */
 public final class Names implements Namespace {
@@ -50,6 +52,26 @@ public final class Names implements Namespace {
       throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is an index");
     }
     return item == null ? null : new Relation(item.id(), schema, name, item.rel().definition());
+  }
+
+  @Override
+  public @Nullable Relation findType(String schema, String name) {
+    if (SystemCatalog.SCHEMAS.contains(schema)) {
+      return null;
+    }
+    Item item = scope.find(entries, schema, name);
+    lookups.add(new Lookup(schema, name, item));
+    return item == null || item.kind() != Entry.Kind.TYPE ? null : entries.asRelation(item);
+  }
+
+  /** Makes the plan depend on the declared types among these, which no text names. */
+  public Names dependingOn(List<SqlType> types) {
+    for (SqlType type : types) {
+      if (type.named() instanceof NamedType.Declared declared) {
+        findType(declared.schema(), declared.name());
+      }
+    }
+    return this;
   }
 
   /** What a name in a statement means, if that is a stored table. */

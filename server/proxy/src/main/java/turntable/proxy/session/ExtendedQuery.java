@@ -6,13 +6,12 @@ import org.jspecify.annotations.Nullable;
 import turntable.proxy.wire.Message;
 import turntable.proxy.wire.Replies;
 import turntable.proxy.wire.Replies.Field;
-import turntable.proxy.wire.Utf8;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.syntax.Statement;
 import turntable.sql.type.Environment;
 import turntable.sql.type.SqlType;
-import turntable.sql.type.TypeCodec;
+import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
 
 /** The messages of the extended protocol. */
@@ -302,13 +301,12 @@ final class ExtendedQuery {
     List<@Nullable Object> values = new ArrayList<>(count);
     for (int i = 0; i < count; i++) {
       byte[] bytes = message.readValue();
-      TypeCodec codec = Types.codec(types.get(i));
+      UnreadParameter sent =
+          bytes == null ? null : new UnreadParameter(bytes, Call.isBinary(formats, i));
       values.add(
-          bytes == null
-              ? null
-              : Call.isBinary(formats, i)
-                  ? codec.fromBinary(bytes)
-                  : codec.fromText(Utf8.decode(bytes, 0, bytes.length), environment));
+          sent == null || types.get(i).kind() == TypeKind.ENUM
+              ? sent
+              : sent.as(types.get(i), environment));
     }
     return values;
   }
@@ -327,8 +325,14 @@ final class ExtendedQuery {
     return formats;
   }
 
-  private static SqlType typeOf(int oid) {
+  private SqlType typeOf(int oid) {
     SqlType type = oid == 0 ? SqlType.UNKNOWN : Types.ofOid(oid);
+    if (type == null) {
+      type = session.transaction().entries().type(Integer.toUnsignedLong(oid));
+    }
+    if (type == null) {
+      type = session.transaction().confirmedEntries().type(Integer.toUnsignedLong(oid));
+    }
     if (type == null) {
       throw SqlException.unsupported(
           "a parameter of the type with OID " + Integer.toUnsignedString(oid));

@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import turntable.engineapi.StatementText;
+import turntable.metadata.Entries;
 import turntable.proxy.plan.CachedPlan;
 import turntable.proxy.plan.PlanCache;
 import turntable.proxy.wire.Replies.Field;
@@ -14,6 +15,7 @@ import turntable.sql.plan.Plan;
 import turntable.sql.plan.Program;
 import turntable.sql.schema.Relation;
 import turntable.sql.type.SqlType;
+import turntable.sql.type.Types;
 
 /** A query or write as one session holds it. Its plan is replaced when it goes stale. */
 final class Planned implements Prepared {
@@ -26,6 +28,16 @@ final class Planned implements Prepared {
   record Recipe(StatementText.Form form, List<SqlType> declared, List<Relation> aliases) {
     static Recipe of(String text, List<SqlType> declared) {
       return new Recipe(new StatementText.Plain(text), declared, List.of());
+    }
+
+    /** With the declared enums and domains as they now are. */
+    Recipe under(Entries entries) {
+      for (SqlType type : declared) {
+        if (type.named() != null) {
+          return new Recipe(form, declared.stream().map(entries::current).toList(), aliases);
+        }
+      }
+      return this;
     }
   }
 
@@ -135,7 +147,7 @@ final class Planned implements Prepared {
   }
 
   List<@Nullable Object> arguments(List<@Nullable Object> parameters) {
-    return literals.isEmpty() ? parameters : literals;
+    return literals.isEmpty() ? UnreadParameter.readAll(parameters, boundParameters) : literals;
   }
 
   /** From now on the client relies on the types of its parameters and results. */
@@ -169,9 +181,11 @@ final class Planned implements Prepared {
     tableIds = fresh.tableIds;
   }
 
-  private List<Field> shape() {
+  private List<?> shape() {
     return fields == null
         ? List.of()
-        : fields.stream().map(field -> Field.of(field.name(), field.type())).toList();
+        : fields.stream()
+            .map(field -> List.of(field.name(), Types.oid(field.type()), field.type().typmod()))
+            .toList();
   }
 }

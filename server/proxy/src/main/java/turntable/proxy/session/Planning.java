@@ -59,7 +59,10 @@ final class Planning {
   @Nullable Planned find(String text, List<SqlType> declared) {
     PlanCache.Key key = new PlanCache.Key(text, declared, session.scope());
     CachedPlan plan = cache.find(key);
-    if (plan == null && !declared.isEmpty() && PlanCache.admits(text)) {
+    if (plan == null
+        && !declared.isEmpty()
+        && PlanCache.admits(text)
+        && declared.stream().allMatch(type -> type.named() == null)) {
       plan = cache.addLikeOthers(key, session.names(transaction.entries(), List.of()));
     }
     if (plan != null) {
@@ -154,7 +157,11 @@ final class Planning {
         return new Confirmed(plan, runner, null, transaction.entries());
       }
       if (attempt == 0 && !(runner instanceof Transaction)) {
-        meanwhile.accept(plan);
+        try {
+          meanwhile.accept(plan);
+        } catch (SqlException _) {
+          // It is reported if it still holds at the read point.
+        }
       }
       long messages = session.connection().received();
       ReadPoint point = runner.readPoint(plan.statement().tableIds());
@@ -297,19 +304,23 @@ final class Planning {
     }
   }
 
-  private CachedPlan bind(Recipe recipe, Statement.@Nullable Plannable tree, Entries entries) {
+  private CachedPlan bind(Recipe written, Statement.@Nullable Plannable tree, Entries entries) {
+    Recipe recipe = written.under(entries);
     CachedPlan cached = cached(recipe, entries);
     if (cached != null) {
       return cached;
     }
     PlanCache.Key key = key(recipe);
     CachedPlan alike =
-        key == null ? null : cache.addLikeOthers(key, session.names(entries, List.of()));
+        key == null
+            ? null
+            : cache.addLikeOthers(
+                key, session.names(entries, List.of()).dependingOn(recipe.declared()));
     if (alike != null) {
       return alike;
     }
     EagerThreads.giveWay();
-    Names names = session.names(entries, recipe.aliases());
+    Names names = session.names(entries, recipe.aliases()).dependingOn(recipe.declared());
     BoundStatement bound =
         switch (recipe.form()) {
           case StatementText.Plain(String text) ->

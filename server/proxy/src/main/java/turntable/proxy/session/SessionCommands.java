@@ -36,7 +36,11 @@ final class SessionCommands {
                 prepare.statement().text(),
                 prepare.statement().tree(),
                 prepare.parameters().stream()
-                    .map(name -> Binder.resolveType(name).unmodified())
+                    .map(name ->
+                        Binder.resolveType(
+                                name,
+                                session.names(session.transaction().confirmedEntries(), List.of()))
+                            .ownUnmodified())
                     .toList());
         planning.confirmAndFix(planned);
         planning.forgetReadPoint();
@@ -68,6 +72,9 @@ final class SessionCommands {
   }
 
   List<@Nullable Object> arguments(Statement.Execute execute, Planned planned) {
+    if (planned.parameters().stream().anyMatch(type -> type.named() != null)) {
+      planning.confirm(planned, false);
+    }
     List<SqlType> types = planned.parameters();
     if (!types.isEmpty() && types.size() != execute.arguments().size()) {
       throw new SqlException(

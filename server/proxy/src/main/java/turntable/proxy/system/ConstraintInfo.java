@@ -41,18 +41,22 @@ record ConstraintInfo(
   static Stream<ConstraintInfo> of(RelationInfo table, Directory directory) {
     Stream<ConstraintInfo> keys =
         directory.dependents(table, 'i').flatMap(index -> Stream.ofNullable(key(table, index)));
-    List<Definition.Check> checks = table.checks();
     return Stream.concat(
-        Stream.concat(keys, ForeignKeyCatalogs.of(table, directory)),
-        IntStream.range(0, checks.size())
-            .mapToObj(i ->
-                new ConstraintInfo(
-                    ObjectIds.part(table.id(), i),
-                    table,
-                    checks.get(i).name(),
-                    'c',
-                    List.of(),
-                    checks.get(i).expression())));
+        Stream.concat(keys, ForeignKeyCatalogs.of(table, directory)), ofChecks(table));
+  }
+
+  /** Those of a table or of a domain. */
+  static Stream<ConstraintInfo> ofChecks(RelationInfo table) {
+    List<Definition.Check> checks = table.checks();
+    return IntStream.range(0, checks.size())
+        .mapToObj(i ->
+            new ConstraintInfo(
+                ObjectIds.part(table.id(), i),
+                table,
+                checks.get(i).name(),
+                'c',
+                List.of(),
+                checks.get(i).expression()));
   }
 
   private static @Nullable ConstraintInfo key(RelationInfo table, RelationInfo indexRelation) {

@@ -12,13 +12,14 @@ import turntable.sql.plan.BoundStatement;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Definition.TableColumn;
 import turntable.sql.schema.ObjectIds;
+import turntable.sql.type.NamedType;
 
 /**
  * pg_depend, with the rules and the extension that its rows name. pg_dump orders its output by
  * these.
  */
 final class Dependencies {
-  private static final long TYPE_CATALOG = 1247;
+
   private static final long DEFAULT_CATALOG = 2604;
   private static final long CONSTRAINT_CATALOG = 2606;
   private static final long RULE_CATALOG = 2618;
@@ -74,6 +75,26 @@ final class Dependencies {
 
   private static Stream<Row> rows(Seek seek) {
     return Stream.concat(
+        ofRelations(seek),
+        Stream.concat(seek.directory().types(), seek.relations()).flatMap(Dependencies::onTypes));
+  }
+
+  private static Stream<Row> onTypes(RelationInfo user) {
+    if (user.domain() instanceof NamedType.Domain domain) {
+      return Stream.ofNullable(domain.base().named())
+          .map(base ->
+              new Row(
+                  ObjectIds.TYPE_CATALOG, user.id(), ObjectIds.TYPE_CATALOG, base.oid(), 0, 'n'));
+    }
+    return user.kind() == 'i' || user.item() == null
+        ? Stream.empty()
+        : user.item().rel().typeIds().stream()
+            .map(id ->
+                new Row(ObjectIds.CLASS_CATALOG, user.id(), ObjectIds.TYPE_CATALOG, id, 0, 'n'));
+  }
+
+  private static Stream<Row> ofRelations(Seek seek) {
+    return Stream.concat(
         seek.schemasById()
             .filter(Dependencies::isOwn)
             .map(schema -> member(ObjectIds.NAMESPACE_CATALOG, schema.id())),
@@ -107,7 +128,7 @@ final class Dependencies {
                 relation.schema().id(),
                 0,
                 'n'),
-            onColumn(TYPE_CATALOG, rowType, relation, 0, 'i'))
+            onColumn(ObjectIds.TYPE_CATALOG, rowType, relation, 0, 'i'))
         .filter(row -> relation.item() != null && row.id() != 0);
   }
 
@@ -174,6 +195,7 @@ final class Dependencies {
 
   private static Stream<Row> of(RelationInfo relation, Directory directory) {
     return switch (relation.definition()) {
+      case Definition.Type _ -> Stream.empty();
       case Definition.SystemView _ ->
           isOwn(relation.schema())
               ? Stream.of(member(ObjectIds.CLASS_CATALOG, relation.id()))

@@ -14,14 +14,18 @@ import turntable.metadata.Numbers;
 import turntable.metadata.Rights;
 import turntable.proxy.spi.SessionInfo;
 import turntable.proxy.spi.SystemCatalog;
+import turntable.sql.bind.Binder;
 import turntable.sql.pack.FixedZone;
 import turntable.sql.parse.Identifiers;
+import turntable.sql.parse.TokenEdits;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.ObjectIds;
+import turntable.sql.schema.Relation;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.show.Definitions;
 import turntable.sql.show.Style;
+import turntable.sql.type.NamedType;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Zones;
 
@@ -101,7 +105,7 @@ record Directory(SessionInfo session, Entries entries, Layouts layouts) {
         : entries
             .relationsFrom(schema.id(), lowest)
             .takeWhile(item -> within.test(item.name()))
-            .map(item -> requireNonNull(describe(item)));
+            .flatMap(item -> Stream.ofNullable(describe(item)));
   }
 
   /** A relation's indexes and sequences, and the views that read it. */
@@ -110,6 +114,19 @@ record Directory(SessionInfo session, Entries entries, Layouts layouts) {
         .dependents(relation.id())
         .map(item -> requireNonNull(describe(item)))
         .filter(dependent -> dependent.kind() == kind);
+  }
+
+  /** The enums and domains, as relations of the kind t. */
+  Stream<RelationInfo> types() {
+    return entries.ofKind(Entry.Kind.TYPE).map(item -> describe(item, 't'));
+  }
+
+  /** As {@link #holderOf}, but it may be an enum or a domain. */
+  @Nullable RelationInfo definerOf(long oid) {
+    return entries.byId(ObjectIds.relationOf(oid)) instanceof Item item
+            && item.kind() == Entry.Kind.TYPE
+        ? describe(item, 't')
+        : holderOf(oid);
   }
 
   /** The relation with this id, or the one that has the part or foreign key with it. */
@@ -137,11 +154,12 @@ record Directory(SessionInfo session, Entries entries, Layouts layouts) {
               case VIEW -> 'v';
               case SEQUENCE -> 'S';
               case INDEX -> 'i';
-              case SCHEMA, ROLE, SETTING, RECORD, CONSTRAINT -> ' ';
+              case SCHEMA, ROLE, SETTING, RECORD, CONSTRAINT, TYPE -> ' ';
             };
-    if (item == null || kind == ' ') {
-      return null;
-    }
+    return item == null || kind == ' ' ? null : describe(item, kind);
+  }
+
+  private RelationInfo describe(Item item, char kind) {
     Item defining =
         item.object() instanceof StoredObject.Index index
             ? requireNonNull(entries.byId(index.tableId()))
@@ -156,6 +174,9 @@ record Directory(SessionInfo session, Entries entries, Layouts layouts) {
   }
 
   boolean isOnSearchPath(RelationInfo relation) {
+    if (relation.definition() instanceof Definition.Type(SqlType type)) {
+      return Binder.isVisible(type.declared().getFirst(), session.namespace());
+    }
     return resolve(null, relation.name()) instanceof RelationInfo found
         && found.id() == relation.id();
   }
@@ -182,11 +203,17 @@ record Directory(SessionInfo session, Entries entries, Layouts layouts) {
   Definitions definitions(boolean pretty) {
     ZoneId zone = Zones.forSession(requireNonNull(session.setting("timezone")));
     return new Definitions(
-        new Style(pretty, new FixedZone(FixedZone.UTC, zone)), session.namespace());
+        new Style(pretty, new FixedZone(FixedZone.UTC, zone), session.namespace()));
   }
 
   /** An expression over the columns of a table or of an index's table, as PostgreSQL shows it. */
   String show(String written, SqlType type, RelationInfo table, boolean pretty) {
+    if (table.domain() instanceof NamedType.Domain domain) {
+      Relation row = new Relation(table.id(), domain.schema(), domain.name(), domain.asTable());
+      return TokenEdits.capitalize(
+          definitions(pretty).expression(written, type, row).orElse(written),
+          NamedType.Domain.VALUE);
+    }
     return table.definition() instanceof Definition.Table
         ? definitions(pretty).expression(written, type, table.asRelation()).orElse(written)
         : written;

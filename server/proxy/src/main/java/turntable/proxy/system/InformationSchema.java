@@ -19,6 +19,7 @@ import turntable.proxy.spi.SessionInfo;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Definition;
 import turntable.sql.type.IntervalModifier;
+import turntable.sql.type.NamedType;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
@@ -70,6 +71,7 @@ final class InformationSchema {
                 "is_updatable is_insertable_into is_trigger_updatable is_trigger_deletable is_trigger_insertable_into",
                 false));
     add.accept("columns", columns());
+    add.accept("domains", domains());
     add.accept(
         "sequences",
         new Contents<>(
@@ -254,24 +256,31 @@ final class InformationSchema {
         .with(
             "column_default",
             (c, directory) -> c.column().generated() ? null : c.defaultText(directory))
-        .with("is_nullable", c -> !c.column().notNull())
         .with(
-            "data_type", c -> c.type().array() ? "ARRAY" : Types.displayName(c.type().unmodified()))
-        .with("character_maximum_length", c -> maxLength(c.type()))
-        .with(
-            "character_octet_length",
+            "is_nullable",
             c ->
-                isText(c.type())
-                    ? Integer.valueOf(
-                        c.type().hasModifier() ? 4 * c.type().length() : UNLIMITED_OCTETS)
-                    : null)
+                !c.column().notNull()
+                    && !(c.type().isDomain()
+                        && c.type().named() instanceof NamedType.Domain domain
+                        && domain.notNull()))
+        .with("data_type", c -> dataType(c.type()))
+        .with("character_maximum_length", c -> maxLength(c.type()))
+        .with("character_octet_length", c -> maxOctets(c.type()))
         .with("numeric_precision", ofScalar(InformationSchema::precision))
         .with("numeric_precision_radix", ofScalar(InformationSchema::radix))
         .with("numeric_scale", ofScalar(InformationSchema::scale))
         .with("datetime_precision", ofScalar(InformationSchema::secondDigits))
         .database("udt_catalog")
-        .constant("udt_schema", "pg_catalog")
-        .with("udt_name", c -> Types.catalogName(c.type()))
+        .with("udt_schema", (c, directory) -> underlying(c.type(), directory).schemaName())
+        .with("udt_name", (c, directory) -> underlying(c.type(), directory).name(directory))
+        .with(
+            "domain_catalog",
+            (c, directory) -> c.type().isDomain() ? directory.session().database() : null)
+        .with(
+            "domain_schema",
+            c -> c.type().isDomain() ? c.type().declared().getFirst().schema() : null)
+        .with(
+            "domain_name", c -> c.type().isDomain() ? c.type().declared().getFirst().name() : null)
         .with("is_identity", c -> c.column().isIdentity())
         .with(
             "identity_generation",
@@ -288,8 +297,62 @@ final class InformationSchema {
         .with("is_updatable", c -> c.relation().isStoredTable());
   }
 
+  private static Contents<TypeInfo> domains() {
+    return new Contents<>(
+            Contents.FEW,
+            seek ->
+                seek.directory()
+                    .types()
+                    .flatMap(TypeInfo::definedBy)
+                    .filter(t -> t.type().isDomain()))
+        .database("domain_catalog udt_catalog")
+        .with("domain_schema", TypeInfo::schemaName)
+        .with("domain_name", TypeInfo::name)
+        .with(
+            "data_type",
+            t -> t.type().array() ? Types.displayName(t.type().unmodified()) : dataType(t.type()))
+        .with("character_maximum_length", t -> maxLength(t.type()))
+        .with("character_octet_length", t -> maxOctets(t.type()))
+        .with("numeric_precision", t -> ofScalar(t.type(), InformationSchema::precision))
+        .with("numeric_precision_radix", t -> ofScalar(t.type(), InformationSchema::radix))
+        .with("numeric_scale", t -> ofScalar(t.type(), InformationSchema::scale))
+        .with("datetime_precision", t -> ofScalar(t.type(), InformationSchema::secondDigits))
+        .with("domain_default", TypeInfo::defaultText)
+        .with("udt_schema", (t, directory) -> underlying(t.type(), directory).schemaName())
+        .with("udt_name", (t, directory) -> underlying(t.type(), directory).name(directory))
+        .constant("dtd_identifier", "1");
+  }
+
+  private static SqlType base(SqlType type) {
+    return type.isDomain() && type.named() instanceof NamedType.Domain domain
+        ? domain.base()
+        : type;
+  }
+
+  private static TypeInfo underlying(SqlType type, Directory directory) {
+    return TypeInfo.of(base(type), directory);
+  }
+
+  private static String dataType(SqlType type) {
+    SqlType base = base(type);
+    return base.array() && !base.isDomain()
+        ? "ARRAY"
+        : base.named() != null ? "USER-DEFINED" : Types.displayName(base.unmodified());
+  }
+
+  private static @Nullable Integer maxOctets(SqlType type) {
+    return isText(type)
+        ? Integer.valueOf(type.hasModifier() ? 4 * type.length() : UNLIMITED_OCTETS)
+        : null;
+  }
+
   private static Contents.Getter<ColumnInfo> ofScalar(Function<SqlType, @Nullable Integer> fact) {
-    return (c, _) -> c.type().array() ? null : fact.apply(c.type());
+    return (c, _) -> ofScalar(c.type(), fact);
+  }
+
+  private static @Nullable Integer ofScalar(
+      SqlType type, Function<SqlType, @Nullable Integer> fact) {
+    return type.array() || base(type).named() != null ? null : fact.apply(type);
   }
 
   private static Contents.Getter<ColumnInfo> ofIdentity(ToLongFunction<Definition.Sequence> fact) {

@@ -151,9 +151,9 @@ final class RelationCatalogs {
         .with("attname", c -> c.column().name())
         .with("attnum", c -> c.column().id())
         .with("atttypid", ColumnInfo::typeId)
-        .with("atttypmod", c -> Math.max(-1, c.type().typmod()))
+        .with("atttypmod", c -> Types.modifier(c.type()))
         .with("attlen", ColumnInfo::bytes)
-        .with("attndims", c -> c.type().array() ? 1 : 0)
+        .with("attndims", c -> c.type().array() && !c.type().isDomain() ? 1 : 0)
         .with("attbyval", c -> TypeCatalogs.isByValue(c.type()))
         .with("attalign", c -> TypeCatalogs.alignment(c.type()))
         .with("attstorage", c -> TypeCatalogs.storage(c.type()))
@@ -206,15 +206,23 @@ final class RelationCatalogs {
   }
 
   private static Contents<ConstraintInfo> constraints() {
-    return new Contents<>(PER_RELATION, RelationCatalogs::constraintsOf)
+    return new Contents<>(
+            PER_RELATION,
+            seek ->
+                Stream.concat(
+                    constraintsOf(seek),
+                    seek.directory().types().flatMap(type -> ConstraintInfo.ofChecks(type))))
         .key("oid", Seek.Key.ID, ConstraintInfo::id)
-        .key("conrelid", Seek.Key.ID, c -> c.table().id())
+        .key("conrelid", Seek.Key.ID, c -> c.table().domain() == null ? c.table().id() : 0)
+        .with("contypid", c -> c.table().domain() == null ? 0 : c.table().id())
         .key("connamespace", Seek.Key.SCHEMA_ID, c -> c.table().schema().id())
         .with("conname", ConstraintInfo::name)
         .with("contype", ConstraintInfo::kind)
         .constant("conislocal", true)
         .with("connoinherit", c -> c.kind() != 'c')
-        .with("conkey", (c, directory) -> longs(c.columnsUsed(directory)))
+        .with(
+            "conkey",
+            (c, directory) -> c.table().domain() == null ? longs(c.columnsUsed(directory)) : null)
         .with("conbin", (c, directory) -> c.kind() == 'c' ? c.condition(false, directory) : null);
   }
 
@@ -240,13 +248,13 @@ final class RelationCatalogs {
             .flatMap(schema ->
                 Stream.ofNullable(schema.comment())
                     .map(text -> new Comment(schema.id(), ObjectIds.NAMESPACE_CATALOG, 0, text))),
-        seek.relations()
+        Stream.concat(seek.directory().types(), seek.relations())
             .flatMap(r ->
                 r.comments().entrySet().stream()
                     .map(comment ->
                         new Comment(
                             r.id(),
-                            ObjectIds.CLASS_CATALOG,
+                            r.kind() == 't' ? ObjectIds.TYPE_CATALOG : ObjectIds.CLASS_CATALOG,
                             comment.getKey(),
                             comment.getValue()))));
   }

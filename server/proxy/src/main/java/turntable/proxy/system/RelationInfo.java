@@ -18,12 +18,14 @@ import turntable.sql.schema.Namespace;
 import turntable.sql.schema.Relation;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.syntax.IndexShape;
+import turntable.sql.type.NamedType;
 import turntable.sql.type.SqlType;
 
 /**
  * A row of pg_class.
  *
- * @param kind PostgreSQL's relkind: r, v, S or i
+ * @param kind PostgreSQL's relkind: r, v, S or i; or t for an enum or a domain, which is not in
+ *     pg_class
  * @param definition for an index, that of its table
  * @param item null for a system relation
  */
@@ -98,7 +100,8 @@ record RelationInfo(
   /** Text, if the stored expression names a column that is gone. */
   private SqlType typeOf(IndexShape.Key key) {
     try {
-      return RowExpression.of(key.value().tree(), false, asRelation(), Namespace.EMPTY)
+      return RowExpression.of(
+              key.value().tree(), false, asRelation(), Namespace.ofTypes(ownColumns()))
           .value()
           .type();
     } catch (SqlException _) {
@@ -113,6 +116,7 @@ record RelationInfo(
       case Definition.View view -> view.columns();
       case Definition.SystemView view -> view.columns();
       case Definition.Sequence _ -> SEQUENCE_COLUMNS;
+      case Definition.Type _ -> List.of();
     };
   }
 
@@ -121,7 +125,17 @@ record RelationInfo(
     return ownColumns().stream().filter(column -> column.id() == columnId).findFirst().orElse(null);
   }
 
+  NamedType.@Nullable Domain domain() {
+    return definition instanceof Definition.Type(SqlType type)
+            && type.named() instanceof NamedType.Domain domain
+        ? domain
+        : null;
+  }
+
   List<Definition.Check> checks() {
+    if (domain() instanceof NamedType.Domain domain) {
+      return domain.checks();
+    }
     return kind == 'r' && definition instanceof Definition.Table table
         ? table.checks().stream().filter(Definition.Check::isConstraint).toList()
         : List.of();

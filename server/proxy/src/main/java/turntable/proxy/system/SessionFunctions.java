@@ -54,6 +54,12 @@ record SessionFunctions(Directory directory, Catalog catalog, long startTime)
           directory.schema(a.int8(0)) instanceof SchemaInfo schema && directory.isOtherTemp(schema);
       case ROLE_NAME -> directory.roleName(a.int8(0));
       case DEFAULT_ACCESS -> Grants.ownersAlone(a.int8(1), a.text(0), directory);
+      case TYPE_IS_VISIBLE ->
+          Types.ofOid(a.int4(0)) != null
+              ? Boolean.TRUE
+              : TypeInfo.find(a.int8(0), directory) instanceof TypeInfo(_, RelationInfo definer)
+                  ? Boolean.valueOf(directory.isOnSearchPath(definer))
+                  : null;
       case TABLE_IS_VISIBLE ->
           directory.relation(a.int8(0)) instanceof RelationInfo relation
               ? Boolean.valueOf(directory.isOnSearchPath(relation))
@@ -150,8 +156,11 @@ record SessionFunctions(Directory directory, Catalog catalog, long startTime)
   }
 
   private @Nullable String constraintDefinition(long oid, boolean pretty) {
-    return Optional.ofNullable(directory.holderOf(oid)).stream()
-        .flatMap(relation -> ConstraintInfo.of(directory.tableOf(relation), directory))
+    return Optional.ofNullable(directory.definerOf(oid)).stream()
+        .flatMap(relation ->
+            relation.kind() == 't'
+                ? ConstraintInfo.ofChecks(relation)
+                : ConstraintInfo.of(directory.tableOf(relation), directory))
         .filter(constraint -> constraint.id() == oid)
         .map(constraint -> constraint.definition(pretty, directory))
         .findFirst()
@@ -195,6 +204,11 @@ record SessionFunctions(Directory directory, Catalog catalog, long startTime)
   private @Nullable String description(Arguments a) {
     if (directory.schema(a.int8(0)) instanceof SchemaInfo schema) {
       return a.textOr(1, "pg_namespace").equals("pg_namespace") ? schema.comment() : null;
+    }
+    if (directory.definerOf(a.int8(0)) instanceof RelationInfo type && type.kind() == 't') {
+      return type.id() == a.int8(0) && a.textOr(1, "pg_type").equals("pg_type")
+          ? type.comments().get(0)
+          : null;
     }
     return a.textOr(1, "pg_class").equals("pg_class") ? comment(a.int8(0), 0) : null;
   }

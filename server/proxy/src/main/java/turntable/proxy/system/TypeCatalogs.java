@@ -6,8 +6,11 @@ import java.time.ZonedDateTime;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import turntable.sql.schema.Definition;
 import turntable.sql.type.DateTimes;
 import turntable.sql.type.Interval;
+import turntable.sql.type.NamedType;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
@@ -54,6 +57,13 @@ final class TypeCatalogs {
 
   static void register(BiConsumer<String, Contents<?>> add) {
     add.accept("pg_type", types());
+    add.accept(
+        "pg_enum",
+        new Contents<>(Contents.FEW, seek -> seek.directory().types().flatMap(TypeCatalogs::labels))
+            .with("oid", l -> l.label().oid())
+            .with("enumtypid", EnumLabel::typeId)
+            .with("enumsortorder", l -> l.label().sortOrder())
+            .with("enumlabel", l -> l.label().text()));
     add.accept(
         "pg_proc",
         listed(ARRAY_FUNCTIONS, "proname")
@@ -103,6 +113,15 @@ final class TypeCatalogs {
         .with(nameColumn, Map.Entry::getKey);
   }
 
+  private record EnumLabel(long typeId, NamedType.Label label) {}
+
+  private static Stream<EnumLabel> labels(RelationInfo definer) {
+    return definer.definition() instanceof Definition.Type(SqlType type)
+            && type.named() instanceof NamedType.Enumeration labels
+        ? labels.labels().stream().map(label -> new EnumLabel(definer.id(), label))
+        : Stream.empty();
+  }
+
   /** Zero for a relation that has none. */
   static long rowType(RelationInfo relation) {
     return relation.kind() == 'i' ? 0 : relation.asRelation().rowTypeId();
@@ -132,15 +151,19 @@ final class TypeCatalogs {
             .with("typtype", TypeInfo::kind)
             .with("typarray", t -> t.type().array() ? 0 : TypeInfo.oid(t.type().asArray()))
             .with("typlen", t -> Types.length(t.type()))
-            .with("typispreferred", t -> Types.isPreferred(t.type()))
-            .with("typelem", t -> t.type().array() ? TypeInfo.oid(t.type().element()) : 0)
+            .with("typispreferred", t -> t.definer() == null && Types.isPreferred(t.type()))
+            .with("typelem", t -> t.isArray() ? TypeInfo.oid(t.type().element()) : 0)
             .with("typbyval", t -> isByValue(t.type()))
             .with("typalign", t -> alignment(t.type()))
             .with("typstorage", t -> storage(t.type()))
             .with("typcollation", t -> collation(t.type()))
             .constant("typisdefined", true)
             .constant("typdelim", ',')
-            .constant("typtypmod", -1);
+            .with("typtypmod", t -> t.ofDomain(domain -> Types.modifier(domain.base()), -1))
+            .with("typbasetype", t -> t.ofDomain(domain -> TypeInfo.oid(domain.base()), 0L))
+            .with("typndims", t -> t.ofDomain(domain -> domain.base().array() ? 1 : 0, 0))
+            .with("typnotnull", t -> t.ofDomain(NamedType.Domain::notNull, false))
+            .with("typdefault typdefaultbin", TypeInfo::defaultText);
     Map.of(
             "typinput",
             "array_in",
@@ -156,7 +179,7 @@ final class TypeCatalogs {
             types.with(
                 column,
                 t ->
-                    t.type().array() && !t.type().isVector()
+                    t.isArray() && !t.type().isVector()
                         ? ARRAY_FUNCTIONS.get(function)
                         : Long.valueOf(0)));
     return types;

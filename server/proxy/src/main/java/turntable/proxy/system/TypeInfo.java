@@ -2,10 +2,14 @@ package turntable.proxy.system;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.parse.Identifiers;
+import turntable.sql.schema.Definition;
+import turntable.sql.type.NamedType;
 import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
 
 /**
@@ -17,11 +21,16 @@ record TypeInfo(SqlType type, @Nullable RelationInfo definer) {
   static Stream<TypeInfo> in(Seek seek) {
     return Stream.concat(
         Types.all().stream().map(type -> new TypeInfo(type, null)),
-        seek.withoutArrayPrefix().relations().flatMap(TypeInfo::definedBy));
+        Stream.concat(seek.directory().types(), seek.withoutArrayPrefix().relations())
+            .flatMap(TypeInfo::definedBy));
   }
 
   /** A type and its array, or none. */
   static Stream<TypeInfo> definedBy(RelationInfo definer) {
+    if (definer.definition() instanceof Definition.Type(SqlType type)) {
+      return (type.array() ? Stream.of(type) : Stream.of(type, type.asArray()))
+          .map(each -> new TypeInfo(each, definer));
+    }
     if (TypeCatalogs.rowType(definer) == 0) {
       return Stream.empty();
     }
@@ -31,11 +40,36 @@ record TypeInfo(SqlType type, @Nullable RelationInfo definer) {
 
   /** Among the types of schemas. */
   static @Nullable TypeInfo find(long oid, Directory directory) {
-    return Stream.ofNullable(directory.holderOf(oid))
+    return Stream.ofNullable(directory.definerOf(oid))
         .flatMap(TypeInfo::definedBy)
         .filter(info -> oid(info.type) == oid)
         .findFirst()
         .orElse(null);
+  }
+
+  static TypeInfo of(SqlType type, Directory directory) {
+    return new TypeInfo(
+        type, type.named() == null ? null : directory.definerOf(type.named().oid()));
+  }
+
+  /** False for a domain over an array. */
+  boolean isArray() {
+    return type.array() && !type.isDomain();
+  }
+
+  <T> @Nullable T ofDomain(Function<NamedType.Domain, @Nullable T> fact, @Nullable T otherwise) {
+    return type.isDomain() && type.named() instanceof NamedType.Domain domain
+        ? fact.apply(domain)
+        : otherwise;
+  }
+
+  @Nullable String defaultText(Directory directory) {
+    String text = ofDomain(NamedType.Domain::defaultExpression, null);
+    return text == null ? null : directory.show(text, type, requireNonNull(definer), false);
+  }
+
+  String schemaName() {
+    return definer == null ? "pg_catalog" : definer.schema().name();
   }
 
   static long oid(SqlType type) {
@@ -49,9 +83,9 @@ record TypeInfo(SqlType type, @Nullable RelationInfo definer) {
     }
     String name = definer.name();
     for (int tries = 0;
-        type.array()
+        isArray()
             && tries < Identifiers.MAX_BYTES
-            && directory.relation(definer.schema(), name) != null;
+            && (tries == 0 || directory.entries().relation(definer.schema().name(), name) != null);
         tries++) {
       name = Identifiers.truncate("_" + name);
     }
@@ -63,11 +97,11 @@ record TypeInfo(SqlType type, @Nullable RelationInfo definer) {
     if (definer == null) {
       return "PX".indexOf(Types.category(type.element())) >= 0 ? 'p' : 'b';
     }
-    return type.array() ? 'b' : 'c';
+    return isArray() ? 'b' : type.isDomain() ? 'd' : type.kind() == TypeKind.ENUM ? 'e' : 'c';
   }
 
   /** As regtype shows a type of a schema. */
   String shortestName(Directory directory) {
-    return directory.shortestName(requireNonNull(definer)) + (type.array() ? "[]" : "");
+    return directory.shortestName(requireNonNull(definer)) + (isArray() ? "[]" : "");
   }
 }

@@ -112,12 +112,13 @@ public final class Replies {
   public void rowDescription(List<Field> fields) {
     ByteBuf out = begin('T').writeShort(fields.size());
     for (Field field : fields) {
+      SqlType type = field.type().isDomain() ? field.type().plain() : field.type();
       string(field.name());
       out.writeInt(field.tableOid())
           .writeShort(field.columnNumber())
-          .writeInt(Types.oid(field.type()))
+          .writeInt(Types.oid(type))
           .writeShort(Types.length(field.type()))
-          .writeInt(Math.max(-1, field.modifier()))
+          .writeInt(type.named() == null ? Math.max(-1, field.modifier()) : -1)
           .writeShort(field.binary() ? 1 : 0);
     }
     end();

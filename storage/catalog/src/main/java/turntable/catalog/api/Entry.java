@@ -17,7 +17,9 @@ public record Entry(Name name, long id, Kind kind, long definedAt, byte[] defini
     SETTING,
     RECORD,
     /** A foreign key. */
-    CONSTRAINT
+    CONSTRAINT,
+    /** An enum or a domain. */
+    TYPE
   }
 
   /**

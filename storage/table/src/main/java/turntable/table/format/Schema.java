@@ -76,7 +76,7 @@ public final class Schema {
     return new Field(
         column.id(),
         column.name(),
-        column.type(),
+        column.type().plain(),
         missing == null ? null : Types.codec(column.type()).fromBinary(missing));
   }
 

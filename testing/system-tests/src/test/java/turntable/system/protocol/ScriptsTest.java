@@ -51,7 +51,9 @@ final class ScriptsTest {
         "modes",
         "generated",
         "foreign_keys",
-        "row_types"
+        "row_types",
+        "enums",
+        "domains"
       })
   void printsWhatPostgresPrints(String script) {
     String expected = transcript(postgres, script);
@@ -96,6 +98,8 @@ final class ScriptsTest {
             "SELECT * FROM books.a_few, books.all_tags",
             "SELECT conname, pg_get_constraintdef(oid) FROM pg_constraint WHERE contype = 'f' AND connamespace = 'books'::regnamespace ORDER BY 1",
             "SELECT nextval('books.invoice')",
+            "SELECT *, enum_range(stage) FROM books.payouts ORDER BY stage",
+            "INSERT INTO books.payouts DEFAULT VALUES RETURNING *",
             "INSERT INTO books.labels (title) VALUES ('two') RETURNING *",
             "INSERT INTO books.accounts (name) VALUES ('next') RETURNING id, kind",
             "INSERT INTO books.\"Entries\" (account_id) VALUES (1) RETURNING id")) {

@@ -1,0 +1,85 @@
+package turntable.sql.bind;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import turntable.sql.pack.FixedZone;
+import turntable.sql.parse.Identifiers;
+import turntable.sql.parse.TokenEdits;
+import turntable.sql.schema.Namespace;
+import turntable.sql.syntax.Expression;
+import turntable.sql.syntax.QualifiedName;
+import turntable.sql.syntax.Spelling;
+import turntable.sql.syntax.TypeName;
+import turntable.sql.type.NamedType;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeKind;
+import turntable.sql.type.Types;
+
+/**
+ * The enums and domains in a stored text. There each is named with its schema, and each of an
+ * enum's labels stands under a cast, so that both can be found again without binding the text.
+ */
+public final class TypeMentions {
+  private TypeMentions() {}
+
+  static String qualify(String text, Function<String, Object> parser, Namespace namespace) {
+    Map<Integer, String> edits = new HashMap<>();
+    for (Object part : Spelling.parts(parser.apply(text))) {
+      if (part instanceof TypeName name
+          && TypeNames.resolve(name, namespace) instanceof SqlType type
+          && type.named() != null) {
+        edits.put(name.name().position(), Types.sqlName(name.array() ? type.element() : type));
+      }
+    }
+    return TokenEdits.replace(text, edits);
+  }
+
+  /** The names that are not those of built-in types. */
+  public static List<QualifiedName> in(Object tree) {
+    return Spelling.parts(tree).stream()
+        .flatMap(part -> part instanceof TypeName name ? Stream.of(name.name()) : Stream.empty())
+        .filter(name -> name.schema() != null && !name.schema().equals("pg_catalog"))
+        .toList();
+  }
+
+  /**
+   * The text that means the same once a type has changed.
+   *
+   * @param before the declared types by schema and name, as they were
+   */
+  public static String follow(
+      String text, Object tree, Map<List<String>, SqlType> before, NamedType.Declared newer) {
+    Function<TypeName, Optional<SqlType>> find =
+        name ->
+            Optional.ofNullable(name.name().schema())
+                .map(schema -> before.get(List.of(schema, name.name().name())));
+    Map<Integer, String> edits = new HashMap<>();
+    for (Object part : Spelling.parts(tree)) {
+      if (part instanceof TypeName name) {
+        find.apply(name)
+            .filter(type -> Types.oid(type) == newer.oid())
+            .ifPresent(_ ->
+                edits.put(name.name().position(), Identifiers.quote(newer.schema(), newer.name())));
+      } else if (part instanceof Expression.Cast cast
+          && cast.operand() instanceof Expression.Literal literal
+          && literal.kind() == Expression.LiteralKind.STRING) {
+        find.apply(cast.type())
+            .filter(type -> type.kind() == TypeKind.ENUM)
+            .map(type -> cast.type().array() ? type.asArray() : type)
+            .ifPresent(type ->
+                edits.put(
+                    literal.position(),
+                    Identifiers.literal(
+                        Types.codec(type.with(newer))
+                            .toText(
+                                Types.codec(type).fromText(literal.text(), FixedZone.UTC),
+                                FixedZone.UTC))));
+      }
+    }
+    return TokenEdits.replace(text, edits);
+  }
+}

@@ -1,0 +1,94 @@
+package turntable.sql.bind;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.schema.Definition;
+import turntable.sql.schema.Namespace;
+import turntable.sql.schema.Relation;
+import turntable.sql.syntax.TypeName;
+import turntable.sql.type.IntervalModifier;
+import turntable.sql.type.NamedType;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.Types;
+
+/** Finds the type that a name stands for. */
+final class TypeNames {
+  private static final String CATALOG = "pg_catalog";
+
+  private TypeNames() {}
+
+  /** The statement then depends on the type, if that is a declared one. */
+  static SqlType resolve(TypeName name, Binding binding) {
+    SqlType type = resolve(name, binding.slots().namespace());
+    if (type.named() instanceof NamedType.Declared declared) {
+      binding
+          .slots()
+          .dependOn(
+              new Relation(
+                  declared.entryId(),
+                  declared.schema(),
+                  declared.name(),
+                  new Definition.Type(declared.type())));
+    }
+    return type;
+  }
+
+  static SqlType resolve(TypeName name, Namespace namespace) {
+    try {
+      SqlType type = find(name, namespace);
+      return name.array() && (!type.array() || type.isDomain()) ? type.asArray() : type;
+    } catch (SqlException e) {
+      throw e.at(name.name().position());
+    }
+  }
+
+  private static SqlType find(TypeName name, Namespace namespace) {
+    String stated = name.name().schema();
+    String word = name.name().name();
+    for (String schema : stated == null ? namespace.searchPath() : List.of(stated)) {
+      if (schema.equals(CATALOG) && Types.isBuiltIn(word)) {
+        return builtIn(name);
+      }
+      SqlType declared = declared(schema, word, namespace);
+      if (declared != null && !name.modifiers().isEmpty()) {
+        throw new SqlException(
+            SqlState.SYNTAX_ERROR, "type modifier is not allowed for type \"" + name.name() + '"');
+      }
+      if (declared != null) {
+        return declared;
+      }
+      if (namespace.find(schema, word) != null) {
+        throw SqlException.unsupported("naming the row type of \"" + name.name() + '"');
+      }
+    }
+    if ("information_schema".equals(stated)) {
+      throw SqlException.unsupported("a domain of information_schema");
+    }
+    if (stated != null && !stated.equals(CATALOG)) {
+      throw new SqlException(
+          SqlState.UNDEFINED_OBJECT, "type \"" + name.name() + "\" does not exist");
+    }
+    return builtIn(name);
+  }
+
+  private static @Nullable SqlType declared(String schema, String word, Namespace namespace) {
+    if (namespace.findType(schema, word)
+        instanceof Relation(_, _, _, Definition.Type(SqlType type))) {
+      return type;
+    }
+    return word.startsWith("_")
+            && namespace.findType(schema, word.substring(1))
+                instanceof Relation(_, _, _, Definition.Type(SqlType element))
+        ? element.asArray()
+        : null;
+  }
+
+  private static SqlType builtIn(TypeName name) {
+    return name.intervalFields() == null
+        ? Types.named(name.name().name(), name.modifiers())
+        : IntervalModifier.type(
+            name.intervalFields(), name.modifiers().isEmpty() ? -1 : name.modifiers().getFirst());
+  }
+}

@@ -1,0 +1,93 @@
+package turntable.sql.parse;
+
+import java.util.List;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.syntax.QualifiedName;
+import turntable.sql.syntax.SchemaChange;
+import turntable.sql.type.NamedType;
+
+/** Enums and domains. Each entry point starts after the word TYPE or DOMAIN. */
+final class UserTypeParser {
+  private UserTypeParser() {}
+
+  static SchemaChange createType(Tokens in) {
+    QualifiedName name = in.qualifiedName();
+    if (!in.accept("as", "enum")) {
+      throw in.unsupported("CREATE TYPE other than AS ENUM");
+    }
+    return new SchemaChange.CreateEnum(
+        name, in.accept("(", ")") ? List.of() : in.parenthesizedList(Tokens::string));
+  }
+
+  static SchemaChange createDomain(Tokens in) {
+    QualifiedName name = in.qualifiedName();
+    in.accept("as");
+    int position = in.position();
+    SchemaChange.ColumnDefinition value = TableParser.column(NamedType.Domain.VALUE, in);
+    if (value.serial()) {
+      throw new SqlException(SqlState.UNDEFINED_OBJECT, "type \"serial\" does not exist")
+          .at(position);
+    }
+    if (value.identity() != null
+        || value.generated() != null
+        || !value.constraints().stream().allMatch(SchemaChange.CheckConstraint.class::isInstance)) {
+      throw Tokens.syntaxError(
+          "only NOT NULL and CHECK constraints are possible for domains", position);
+    }
+    return new SchemaChange.CreateDomain(name, value);
+  }
+
+  static SchemaChange alter(Tokens in, SchemaChange.ObjectKind kind) {
+    QualifiedName name = in.qualifiedName();
+    return new SchemaChange.Alter(kind, name, false, List.of(alteration(in, kind)));
+  }
+
+  private static SchemaChange.Alteration alteration(Tokens in, SchemaChange.ObjectKind kind) {
+    if (in.accept("rename", "to")) {
+      return new SchemaChange.RenameTo(in.name());
+    }
+    if (in.accept("set", "schema")) {
+      return new SchemaChange.SetSchema(in.name());
+    }
+    if (in.accept("owner", "to")) {
+      return new SchemaChange.SetOwner(in.label());
+    }
+    return kind == SchemaChange.ObjectKind.TYPE ? ofEnum(in) : ofDomain(in);
+  }
+
+  private static SchemaChange.Alteration ofEnum(Tokens in) {
+    if (in.accept("rename", "value")) {
+      String label = in.string();
+      in.expect("to");
+      return new SchemaChange.RenameLabel(label, in.string());
+    }
+    if (!in.accept("add", "value")) {
+      throw in.at("drop", "value") ? in.unexpected() : AlterParser.other(in, "ALTER TYPE");
+    }
+    boolean ifNotExists = SchemaParser.ifNotExists(in);
+    String label = in.string();
+    String side = in.acceptAny("before", "after");
+    return new SchemaChange.AddLabel(
+        label, ifNotExists, side.isEmpty() ? null : in.string(), side.equals("before"));
+  }
+
+  private static SchemaChange.Alteration ofDomain(Tokens in) {
+    if (in.accept("add")) {
+      return new SchemaChange.AddConstraint(TableParser.tableConstraint(in));
+    }
+    if (in.accept("validate", "constraint")) {
+      return new SchemaChange.ValidateConstraint(in.name());
+    }
+    if (in.at("rename", "constraint") && in.accept("rename")) {
+      return AlterParser.rename(in);
+    }
+    if (in.at("drop", "constraint") && in.accept("drop")) {
+      return AlterParser.drop(in);
+    }
+    if (!in.peek(1).is("default") && !in.peek(1).is("not")) {
+      throw in.unexpected();
+    }
+    return AlterParser.alterColumn(in, NamedType.Domain.VALUE);
+  }
+}

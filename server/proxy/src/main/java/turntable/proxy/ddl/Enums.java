@@ -1,0 +1,131 @@
+package turntable.proxy.ddl;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.parse.Identifiers;
+import turntable.sql.syntax.SchemaChange;
+import turntable.sql.type.NamedType;
+
+/** The labels of an enum. */
+final class Enums {
+  /**
+   * Between the ranks of labels that were appended. Each label put between two others halves it.
+   */
+  private static final long GAP = 1L << 44;
+
+  /** Every plan and definition that uses an enum carries its labels. */
+  private static final int MAX_LABELS = 10_000;
+
+  private final Editor editor;
+
+  Enums(Editor editor) {
+    this.editor = editor;
+  }
+
+  void create(SchemaChange.CreateEnum create) {
+    new UserTypes(editor)
+        .create(
+            create.name(),
+            empty -> {
+              List<NamedType.Label> labels = new ArrayList<>();
+              Set<String> seen = new HashSet<>();
+              for (String text : create.labels()) {
+                if (!seen.add(text)) {
+                  throw new SqlException(
+                      SqlState.UNIQUE_VIOLATION, "enum label \"" + text + "\" is listed twice");
+                }
+                insert(labels, labels.size(), text);
+              }
+              return empty.with(labels);
+            });
+  }
+
+  NamedType.Enumeration alter(NamedType.Enumeration type, SchemaChange.Alteration alteration) {
+    List<NamedType.Label> labels = new ArrayList<>(type.labels());
+    if (alteration instanceof SchemaChange.AddLabel add
+        && isFree(type, add.label(), add.ifNotExists())) {
+      insert(
+          labels,
+          add.neighbour() == null
+              ? labels.size()
+              : labels.indexOf(existing(type, add.neighbour())) + (add.before() ? 0 : 1),
+          add.label());
+    } else if (alteration instanceof SchemaChange.RenameLabel rename) {
+      NamedType.Label old = existing(type, rename.label());
+      isFree(type, rename.newLabel(), false);
+      labels.set(
+          labels.indexOf(old),
+          new NamedType.Label(old.rank(), checked(rename.newLabel()), old.oid(), old.sortOrder()));
+    }
+    return type.with(labels);
+  }
+
+  private boolean isFree(NamedType.Enumeration type, String text, boolean tolerated) {
+    return type.find(text) == null
+        || editor.skip(
+            tolerated,
+            new SqlException(
+                SqlState.DUPLICATE_OBJECT, "enum label \"" + text + "\" already exists"));
+  }
+
+  private static NamedType.Label existing(NamedType.Enumeration type, String text) {
+    NamedType.Label label = type.find(text);
+    if (label == null) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE, "\"" + text + "\" is not an existing enum label");
+    }
+    return label;
+  }
+
+  private static String checked(String text) {
+    if (!Identifiers.truncate(text).equals(text)) {
+      throw new SqlException(SqlState.INVALID_NAME, "invalid enum label \"" + text + '"')
+          .with('D', "Labels must be " + Identifiers.MAX_BYTES + " bytes or less.");
+    }
+    return text;
+  }
+
+  private void insert(List<NamedType.Label> labels, int index, String text) {
+    long rank =
+        labels.isEmpty()
+            ? GAP
+            : index == 0
+                ? labels.getFirst().rank() - GAP
+                : index == labels.size()
+                    ? labels.getLast().rank() + GAP
+                    : (labels.get(index - 1).rank() + labels.get(index).rank()) >> 1;
+    if (labels.size() >= MAX_LABELS || (index > 0 && rank == labels.get(index - 1).rank())) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED, "the enum has no room for another label there");
+    }
+    labels.add(
+        index,
+        new NamedType.Label(
+            rank, checked(text), editor.workspace().newId(), sortOrder(labels, index)));
+  }
+
+  /** PostgreSQL numbers the labels afresh when a float4 cannot stand between two. */
+  private static double sortOrder(List<NamedType.Label> labels, int index) {
+    if (index == labels.size()) {
+      return labels.isEmpty() ? 1 : labels.getLast().sortOrder() + 1;
+    }
+    double above = labels.get(index).sortOrder();
+    if (index == 0) {
+      return above - 1;
+    }
+    double below = labels.get(index - 1).sortOrder();
+    double middle = (float) ((below + above) / 2);
+    if (middle > below && middle < above) {
+      return middle;
+    }
+    for (int i = 0; i < labels.size(); i++) {
+      NamedType.Label label = labels.get(i);
+      labels.set(i, new NamedType.Label(label.rank(), label.text(), label.oid(), i + 1));
+    }
+    return index + 0.5;
+  }
+}

@@ -1,0 +1,211 @@
+package turntable.proxy.ddl;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Entry;
+import turntable.metadata.Item;
+import turntable.sql.bind.TypeMentions;
+import turntable.sql.parse.Parser;
+import turntable.sql.schema.Definition;
+import turntable.sql.schema.StoredObject;
+import turntable.sql.syntax.SchemaChange;
+import turntable.sql.type.NamedType;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.Types;
+
+/**
+ * Keeps the copies of an enum or a domain in step with it, in the tables, views and domains that
+ * use it.
+ */
+final class TypeUsers {
+  private final Editor editor;
+
+  TypeUsers(Editor editor) {
+    this.editor = editor;
+  }
+
+  List<Item> of(Item type) {
+    return editor.entries().dependents(type.id()).toList();
+  }
+
+  /** The ids of the types that a definition uses. */
+  List<Long> usedBy(Definition definition) {
+    if (!editor.entries().hasAny(Entry.Kind.TYPE)) {
+      return List.of();
+    }
+    return Stream.concat(
+            columns(definition).stream().map(Definition.TableColumn::type),
+            trees(definition).flatMap(this::mentioned))
+        .flatMap(type -> type.declared().stream())
+        .map(NamedType::entryId)
+        .distinct()
+        .toList();
+  }
+
+  private static List<Definition.TableColumn> columns(Definition definition) {
+    return switch (definition) {
+      case Definition.Table table -> table.columns();
+      case Definition.View view -> view.columns();
+      case Definition.Type(SqlType type) when type.named() instanceof NamedType.Domain domain ->
+          domain.asTable().columns();
+      case Definition.Type _, Definition.Sequence _, Definition.SystemView _ -> List.of();
+    };
+  }
+
+  /** An index names only the types of its columns, and a domain's check only those of its base. */
+  private static Stream<Object> trees(Definition definition) {
+    return switch (definition) {
+      case Definition.Table table ->
+          Stream.concat(
+                  table.columns().stream()
+                      .flatMap(column -> Stream.ofNullable(column.defaultExpression())),
+                  table.checks().stream().map(Definition.Check::expression))
+              .map(Parser::parseExpression);
+      case Definition.View view -> Stream.of(Parser.parseStatement(view.query()));
+      case Definition.Type(SqlType type) when type.named() instanceof NamedType.Domain domain ->
+          Stream.ofNullable(domain.defaultExpression()).map(Parser::parseExpression);
+      case Definition.Type _, Definition.Sequence _, Definition.SystemView _ -> Stream.empty();
+    };
+  }
+
+  private Stream<SqlType> mentioned(Object tree) {
+    return TypeMentions.in(tree).stream()
+        .flatMap(name ->
+            Stream.ofNullable(
+                asWritten().get(List.of(requireNonNull(name.schema()), name.name()))));
+  }
+
+  /**
+   * The types by the names that stored texts have for them, which lag while a schema is renamed.
+   */
+  private Map<List<String>, SqlType> asWritten() {
+    return editor
+        .entries()
+        .ofKind(Entry.Kind.TYPE)
+        .map(item -> item.type().declared().getFirst())
+        .collect(
+            Collectors.toMap(
+                type -> List.of(type.schema(), type.name()), NamedType.Declared::type));
+  }
+
+  /** Stores the newer form of a type, under its name, and in all that use it. */
+  void redefine(Item type, NamedType.Declared newer) {
+    Change change = new Change(asWritten(), newer);
+    editor.replace(
+        type,
+        Editor.relationName(
+            requireNonNull(editor.entries().schema(newer.schema())).id(), newer.name()),
+        type.rel().with(new Definition.Type(newer.type())));
+    for (Item listed : of(type)) {
+      Item user = editor.get(listed.id());
+      switch (user.rel().definition()) {
+        case Definition.Table _ -> follow(user, change);
+        case Definition.View view -> editor.replace(user, user.rel().with(change.of(view)));
+        default ->
+            editor.replace(user, user.rel().with(new Definition.Type(change.of(user.type()))));
+      }
+    }
+  }
+
+  private void follow(Item table, Change change) {
+    for (Item item : Indexes.of(table, editor)) {
+      StoredObject.Index index = Indexes.index(item);
+      String text = change.of(index.text(), Parser::parseIndexShape);
+      if (!text.equals(index.text())) {
+        editor.replace(
+            item, new StoredObject.Index(table.id(), index.kind(), index.columnIds(), text));
+      }
+    }
+    TableDraft draft = TableDraft.of(editor, table);
+    table.table().columns().forEach(column -> draft.put(change.of(column)));
+    for (Definition.Check check : table.table().checks()) {
+      draft.removeConstraint(check.name());
+      draft.addCheck(change.of(check));
+    }
+    draft.save();
+  }
+
+  private record Change(Map<List<String>, SqlType> before, NamedType.Declared newer) {
+    String of(String text, Function<String, Object> parser) {
+      return TypeMentions.follow(text, parser.apply(text), before, newer);
+    }
+
+    @Nullable String ofDefault(@Nullable String text) {
+      return text == null ? null : of(text, Parser::parseExpression);
+    }
+
+    Definition.Check of(Definition.Check check) {
+      return new Definition.Check(check.name(), of(check.expression(), Parser::parseExpression));
+    }
+
+    SqlType of(SqlType type) {
+      if (!(type.named() instanceof NamedType.Domain domain)
+          || domain.entryId() == newer.entryId()) {
+        return type.with(newer);
+      }
+      return type.as(
+          domain
+              .withBase(of(domain.base()))
+              .withDefault(ofDefault(domain.defaultExpression()))
+              .withChecks(domain.checks().stream().map(this::of).toList()));
+    }
+
+    Definition.TableColumn of(Definition.TableColumn column) {
+      SqlType type = of(column.type());
+      byte[] missing = column.missingValue();
+      return column
+          .withType(
+              type,
+              missing == null
+                  ? null
+                  : Types.codec(type).toBinary(Types.codec(column.type()).fromBinary(missing)))
+          .withDefault(ofDefault(column.defaultExpression()), column.identity());
+    }
+
+    Definition.View of(Definition.View view) {
+      return new Definition.View(
+          of(view.query(), Parser::parseStatement),
+          view.searchPath(),
+          view.columns().stream().map(this::of).toList(),
+          view.dependencies());
+    }
+  }
+
+  /** Takes the type out of all that use it, as DROP ... CASCADE does. */
+  void release(Item type) {
+    for (Item user : of(type)) {
+      if (user.kind() != Entry.Kind.TABLE) {
+        Drops.dropWithDependents(user, editor);
+      }
+    }
+    of(type).forEach(table -> release(type, table.id()));
+  }
+
+  private void release(Item type, long tableId) {
+    Predicate<SqlType> uses =
+        each -> each.declared().stream().anyMatch(declared -> declared.entryId() == type.id());
+    Predicate<String> names = text -> mentioned(Parser.parseExpression(text)).anyMatch(uses);
+    for (Definition.TableColumn column : editor.get(tableId).table().columns()) {
+      Columns columns = new Columns(editor, editor.get(tableId));
+      boolean inDefault =
+          column.defaultExpression() != null && names.test(column.defaultExpression());
+      if (uses.test(column.type()) || (inDefault && column.generated())) {
+        columns.drop(new SchemaChange.DropColumn(column.name(), true, true));
+      } else if (inDefault) {
+        columns.setDefault(new SchemaChange.SetDefault(column.name(), null));
+      }
+    }
+    for (Definition.Check check : editor.get(tableId).table().checks()) {
+      if (names.test(check.expression())) {
+        new Constraints(editor).drop(editor.get(tableId), check.name());
+      }
+    }
+  }
+}
