@@ -53,6 +53,9 @@ public final class RetryBudget implements AutoCloseable {
   /** The part of that which the engine measured. */
   private long computedNanos;
 
+  /** The same as {@code workedNanos}, even if the attempt gave no answer. */
+  private long attemptNanos;
+
   /** The work of the pieces that were finished since the allowance was last renewed. */
   private long piecesNanos;
 
@@ -179,7 +182,8 @@ public final class RetryBudget implements AutoCloseable {
     if (answered && computed > 0) {
       noteGettingOn();
     }
-    workedNanos = answered ? worked - beyond : 0;
+    attemptNanos = worked - beyond;
+    workedNanos = answered ? attemptNanos : 0;
     computedNanos = Math.clamp(surely(computed) - beyond, 0, workedNanos);
   }
 
@@ -207,10 +211,16 @@ public final class RetryBudget implements AutoCloseable {
     workedNanos = 0;
   }
 
-  /** As {@link #renew}, for work that is finished in pieces, however short each may be. */
+  /**
+   * As {@link #renew}, for long work that flips cut into pieces. Even a piece that was lost was no
+   * wait, and is not repeated unless the table flips again.
+   */
   void noteProgress() {
-    piecesNanos += workedNanos;
-    forgiveWork();
+    piecesNanos += attemptNanos;
+    credit(attemptNanos, 0);
+    attemptNanos = 0;
+    workedNanos = 0;
+    computedNanos = 0;
     retries = 0;
     if (piecesNanos >= LONG_WORK_NANOS) {
       piecesNanos = 0;

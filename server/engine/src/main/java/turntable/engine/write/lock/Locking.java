@@ -50,7 +50,10 @@ public record Locking(
 
   /** Whether the locks of a part that was kept, here or before a flip, are still held. */
   public boolean keeps(StagedPart part) {
-    return writer.locks().keptParts(holder).contains(part.id());
+    boolean kept = writer.locks().keptParts(holder).contains(part.id());
+    // It throws if they have passed on again.
+    writer.locks().tenureOf(holder);
+    return kept;
   }
 
   /** Whether an earlier statement has locked the table as this one does. */
