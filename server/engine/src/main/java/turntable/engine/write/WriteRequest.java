@@ -323,8 +323,7 @@ final class WriteRequest {
       listed.keySet().removeAll(effect.byKey().keySet());
       if (effect.byKey().size() > MAX_SHORT_ROWS && run.request().commitId() == null) {
         // The transaction may stay open, and only listed keys are charged for their locks.
-        held.trade(
-            held.step(), new StagedRegion(held.writer(), change, base), listed, null, run.job());
+        held.trade(held.step(), new StagedRegion(held.writer(), change, base), listed, null);
       }
     }
     return withScan(held.keep(part, listed, effect.beyondRows(), sawNewer));

@@ -230,6 +230,9 @@ final class Writing {
             && scope.head(table.id()).route().epoch() > target.head().route().epoch()) {
           // A flip changes nothing for a write that was waiting, so it keeps its snapshot.
           scope = new Scope(scope.point(), before.snapshot(), scope.pinned(), scope.work());
+          if (draft instanceof Draft.Spooled || draft instanceof Draft.Bulk) {
+            budget.noteProgress();
+          }
         }
       }
       case Reply.Failed failed when early != null && !endsAnyAttempt(failed.state()) ->

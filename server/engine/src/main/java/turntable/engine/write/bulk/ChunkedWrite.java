@@ -262,7 +262,7 @@ public final class ChunkedWrite {
             .with(fold.grant(locks, writer.locks().tenureOf(locks.holder()), beyondRows, sawNewer));
     Held next = new Held(writer, fold, part);
     int firstStep = held == null ? locks.step() : held.grant().step();
-    locks.trade(firstStep, fold.region(), fold.listed(), passesOn ? part : null, run.job());
+    locks.trade(firstStep, fold.region(), fold.listed(), passesOn ? part : null);
     held = next;
     return fold.change();
   }

@@ -72,7 +72,7 @@ public record Folding(Services services, Job job, Request.Fold request) {
     StagedPart part =
         part(StagedPart.Kind.BULK, writer.changes().encode(fold.change()))
             .with(fold.grant(locking, request.tenure(), beyondRows, false));
-    locking.trade(grants.getFirst().step(), fold.region(), fold.listed(), part, job);
+    locking.trade(grants.getFirst().step(), fold.region(), fold.listed(), part);
     return part;
   }
 

@@ -1,9 +1,7 @@
 package turntable.engine.write.lock;
 
 import java.util.Map;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
-import turntable.engine.run.Job;
 import turntable.engine.write.OpenTransaction;
 import turntable.engine.write.TableWriter;
 import turntable.engine.write.chain.Version;
@@ -21,7 +19,6 @@ public record Locking(
     int step,
     LockMode tableMode,
     Waiting waiting) {
-  private static final long TRADE_RETRY_NANOS = 1_000_000;
   private static final byte[] NO_ROWS = {};
 
   public boolean lockTable(boolean patient) {
@@ -80,15 +77,8 @@ public record Locking(
 
   /** See {@link Locks#trade}. It goes from {@code firstStep} to this one. */
   public void trade(
-      int firstStep,
-      Locks.Region region,
-      Map<RowKey, LockMode> listed,
-      @Nullable StagedPart part,
-      Job job) {
-    while (!writer.locks().trade(holder, firstStep, step, region, listed, part)) {
-      job.checkCancelled();
-      LockSupport.parkNanos(TRADE_RETRY_NANOS);
-    }
+      int firstStep, Locks.Region region, Map<RowKey, LockMode> listed, @Nullable StagedPart part) {
+    writer.locks().trade(holder, firstStep, step, region, listed, part);
   }
 
   /** Shares the row's lock, and returns how far all its increments could then move it. */

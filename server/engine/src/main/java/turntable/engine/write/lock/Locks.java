@@ -35,6 +35,9 @@ public final class Locks {
   /** How long a claim at first holds new writers back while it waits for those ahead of it. */
   private static final Duration FIRST_CLAIM_PATIENCE = Duration.ofMillis(20);
 
+  /** Most are far from the claim, and cost less to test than the monitor does to take. */
+  private static final int SUSPECTS_AT_ONCE = 64;
+
   /** The keys of a large change. They are tested outside the monitor, as that may read files. */
   public interface Region {
     boolean covers(RowKey key);
@@ -58,12 +61,18 @@ public final class Locks {
      */
     final Deque<RowKey> suspects = new ArrayDeque<>();
 
+    /** The claims that such keys have been traded for since. */
+    final Deque<Claim> traded = new ArrayDeque<>(0);
+
     Claim(Holder holder, int step, Region region) {
       this.holder = holder;
       this.step = step;
       this.region = region;
     }
   }
+
+  /** A lock or a claim that is in a claim's way. */
+  private record Obstacle(Holder holder, CompletableFuture<Void> gone) {}
 
   private final LongSupplier ids;
   private final Set<Holder> holders = new LinkedHashSet<>();
@@ -297,10 +306,10 @@ public final class Locks {
       // Claiming a region again replaces the claim. Those who hold keys can then pass, and finish.
       withdraw(each -> each != claim && each.region.equals(region));
       Deadline giveUp = Deadline.after(patience);
-      Lock.Hold obstacle = obstacleOrGrant(claim, waiting);
+      Obstacle obstacle = obstacleOrGrant(claim, waiting);
       while (obstacle != null
           && patient
-          && Futures.awaitFor(endOf(obstacle), giveUp.remainingNanos())) {
+          && Futures.awaitFor(obstacle.gone(), giveUp.remainingNanos())) {
         obstacle = obstacleOrGrant(claim, waiting);
       }
       if (obstacle == null) {
@@ -310,12 +319,8 @@ public final class Locks {
       if (!patient) {
         return false;
       }
-      awaitEnd(holder, endOf(obstacle), obstacle.holder, waiting);
+      awaitEnd(holder, obstacle.gone(), obstacle.holder(), waiting);
     }
-  }
-
-  private synchronized CompletableFuture<Void> endOf(Lock.Hold hold) {
-    return hold.gone();
   }
 
   private @Nullable Claim rivalOrAnnounce(Claim claim) {
@@ -347,15 +352,17 @@ public final class Locks {
     }
   }
 
-  private Lock.@Nullable Hold obstacleOrGrant(Claim claim, Waiting waiting) {
+  private @Nullable Obstacle obstacleOrGrant(Claim claim, Waiting waiting) {
     while (true) {
-      RowKey key;
+      List<RowKey> some = new ArrayList<>();
+      Claim rival;
       synchronized (this) {
         requireOpen(claim.holder);
-        do {
-          key = claim.suspects.poll();
-        } while (key != null && !keys.containsKey(key));
-        if (key == null) {
+        rival = claim.traded.poll();
+        while (rival == null && some.size() < SUSPECTS_AT_ONCE && !claim.suspects.isEmpty()) {
+          some.add(claim.suspects.remove());
+        }
+        if (rival == null && some.isEmpty()) {
           claim.granted = true;
           claim.holder.holdsKeys = true;
           setClaims(claims);
@@ -363,18 +370,33 @@ public final class Locks {
         }
       }
       waiting.giveWay();
+      if (rival != null && !rival.gone.isDone() && claim.region.overlaps(rival.region)) {
+        return new Obstacle(rival.holder, rival.gone);
+      }
+      Obstacle obstacle = obstacleAmong(some, claim);
+      if (obstacle != null) {
+        return obstacle;
+      }
+    }
+  }
+
+  /** The keys from the obstacle's on become suspects again. */
+  private @Nullable Obstacle obstacleAmong(List<RowKey> suspects, Claim claim) {
+    for (int i = 0; i < suspects.size(); i++) {
+      RowKey key = suspects.get(i);
       if (claim.region.covers(key)) {
         LockMode mode = claim.region.modeAt(key);
         synchronized (this) {
           Lock lock = keys.get(key);
-          Lock.Hold obstacle = lock == null ? null : lock.obstacleToClaim(claim.holder, mode);
-          if (obstacle != null) {
-            claim.suspects.addFirst(key);
-            return obstacle;
+          Lock.Hold hold = lock == null ? null : lock.obstacleToClaim(claim.holder, mode);
+          if (hold != null) {
+            suspects.subList(i, suspects.size()).reversed().forEach(claim.suspects::addFirst);
+            return new Obstacle(hold.holder, hold.gone());
           }
         }
       }
     }
+    return null;
   }
 
   private synchronized void setClaims(List<Claim> changed) {
@@ -410,13 +432,11 @@ public final class Locks {
 
   /**
    * Trades the keys and claims of steps {@code first} to {@code last} for one claim and the listed
-   * keys, which must lock no less. So nothing is waited for, and no waiter is let in. It does
-   * nothing, and returns false, while another's claim is waiting for keys: that would miss the new
-   * one.
+   * keys, which must lock no less. So nothing is waited for, and no waiter is let in.
    *
    * @param part stands for those steps from now on; null if the last is still running
    */
-  synchronized boolean trade(
+  synchronized void trade(
       Holder holder,
       int first,
       int last,
@@ -424,9 +444,6 @@ public final class Locks {
       Map<RowKey, LockMode> listed,
       @Nullable StagedPart part) {
     requireOpen(holder);
-    if (claims.stream().anyMatch(claim -> !claim.granted && claim.holder != holder)) {
-      return false;
-    }
     List<Holder.Use> uses = holder.remove(first, last);
     listed.forEach((key, mode) -> keys.computeIfAbsent(key, Lock::new).grant(holder, mode, last));
     Set<LockMode> onTable = EnumSet.noneOf(LockMode.class);
@@ -440,6 +457,12 @@ public final class Locks {
     }
     Claim traded = new Claim(holder, last, region);
     traded.granted = true;
+    for (Claim other : claims) {
+      if (!other.granted && other.holder != holder) {
+        other.traded.add(traded);
+        other.suspects.addAll(listed.keySet());
+      }
+    }
     holder.holdsKeys = true;
     setClaims(Stream.concat(claims.stream(), Stream.of(traded)).toList());
     withdraw(claim ->
@@ -448,7 +471,6 @@ public final class Locks {
     if (part != null) {
       holder.keep(part);
     }
-    return true;
   }
 
   /** Whether the holder has this key in a way that would keep increments from being added to it. */
@@ -604,19 +626,23 @@ public final class Locks {
       return null;
     }
     retire();
-    return new EngineProtocol.TableLocks(
-        epoch,
-        definedAt,
-        tenure,
-        lockedUntil,
-        holders.stream()
-            .filter(holder -> !holder.kept.isEmpty())
-            .map(holder ->
-                new EngineProtocol.Holding(
-                    holder.transaction,
-                    holder.caller,
-                    holder.keptNanos(),
-                    List.copyOf(holder.kept)))
-            .toList());
+    EngineProtocol.TableLocks given =
+        new EngineProtocol.TableLocks(
+            epoch,
+            definedAt,
+            tenure,
+            lockedUntil,
+            holders.stream()
+                .filter(holder -> !holder.kept.isEmpty())
+                .map(holder ->
+                    new EngineProtocol.Holding(
+                        holder.transaction,
+                        holder.caller,
+                        holder.keptNanos(),
+                        List.copyOf(holder.kept)))
+                .toList());
+    // Otherwise each flip would leave another copy of an open transaction's locks behind.
+    holders.forEach(holder -> release(holder, 0, Integer.MAX_VALUE));
+    return given;
   }
 }

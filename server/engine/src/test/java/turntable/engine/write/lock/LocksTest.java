@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -71,6 +73,51 @@ class LocksTest {
     assertThat(between).isNotDone();
     locks.release(repeated, 2, 2);
     assertThat(between).isCompleted();
+  }
+
+  /** The one row, or nothing. */
+  private record Region(boolean hasRow, String name) implements Locks.Region {
+    @Override
+    public boolean covers(RowKey key) {
+      return hasRow;
+    }
+
+    @Override
+    public boolean overlaps(Locks.Region other) {
+      return hasRow && other.covers(ROW);
+    }
+
+    @Override
+    public LockMode modeAt(RowKey key) {
+      return LockMode.CHANGE;
+    }
+  }
+
+  @Test
+  void aTradeDoesNotWaitForAClaimAndIsNotMissedByIt() {
+    for (boolean wantsRow : List.of(true, false)) {
+      Holder trader = holder();
+      tryLock(trader, ROW, LockMode.CHANGE, 1);
+      AtomicBoolean traded = new AtomicBoolean();
+      Waiting meanwhile =
+          new Waiting() {
+            @Override
+            public void until(CompletableFuture<Void> event, Cause cause) {
+              throw new AssertionError("it waited");
+            }
+
+            @Override
+            public void giveWay() {
+              if (!traded.getAndSet(true)) {
+                locks.trade(trader, 1, 1, new Region(true, "traded"), Map.of(), null);
+              }
+            }
+          };
+      assertThat(locks.claim(holder(), new Region(wantsRow, "claimed"), 1, false, meanwhile))
+          .isEqualTo(!wantsRow);
+      assertThat(traded).isTrue();
+      locks.end(trader, 0);
+    }
   }
 
   @Test
