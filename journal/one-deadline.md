@@ -42,6 +42,7 @@ logged, showed no single cause. The allowance gave back whatever was not *known*
 | A wait for a sequence, which the engine reported as sleep | It is a queue, and is excused only while the holder is not stalled |
 | The catalog watch forgot a failure while its next question was out | The failure stands |
 | System views, sequences, a check that a session forced onto B, and the two halves of a login each had their own time | All are steps of the statement |
+| A wait for another statement's request for definitions, under that one's later deadline | Each waits only until its own |
 
 Mending these one by one had been tried before, and left the next blind spot. So the burden of proof is now the other way round. The deadline is
 fixed at arrival, and the first 4 s of *estimated* credit earn nothing. Doubting all credit alike was rejected: a write that waited 5 s for memory and

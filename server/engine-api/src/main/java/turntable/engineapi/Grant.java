@@ -24,17 +24,6 @@ public record Grant(
     boolean sawNewer,
     long scannedAt) {
 
-  public Grant(
-      int step,
-      long tenure,
-      LockMode table,
-      byte[] keys,
-      byte[] lockedRows,
-      boolean beyondRows,
-      boolean sawNewer) {
-    this(step, tenure, table, keys, lockedRows, beyondRows, sawNewer, 0);
-  }
-
   public Grant afterScanAt(long position) {
     return new Grant(step, tenure, table, keys, lockedRows, beyondRows, sawNewer, position);
   }

@@ -28,6 +28,8 @@ public final class SequenceProtocol {
   public record OfSequence(long sequenceId, long id) {}
 
   /**
+   * Those that have used or altered a sequence.
+   *
    * @param ids all those under which the transactions may be waiting
    * @param unsure whether there may be more, as an engine's answer is on its way
    * @param stalled whether a fault or a moving queue is holding one of them up

@@ -2,7 +2,6 @@ package turntable.metadata;
 
 import com.github.benmanes.caffeine.cache.Interner;
 import java.util.List;
-import java.util.concurrent.locks.ReentrantLock;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.ReadPoint;
 import turntable.net.Deadline;
@@ -13,7 +12,7 @@ import turntable.sql.schema.Definition;
 public final class Mirror {
   private final Catalog catalog;
   private final Interner<List<Definition.TableColumn>> columns = Interner.newWeakInterner();
-  private final ReentrantLock pulling = new ReentrantLock();
+  private final CatalogTurns pulling = new CatalogTurns();
   private volatile Entries current = Entries.EMPTY;
 
   public Mirror(Catalog catalog) {
@@ -28,7 +27,7 @@ public final class Mirror {
   /** Entries at least as new as the read point. Callers that wait together share one request. */
   public Entries atLeast(ReadPoint point, Deadline deadline) {
     while (current.definitionsAt() < point.definitionsAt()) {
-      pull(point.definitionsAt(), deadline);
+      var _ = pulling.take(deadline, () -> pull(point.definitionsAt(), deadline));
     }
     return current;
   }
@@ -38,18 +37,14 @@ public final class Mirror {
     return atLeast(Transport.await(catalog.readPoint(new long[0], deadline)), deadline);
   }
 
-  private void pull(long position, Deadline deadline) {
-    pulling.lock();
-    try {
-      Entries known = current;
-      if (known.definitionsAt() < position) {
-        current =
-            known.updated(
-                Transport.await(catalog.entriesSince(known.definitionsAt(), position, deadline)),
-                columns::intern);
-      }
-    } finally {
-      pulling.unlock();
+  private Entries pull(long position, Deadline deadline) {
+    Entries known = current;
+    if (known.definitionsAt() < position) {
+      current =
+          known.updated(
+              Transport.await(catalog.entriesSince(known.definitionsAt(), position, deadline)),
+              columns::intern);
     }
+    return current;
   }
 }

@@ -14,6 +14,7 @@ public final class Numbers {
 
   private final Catalog catalog;
   private final long counter;
+  private final CatalogTurns turns = new CatalogTurns();
   private long next;
   private long end;
 
@@ -31,7 +32,11 @@ public final class Numbers {
     return new Numbers(catalog, 2);
   }
 
-  public synchronized long next(Deadline deadline) {
+  public long next(Deadline deadline) {
+    return turns.take(deadline, () -> draw(deadline));
+  }
+
+  private long draw(Deadline deadline) {
     if (next == end) {
       next = FIRST_STORED_ID + Transport.await(catalog.reserve(counter, BLOCK, deadline));
       end = next + BLOCK;

@@ -110,7 +110,8 @@ record Fold(
             ? new byte[0]
             : locking.writer().changes().encode(lockedRows.getFirst()),
         beyondRows || !listed.isEmpty() || !lockedRows.isEmpty(),
-        sawNewer);
+        sawNewer,
+        0);
   }
 
   static @Nullable Row restamped(@Nullable Row row, long stamp) {

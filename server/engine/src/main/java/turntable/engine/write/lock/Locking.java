@@ -71,7 +71,7 @@ public record Locking(
             tenure -> {
               holder.requireRoomFor(encoded);
               return part.with(
-                  new Grant(step, tenure, tableMode, encoded, NO_ROWS, beyondRows, sawNewer));
+                  new Grant(step, tenure, tableMode, encoded, NO_ROWS, beyondRows, sawNewer, 0));
             });
   }
 
