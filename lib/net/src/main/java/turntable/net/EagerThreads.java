@@ -230,10 +230,20 @@ public final class EagerThreads {
       if (trace != null) {
         wokenAt = System.nanoTime();
       }
+      if (pool != POOL && (awaitsLock() || isMonitorsHeir())) {
+        // No other waiter gets the lock until this one has run, be it a network thread.
+        POOL.execute(() -> run(null, POOL));
+        return;
+      }
       Loop waker = OWN.isBound() ? OWN.get().host : Loop.ofThisThread();
       if (waker == null || lastTurnWasLong || pool != POOL || awaitsLock() || !waker.take(this)) {
         runInPool();
       }
+    }
+
+    /** The JDK has a thread of its own for waking those whose turn at a monitor has come. */
+    private static boolean isMonitorsHeir() {
+      return Thread.currentThread().getName().equals("VirtualThread-unblocker");
     }
 
     /** The host might queue for that lock behind this thread, and so never get to run it. */
