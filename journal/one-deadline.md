@@ -50,3 +50,6 @@ computed for 3 would be thrown away at its commit. So engines measure their comp
 
 The doubt alone left 5 such failures in 5,400 long storms, each with over 4 s of false credit. The price is that a statement which has stood behind a
 lock for long has 5 s for a failure, and not 9.
+
+Several statements in one request each had their own deadline, so a transaction sent as one string waited up to 12.7 s. One deadline for a whole request
+would refuse a long script whose short waits add up, however often it was sent. They now share one in runs of 16.

@@ -75,6 +75,10 @@ final class WriteRequest {
   }
 
   CompletableFuture<Reply> reply() {
+    // Its files would be named after an old position, which clean-up may have passed.
+    if (run.request().early() != null && run.services().tables().filesOnly()) {
+      throw AgainException.overtaken();
+    }
     try (memory;
         KeyLog log = run.keyLog()) {
       return log.watches() ? startOrResume().thenApply(this::withKeyReports) : startOrResume();
@@ -262,10 +266,6 @@ final class WriteRequest {
     Request.Early early = run.request().early();
     // Only a lock or the commit's check shows that the writer's state of a row is the newest.
     if (early != null && (changed.isEmpty() || changed.size() != proposals.size() || !small)) {
-      throw AgainException.overtaken();
-    }
-    // Its files would be named after an old position, which clean-up may have passed.
-    if (early != null && run.services().tables().filesOnly()) {
       throw AgainException.overtaken();
     }
     Change change = run.changes().of(effect.rows(), run.position());

@@ -32,6 +32,9 @@ public final class RetryBudget implements AutoCloseable {
   /** Less may be a run of waits that were each too brief to tell from computing. */
   private static final long SURELY_COMPUTED_NANOS = Duration.ofMillis(500).toNanos();
 
+  /** A long script could never finish if all its waits were added up. */
+  private static final int MAX_SHARERS = 16;
+
   private static final long LONG_WORK_NANOS = TimeLimits.LONGEST_SILENCE.toNanos();
 
   private Deadline deadline = Deadline.after(TimeLimits.STATEMENT);
@@ -46,6 +49,9 @@ public final class RetryBudget implements AutoCloseable {
   private long creditedNanos;
 
   private int retries;
+
+  /** How many statements have had this deadline before the present one. */
+  private int sharers;
 
   /** The last attempt's work, as far as it still counts against the deadline. */
   private long workedNanos;
@@ -121,11 +127,24 @@ public final class RetryBudget implements AutoCloseable {
     }
   }
 
-  /** For the next statement. */
+  /**
+   * For a statement that was sent along with the last one. Their client waits for both at once, so
+   * they share the deadline.
+   */
+  public void goOnToNext() {
+    firstLost = null;
+    lostTwo = false;
+    if (++sharers >= MAX_SHARERS) {
+      restart();
+    }
+  }
+
+  /** For the first statement of a request. */
   public void restart() {
     changedAt = System.nanoTime();
     deadline = new Deadline(changedAt + TimeLimits.STATEMENT.toNanos());
     doubtedNanos = TimeLimits.DOUBTED.toNanos();
+    sharers = 0;
     piecesNanos = 0;
     firstLost = null;
     lostTwo = false;

@@ -67,8 +67,10 @@ final class Conversation {
       char type = message.type();
       skipping &= type != 'S';
       // The commit at a Sync belongs to the statement before it.
-      if (idle || (finishedStatement && type != 'S')) {
+      if (idle) {
         budget.restart();
+      } else if (finishedStatement && type != 'S') {
+        budget.goOnToNext();
       }
       finishedStatement = skipping || (type != 'P' && type != 'B' && type != 'D');
       if (skipping) {
@@ -213,7 +215,7 @@ final class Conversation {
     for (int i = 0; i < script.size(); i++) {
       boolean last = i == script.size() - 1;
       if (i > 0) {
-        budget.restart();
+        budget.goOnToNext();
       }
       session.transaction().touch(session.statementTime());
       String tag = runWhole(script.get(i).get(), new Call(List.of(), null, last));
