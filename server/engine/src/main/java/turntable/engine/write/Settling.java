@@ -47,7 +47,7 @@ record Settling(Services services, Locking locking, Request.Settle request) {
             parts.stream().mapToLong(StagedPart::epoch).min().orElseThrow(),
             base.number(),
             base.position(),
-            writer.changes().encode(writer.changes().of(added.rows(), base.position())),
+            writer.changes().encode(writer.changes().of(added.rows(), newestPosition(base))),
             added.found().toBytes(),
             0,
             parts.getLast().operation(),
@@ -56,6 +56,11 @@ record Settling(Services services, Locking locking, Request.Settle request) {
         keys,
         false,
         false);
+  }
+
+  /** On a quiet table the head's own is old, and clean-up or the catalog's memory may have passed it. */
+  private long newestPosition(Version base) {
+    return Math.max(request.target().position(), base.position());
   }
 
   /**
@@ -99,7 +104,7 @@ record Settling(Services services, Locking locking, Request.Settle request) {
             .commit(
                 new Commit(
                     new CommitId(
-                        Math.max(request.target().position(), base.position()),
+                        newestPosition(base),
                         services.ids().next()),
                     List.of(part),
                     List.of()),
