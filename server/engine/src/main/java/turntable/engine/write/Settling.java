@@ -58,7 +58,10 @@ record Settling(Services services, Locking locking, Request.Settle request) {
         false);
   }
 
-  /** On a quiet table the head's own is old, and clean-up or the catalog's memory may have passed it. */
+  /**
+   * On a quiet table the head's own is old, and clean-up or the catalog's memory may have passed
+   * it.
+   */
   private long newestPosition(Version base) {
     return Math.max(request.target().position(), base.position());
   }
@@ -103,9 +106,7 @@ record Settling(Services services, Locking locking, Request.Settle request) {
             .catalog()
             .commit(
                 new Commit(
-                    new CommitId(
-                        newestPosition(base),
-                        services.ids().next()),
+                    new CommitId(newestPosition(base), services.ids().next()),
                     List.of(part),
                     List.of()),
                 List.of(trace),
