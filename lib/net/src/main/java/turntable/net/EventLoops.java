@@ -1,5 +1,8 @@
 package turntable.net;
 
+import java.util.concurrent.Executor;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.IoEventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SelectStrategy;
@@ -17,26 +20,15 @@ public final class EventLoops {
 
   private EventLoops() {}
 
-  static EventLoopGroup group(String name, int threads) {
-
-    SelectStrategyFactory waiting = EventLoops::pollOrSleep;
+  static EventLoopGroup group(String name, int threads, Pollers pollers) {
     return new MultiThreadIoEventLoopGroup(
         threads,
         new DefaultThreadFactory(name, true),
-        Epoll.isAvailable()
-            ? EpollIoHandler.newFactory(0, waiting)
-            : NioIoHandler.newFactory(SelectorProvider.provider(), waiting));
-  }
-
-  private static SelectStrategy pollOrSleep() {
-    Polling polling = new Polling();
-    return (pollNow, hasTasks) -> {
-      int ready = hasTasks || polling.isWorthIt() ? pollNow.get() : SelectStrategy.SELECT;
-      // A sleep ends with an event too.
-      if (ready != 0) {
-        polling.noteEvent();
+        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory()) {
+      @Override
+      protected IoEventLoop newChild(Executor starter, IoHandlerFactory io, Object... unused) {
+        return new SharedLoop(this, starter, io, pollers);
       }
-      return ready;
     };
   }
 

@@ -18,7 +18,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One network thread. Between two looks at its sockets it runs the turns of the {@link
+ * One network thread's sockets and work, which {@link Pollers} may borrow. Between two looks at its sockets it runs the turns of the {@link
  * EagerThreads} that it has woken, and only then sends what they wrote, so a burst shares packets.
  */
 public final class Loop implements Executor {
@@ -46,7 +46,10 @@ public final class Loop implements Executor {
 
   Loop(EventLoop events) {
     this.events = events;
-    events.execute(() -> OF_THREAD.set(this));
+  }
+
+  void runsOnThisThread() {
+    OF_THREAD.set(this);
   }
 
   /** The loop that the calling thread is, or the one that made it. */

@@ -47,13 +47,18 @@ public final class Network implements Transport, AutoCloseable {
 
   /** Listens on {@code listen}, if given, where port 0 takes any free one. */
   public Network(@Nullable Address listen, Credentials credentials) {
-    this(listen, credentials, 1);
+    this(listen, credentials, 1, 0);
   }
 
-  public Network(@Nullable Address listen, Credentials credentials, int threads) {
-    this.loops = EventLoops.group("net", threads);
+  /** At light load up to {@code pollers} of the threads do the work of all, and never sleep. */
+  public Network(@Nullable Address listen, Credentials credentials, int threads, int pollers) {
+    this(listen, credentials, threads, new Pollers(pollers));
+  }
+
+  Network(@Nullable Address listen, Credentials credentials, int threads, Pollers pollers) {
+    this.loops = EventLoops.group("net", threads, pollers);
     for (EventExecutor events : loops) {
-      Loop loop = new Loop((EventLoop) events);
+      Loop loop = ((SharedLoop) events).loop();
       this.threads.add(loop);
       peers.put(loop, new ConcurrentHashMap<>());
     }

@@ -92,7 +92,7 @@ class TraceTest {
 
   @Test
   void anUntracedCallIsNotTracedByItsServer() {
-    far.serve(INNER, _ -> CompletableFuture.completedFuture(String.valueOf(Trace.current())));
-    assertThat(call(client, far, INNER).join()).isEqualTo("null");
+    far.serve(INNER, _ -> CompletableFuture.completedFuture(Trace.current() == null ? "untraced" : "traced"));
+    assertThat(call(client, far, INNER).join()).isEqualTo("untraced");
   }
 }

@@ -36,7 +36,6 @@ import turntable.net.Deadline;
 import turntable.net.LoopQueues;
 import turntable.net.Method;
 import turntable.net.Network;
-import turntable.net.Polling;
 import turntable.net.RpcException;
 import turntable.net.Transport;
 import turntable.proxy.ProxyNode;
@@ -77,25 +76,32 @@ public final class Node implements AutoCloseable {
     this.directory = directory;
     cluster = directory.description();
     self = cluster.node(name);
-    network = own(new Network(self.listenAddress(), directory.credentials(), networkThreads()));
+    network = own(new Network(self.listenAddress(), directory.credentials(), networkThreads(), pollers()));
     transport = wrapper.apply(network);
   }
 
   /**
    * Statements run on these threads. Nodes that share a machine get more than their even share,
-   * since blob nodes, the controller and often one engine leave theirs idle. Threads that poll take
-   * a whole core each, so there are fewer of them.
+   * since blob nodes, the controller and often one engine leave theirs idle.
    */
   private int networkThreads() {
     double cores = Cores.ofThisNode();
     double wanted =
         switch (self.memberRole()) {
-          case PROXY -> (Polling.ALLOWED ? 1.25 : 2.5) * cores;
-          case ENGINE_A, ENGINE_B -> (Polling.ALLOWED ? 0.5 : 2.1) * cores;
-          case CATALOG -> Polling.ALLOWED ? cores / 4 : Math.min(cores, 2 + cores / 8);
+          case PROXY -> 2.5 * cores;
+          case ENGINE_A, ENGINE_B -> 2.1 * cores;
+          case CATALOG -> Math.min(cores, 2 + cores / 8);
           case RELAY, BLOB, CONTROLLER -> cores / 4;
         };
     return Math.clamp((long) wanted, 1, Runtime.getRuntime().availableProcessors());
+  }
+
+  /** Each takes a whole core. A second pays only where one statement can hold up the next. */
+  private int pollers() {
+    if (!Boolean.getBoolean("turntable.polling") || !Cores.oneToSpare()) {
+      return 0;
+    }
+    return self.memberRole() == Member.Role.PROXY ? Integer.getInteger("tt.proxy", 2) : self.memberRole() == Member.Role.CATALOG ? Integer.getInteger("tt.catalog", 1) : Integer.getInteger("tt.engine", 1);
   }
 
   private <T extends AutoCloseable> T own(T part) {

@@ -25,6 +25,7 @@ public final class Values {
   private final Terms terms;
   private final boolean traced;
   private final int traceOneIn;
+  private final long traceThresholdMillis;
   private final String sessionUser;
   private final String currentUser;
   private final String defaultIsolation;
@@ -55,6 +56,7 @@ public final class Values {
             Checks.bytes(Settings.MEMORY_LIMIT, get(Settings.MEMORY_LIMIT)),
             null);
     traced = isOn(Settings.TRACE);
+    traceThresholdMillis = millis(Settings.TRACE_THRESHOLD);
     traceOneIn = Integer.parseInt(get(Settings.TRACE_ONE_IN));
     idleMillis = millis(Settings.IDLE_TIMEOUT);
     idleInTransactionMillis = millis(Settings.IDLE_IN_TRANSACTION_TIMEOUT);
@@ -121,7 +123,7 @@ public final class Values {
   }
 
   public long traceThresholdMillis() {
-    return millis(Settings.TRACE_THRESHOLD);
+    return traceThresholdMillis;
   }
 
   /** The value of a setting that is known to exist, by its name in lower case. */

@@ -10,7 +10,6 @@ import java.util.concurrent.locks.ReentrantLock;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import turntable.net.Deadline;
-import turntable.net.Polling;
 
 /** Real threads and the system's clocks. Tasks that arrive after closing are dropped. */
 public final class ThreadScheduler implements Scheduler, AutoCloseable {
@@ -18,9 +17,6 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
 
   /** One for a snapshot being written, and the others for large queries. */
   private static final int BACKGROUND_THREADS = 3;
-
-  /** Polling does not see timers, so they may be this late. */
-  private static final Duration MAX_POLL = Duration.ofMillis(5);
 
   /**
    * Callers run tasks for up to a fifth of the time. Beyond that, tasks come in bursts that share a
@@ -40,7 +36,6 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
   private final ScheduledThreadPoolExecutor ordered;
   private final ThreadPoolExecutor beside;
   private final AtomicInteger waiting = new AtomicInteger();
-  private final Polling polling = new Polling();
 
   public ThreadScheduler(String name) {
     ordered =
@@ -69,7 +64,7 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
     waiting.incrementAndGet();
     ordered.execute(() -> {
       runInTurn(task);
-      pollForNext();
+      waiting.decrementAndGet();
     });
   }
 
@@ -101,15 +96,6 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
       runLogged(task);
     } finally {
       turn.unlock();
-    }
-  }
-
-  private void pollForNext() {
-    waiting.decrementAndGet();
-    polling.noteEvent();
-    for (Deadline end = Deadline.after(MAX_POLL);
-        waiting.get() == 0 && polling.isWorthIt() && !end.passed(); ) {
-      Thread.onSpinWait();
     }
   }
 
