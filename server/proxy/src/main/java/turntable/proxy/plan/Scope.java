@@ -29,6 +29,11 @@ public record Scope(List<String> searchPath, @Nullable String tempSchema) {
     return new Scope(List.copyOf(path), tempSchema);
   }
 
+  /** Whether the name of a built-in type can mean nothing else. */
+  public boolean startsWithCatalog() {
+    return searchPath.getFirst().equals(CATALOG);
+  }
+
   /** A stored relation. Other sessions' temporary tables have no name here. */
   public @Nullable Item find(Entries entries, String schema, String name) {
     if (schema.equals(TEMP) || schema.equals(tempSchema)) {

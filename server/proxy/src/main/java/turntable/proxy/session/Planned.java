@@ -54,6 +54,11 @@ final class Planned implements Prepared {
    */
   private @Nullable CachedPlan plan;
 
+  /** For a plan of {@link OpenInserts}: the client's own recipe, and its parameters' types. */
+  private record Written(Recipe recipe, List<SqlType> parameters) {}
+
+  private @Nullable Written written;
+
   private boolean described;
 
   /** Whether its result may still change, as the client has yet to learn of it. */
@@ -91,7 +96,24 @@ final class Planned implements Prepared {
 
   @Override
   public List<SqlType> parameters() {
+    if (written != null) {
+      return written.parameters();
+    }
     return literals.isEmpty() ? boundParameters : List.of();
+  }
+
+  /** Says that the plan stands in for that of another recipe, whose parameters have these types. */
+  void standIn(Recipe own, List<SqlType> parameters) {
+    written = new Written(own, parameters);
+  }
+
+  /** Whether the plan can take values of the types that the client knows. */
+  boolean takes(List<@Nullable Object> parameters) {
+    return written == null || OpenInserts.inRange(parameters, boundParameters);
+  }
+
+  Recipe recipeAsWritten() {
+    return written == null ? recipe : written.recipe();
   }
 
   /**
@@ -117,7 +139,9 @@ final class Planned implements Prepared {
   boolean adopt(CachedPlan fresh) {
     boolean fits = fresh.parameters().equals(boundParameters);
     if (fits) {
-      become(new Planned(text, recipe, literals, fresh));
+      Planned same = new Planned(text, recipe, literals, fresh);
+      same.written = written;
+      become(same);
     }
     return fits;
   }
@@ -174,6 +198,7 @@ final class Planned implements Prepared {
           .with('R', "RevalidateCachedQuery");
     }
     recipe = fresh.recipe;
+    written = fresh.written;
     literals = fresh.literals;
     plan = fresh.plan;
     boundParameters = fresh.boundParameters;

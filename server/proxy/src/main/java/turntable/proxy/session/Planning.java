@@ -57,6 +57,13 @@ final class Planning {
    * says to parse it.
    */
   @Nullable Planned find(String text, List<SqlType> declared) {
+    Planned insert =
+        declared.isEmpty() || !PlanCache.admits(text)
+            ? null
+            : OpenInserts.prepared(text, declared, this::bindShared);
+    if (insert != null) {
+      return insert;
+    }
     PlanCache.Key key = new PlanCache.Key(text, declared, session.scope());
     CachedPlan plan = cache.find(key);
     if (plan == null
@@ -80,6 +87,13 @@ final class Planning {
       if (shape == null || shape.literals().isEmpty()) {
         return null;
       }
+      Planned insert =
+          session.scope().startsWithCatalog()
+              ? OpenInserts.withLiterals(text, shape, this::bindShared, new StatementContext(session))
+              : null;
+      if (insert != null) {
+        return insert;
+      }
       Recipe recipe = Recipe.of(shape.key().text(), shape.key().types());
       CachedPlan plan = bind(recipe, null, transaction.entries());
       List<Object> values = shape.values(plan.parameters(), new StatementContext(session));
@@ -88,6 +102,18 @@ final class Planning {
           : new Planned(text, recipe, Collections.unmodifiableList(values), plan);
     } catch (SqlException _) {
       return null;
+    }
+  }
+
+  private CachedPlan bindShared(Recipe recipe) {
+    return bind(recipe, null, transaction.entries());
+  }
+
+  /** Gives the statement a plan of its own if a shared one cannot take these values. */
+  void fit(Planned statement, List<@Nullable Object> parameters) {
+    if (!statement.takes(parameters)) {
+      forgetReadPoint();
+      rebind(statement);
     }
   }
 
@@ -253,7 +279,7 @@ final class Planning {
           plan(
               statement.hasLiterals()
                   ? Recipe.of(statement.text(), List.of())
-                  : statement.recipe());
+                  : statement.recipeAsWritten());
     }
     if (statement.typesFixed() && !fresh.parameters().equals(statement.parameters())) {
       fresh =

@@ -61,6 +61,7 @@ final class Queries {
   }
 
   Answer run(Planned statement, Call call) {
+    planning.fit(statement, call.parameters());
     Confirmed assumed = planning.assume(statement, call.last());
     Answer answer = assumed == null ? null : writeEarly(statement, assumed, call);
     return answer != null ? answer : runConfirmed(statement, call);
