@@ -29,6 +29,13 @@ public interface Transport {
                 () -> handler.apply(request), Thread::startVirtualThread));
   }
 
+  /** As {@link #serveBlocking}, for short work that a statement waits for. It wakes no thread. */
+  default <Q, R> void serveBriefly(Method<Q, R> method, Function<Q, R> handler) {
+    serve(
+        method,
+        request -> CompletableFuture.supplyAsync(() -> handler.apply(request), EagerThreads::start));
+  }
+
   /** Waits for a future, and throws its failure unwrapped. */
   static <R> R await(CompletableFuture<R> reply) {
     try {

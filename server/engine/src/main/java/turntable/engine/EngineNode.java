@@ -112,9 +112,9 @@ public final class EngineNode implements AutoCloseable {
         EngineProtocol.LOCK_WAITS, _ -> CompletableFuture.completedFuture(writer.lockWaits()));
     transport.serveBlocking(EngineProtocol.CANCEL, silently(id -> jobs.cancel(id.request())));
     Transactions transactions = writer.transactions();
-    transport.serveBlocking(EngineProtocol.HAND_OVER, transactions::handOver);
+    transport.serveBriefly(EngineProtocol.HAND_OVER, transactions::handOver);
     transport.serveBlocking(EngineProtocol.FORWARD, silently(transactions::forwarded));
-    transport.serveBlocking(EngineProtocol.RELEASE, silently(transactions::release));
+    transport.serveBriefly(EngineProtocol.RELEASE, silently(transactions::release));
     transport.serve(
         EngineProtocol.FINISH,
         finish -> {

@@ -32,7 +32,7 @@ public final class Job {
   /** How long work keeps a processor before it lets short statements run. */
   private static final long TIME_SLICE_NANOS = 500_000;
 
-  /** The first slice is mostly on a network thread, where it holds up every request. */
+  /** The first slice is mostly on a network thread, where it holds up every request. A write gets a whole one, since most then end without changing threads. */
   private static final long FIRST_SLICE_NANOS = 200_000;
 
   private static final long LONG_WORK_NANOS = 10_000_000;
@@ -264,7 +264,7 @@ public final class Job {
 
   public void runsOnThisThread() {
     thread = Thread.currentThread();
-    sliceStart = System.nanoTime() + FIRST_SLICE_NANOS - TIME_SLICE_NANOS;
+    sliceStart = System.nanoTime() - (reads ? TIME_SLICE_NANOS - FIRST_SLICE_NANOS : 0);
   }
 
   /** Marks the time that it spends waiting for a lock or sleeping. */

@@ -26,6 +26,9 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
 
   private static final long CALLERS_BURST_NANOS = Duration.ofMillis(20).toNanos();
 
+  /** Less than it takes to wake the member's thread and then the caller's. */
+  private static final Duration MAX_SPIN = Duration.ofNanos(80_000);
+
   /** Held while an ordered task runs, on whichever thread. */
   private final ReentrantLock turn = new ReentrantLock();
 
@@ -70,7 +73,7 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
 
   @Override
   public void executeHere(Runnable task) {
-    if (waiting.get() > 0 || turn.isHeldByCurrentThread() || !turn.tryLock()) {
+    if (waiting.get() > 0 || turn.isHeldByCurrentThread() || !takeTurnSoon()) {
       execute(task);
       return;
     }
@@ -88,6 +91,16 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
     } finally {
       turn.unlock();
     }
+  }
+
+  /** The leader's own sync tends to end just as a follower's answer arrives. */
+  private boolean takeTurnSoon() {
+    for (Deadline end = Deadline.after(MAX_SPIN); !turn.tryLock(); Thread.onSpinWait()) {
+      if (end.passed() || waiting.get() > 0) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void runInTurn(Runnable task) {
