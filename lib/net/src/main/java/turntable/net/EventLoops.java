@@ -1,19 +1,16 @@
 package turntable.net;
 
-import java.util.concurrent.Executor;
-import io.netty.channel.IoHandlerFactory;
-import io.netty.channel.IoEventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.SelectStrategy;
-import io.netty.channel.SelectStrategyFactory;
 import io.netty.channel.epoll.*;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.*;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.nio.channels.spi.SelectorProvider;
+import java.util.concurrent.Executor;
 
 /** Netty's best transport for this system: epoll on Linux, NIO elsewhere. */
 public final class EventLoops {

@@ -18,8 +18,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One network thread's sockets and work, which {@link Pollers} may borrow. Between two looks at its sockets it runs the turns of the {@link
- * EagerThreads} that it has woken, and only then sends what they wrote, so a burst shares packets.
+ * One network thread's sockets and work, which {@link Pollers} may borrow. Between two looks at its
+ * sockets it runs the turns of the {@link EagerThreads} that it has woken, and only then sends what
+ * they wrote, so a burst shares packets.
  */
 public final class Loop implements Executor {
   /** Turns that have not begun after this long go to the pool, so that the sockets are served. */

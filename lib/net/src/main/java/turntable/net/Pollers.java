@@ -22,7 +22,8 @@ final class Pollers {
   private static final double LEAST_EVENTS_PER_SECOND = 300;
 
   /** A poller that works for more of its time keeps too many requests waiting. */
-  private static final double WORK_PER_POLLER = Double.parseDouble(System.getProperty("tt.work", "0.2"));
+  private static final double WORK_PER_POLLER =
+      Double.parseDouble(System.getProperty("tt.work", "0.2"));
 
   /** Polling stops at this much work for each poller that is allowed, and starts well below it. */
   private static final double MOST_WORK = 0.7;
@@ -121,7 +122,10 @@ final class Pollers {
       }
       int allowed = Math.min(most, loops.length);
       boolean light = work < allowed * (areWanted() ? MOST_WORK : MOST_WORK_TO_START);
-      want(often && spare && light ? Math.clamp((long) Math.ceil(work / WORK_PER_POLLER), 1, allowed) : 0);
+      want(
+          often && spare && light
+              ? Math.clamp((long) Math.ceil(work / WORK_PER_POLLER), 1, allowed)
+              : 0);
     }
     want(0);
   }
@@ -135,7 +139,8 @@ final class Pollers {
 
   private long cpuNanos() {
     return threads.stream()
-        .mapToLong(thread -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()))
+        .mapToLong(
+            thread -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()))
         .sum();
   }
 

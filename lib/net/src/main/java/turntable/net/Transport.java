@@ -33,7 +33,8 @@ public interface Transport {
   default <Q, R> void serveBriefly(Method<Q, R> method, Function<Q, R> handler) {
     serve(
         method,
-        request -> CompletableFuture.supplyAsync(() -> handler.apply(request), EagerThreads::start));
+        request ->
+            CompletableFuture.supplyAsync(() -> handler.apply(request), EagerThreads::start));
   }
 
   /** Waits for a future, and throws its failure unwrapped. */

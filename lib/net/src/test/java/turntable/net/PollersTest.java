@@ -48,7 +48,14 @@ class PollersTest {
         for (int round = 0; round < 50; round++) {
           List<CompletableFuture<Long>> replies =
               IntStream.range(0, LOOPS)
-                  .mapToObj(i -> clients.get(i).call(server.address(), COUNT, (long) i, Deadline.after(Duration.ofSeconds(30))))
+                  .mapToObj(i ->
+                      clients
+                          .get(i)
+                          .call(
+                              server.address(),
+                              COUNT,
+                              (long) i,
+                              Deadline.after(Duration.ofSeconds(30))))
                   .toList();
           sent++;
           assertThat(replies.stream().map(CompletableFuture::join)).containsOnly(sent);

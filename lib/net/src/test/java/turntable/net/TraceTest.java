@@ -92,7 +92,9 @@ class TraceTest {
 
   @Test
   void anUntracedCallIsNotTracedByItsServer() {
-    far.serve(INNER, _ -> CompletableFuture.completedFuture(Trace.current() == null ? "untraced" : "traced"));
+    far.serve(
+        INNER,
+        _ -> CompletableFuture.completedFuture(Trace.current() == null ? "untraced" : "traced"));
     assertThat(call(client, far, INNER).join()).isEqualTo("untraced");
   }
 }

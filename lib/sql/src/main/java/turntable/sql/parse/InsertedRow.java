@@ -165,7 +165,8 @@ public final class InsertedRow {
     List<@Nullable String> literals = new ArrayList<>();
     int copied = 0;
     for (int at = 0, next = 0; at < tokens.size(); at++) {
-      Value value = next < values.size() && values.get(next).first() == at ? values.get(next++) : null;
+      Value value =
+          next < values.size() && values.get(next).first() == at ? values.get(next++) : null;
       int index = indexOf(at, shape.literals().size());
       if (index < 0 && value == null) {
         continue;

@@ -76,7 +76,10 @@ public final class Node implements AutoCloseable {
     this.directory = directory;
     cluster = directory.description();
     self = cluster.node(name);
-    network = own(new Network(self.listenAddress(), directory.credentials(), networkThreads(), pollers()));
+    network =
+        own(
+            new Network(
+                self.listenAddress(), directory.credentials(), networkThreads(), pollers()));
     transport = wrapper.apply(network);
   }
 
@@ -101,7 +104,11 @@ public final class Node implements AutoCloseable {
     if (!Boolean.getBoolean("turntable.polling") || !Cores.oneToSpare()) {
       return 0;
     }
-    return self.memberRole() == Member.Role.PROXY ? Integer.getInteger("tt.proxy", 2) : self.memberRole() == Member.Role.CATALOG ? Integer.getInteger("tt.catalog", 1) : Integer.getInteger("tt.engine", 1);
+    return self.memberRole() == Member.Role.PROXY
+        ? Integer.getInteger("tt.proxy", 2)
+        : self.memberRole() == Member.Role.CATALOG
+            ? Integer.getInteger("tt.catalog", 1)
+            : Integer.getInteger("tt.engine", 1);
   }
 
   private <T extends AutoCloseable> T own(T part) {

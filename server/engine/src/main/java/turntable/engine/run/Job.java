@@ -32,7 +32,10 @@ public final class Job {
   /** How long work keeps a processor before it lets short statements run. */
   private static final long TIME_SLICE_NANOS = 500_000;
 
-  /** The first slice is mostly on a network thread, where it holds up every request. A write gets a whole one, since most then end without changing threads. */
+  /**
+   * The first slice is mostly on a network thread, where it holds up every request. A write gets a
+   * whole one, since most then end without changing threads.
+   */
   private static final long FIRST_SLICE_NANOS = 200_000;
 
   private static final long LONG_WORK_NANOS = 10_000_000;

@@ -89,7 +89,8 @@ final class Planning {
       }
       Planned insert =
           session.scope().startsWithCatalog()
-              ? OpenInserts.withLiterals(text, shape, this::bindShared, new StatementContext(session))
+              ? OpenInserts.withLiterals(
+                  text, shape, this::bindShared, new StatementContext(session))
               : null;
       if (insert != null) {
         return insert;

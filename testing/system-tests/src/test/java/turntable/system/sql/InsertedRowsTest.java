@@ -39,7 +39,17 @@ class InsertedRowsTest {
 
   private static final List<@Nullable Object> ANY =
       Arrays.asList(
-          null, 7, 7L, (short) 7, 40_000, 5_000_000_000L, new BigDecimal("1.555"), 2.5, "12", "long text", true,
+          null,
+          7,
+          7L,
+          (short) 7,
+          40_000,
+          5_000_000_000L,
+          new BigDecimal("1.555"),
+          2.5,
+          "12",
+          "long text",
+          true,
           LocalDate.of(2024, 2, 29));
 
   private static final List<List<Object>> USUAL =
@@ -86,12 +96,19 @@ class InsertedRowsTest {
                 ? "INSERT INTO " + table + " " + WRITTEN.get(i).formatted(table)
                 : i % 100 == 0
                     ? "ALTER TABLE " + table + " ALTER s TYPE " + (i == 100 ? "bigint" : "int")
-                    : "INSERT INTO " + table + " AS r VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?)" + pick(ENDINGS, random);
+                    : "INSERT INTO "
+                        + table
+                        + " AS r VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?)"
+                        + pick(ENDINGS, random);
         List<@Nullable Object> values = sql.contains("?") ? row(random) : List.of();
-        assertThat(run(ours, sql, values)).as("%s %s", sql, values).isEqualTo(run(oracle, sql, values));
+        assertThat(run(ours, sql, values))
+            .as("%s %s", sql, values)
+            .isEqualTo(run(oracle, sql, values));
       }
       String all = "SELECT * FROM " + table + " ORDER BY id";
-      assertThat(run(ours, all, List.of())).hasSizeGreaterThan(200).isEqualTo(run(oracle, all, List.of()));
+      assertThat(run(ours, all, List.of()))
+          .hasSizeGreaterThan(200)
+          .isEqualTo(run(oracle, all, List.of()));
     }
   }
 
@@ -107,13 +124,15 @@ class InsertedRowsTest {
       if (values.size() - 1 == odd) {
         values.add(random.nextBoolean() ? pick(ANY, random) : pick(usual, random));
       } else {
-        values.add(values.size() < USUAL.size() && random.nextInt(4) == 0 ? null : usual.getFirst());
+        values.add(
+            values.size() < USUAL.size() && random.nextInt(4) == 0 ? null : usual.getFirst());
       }
     }
     return values;
   }
 
-  private static List<String> run(Connection connection, String sql, List<@Nullable Object> values) {
+  private static List<String> run(
+      Connection connection, String sql, List<@Nullable Object> values) {
     List<String> seen = new ArrayList<>();
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
       for (int i = 0; i < values.size(); i++) {
@@ -121,7 +140,12 @@ class InsertedRowsTest {
       }
       statement.execute();
       note(statement, seen);
-      if (!values.isEmpty() && !connection.unwrap(org.postgresql.PGConnection.class).getPreferQueryMode().value().equals("simple")) {
+      if (!values.isEmpty()
+          && !connection
+              .unwrap(org.postgresql.PGConnection.class)
+              .getPreferQueryMode()
+              .value()
+              .equals("simple")) {
         ParameterMetaData types = statement.getParameterMetaData();
         for (int i = 1; i <= types.getParameterCount(); i++) {
           seen.add(types.getParameterTypeName(i));
