@@ -51,3 +51,5 @@ COMMENT ON TYPE books.stage IS 'Where a payout stands';
 CREATE TABLE books.payouts (stage books.stage DEFAULT 'held', currency books.code, earlier books.an_open_stage);
 CREATE INDEX ON books.payouts (currency) WHERE stage = 'due';
 INSERT INTO books.payouts VALUES ('paid', 'USD', 'due'), ('held', DEFAULT, NULL);
+CREATE MATERIALIZED VIEW books.staged AS SELECT stage, count(*) FROM books.payouts GROUP BY 1;
+CREATE UNIQUE INDEX ON books.staged (stage);

@@ -58,7 +58,7 @@ public final class Item {
 
   /** The kind as messages name it. */
   public String noun() {
-    return kind().name().toLowerCase(Locale.ROOT);
+    return isMaterialized() ? "materialized view" : kind().name().toLowerCase(Locale.ROOT);
   }
 
   /** A relation's schema. */
@@ -80,7 +80,12 @@ public final class Item {
     return (Definition.Table) rel().definition();
   }
 
-  public SqlType type() {
+  /** The query of a view, materialized or not; else null. */
+public Definition.@Nullable View view() { return object instanceof Rel rel ? rel.view() : null; }
+
+public boolean isMaterialized() { return object instanceof Rel rel && rel.source() != null; }
+
+public SqlType type() {
     return ((Definition.Type) rel().definition()).type();
   }
 
@@ -121,7 +126,7 @@ public final class Item {
     } else if (object instanceof StoredObject.ForeignKey key) {
       ids.add(idOfForeignKeys(key.child().tableId()));
       ids.add(idOfForeignKeys(key.parent().tableId()));
-    } else if (object instanceof Rel rel && rel.definition() instanceof Definition.View view) {
+    } else if (view() instanceof Definition.View view) {
       view.dependencies().forEach(read -> ids.add(read.id()));
     } else if (object instanceof Rel rel
         && rel.definition() instanceof Definition.Sequence sequence) {

@@ -65,7 +65,7 @@ final class AlterParser {
     if (kind == ObjectKind.SEQUENCE && !in.at("owner") && !in.at("set")) {
       return new Alter(kind, name, ifExists, sequence(in));
     }
-    if (kind != ObjectKind.TABLE && !in.at("owner")) {
+    if (kind != ObjectKind.TABLE && kind != ObjectKind.MATERIALIZED_VIEW && !in.at("owner")) {
       throw other(in, "ALTER " + kind);
     }
     return new Alter(kind, name, ifExists, in.list(AlterParser::alteration));

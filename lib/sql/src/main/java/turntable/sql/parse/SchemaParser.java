@@ -82,14 +82,23 @@ final class SchemaParser {
             options,
             in.accept("owned", "by") ? owningColumn(in) : null);
       }
-      case SCHEMA -> schema(in);
+      case SCHEMA -> schema(in); case MATERIALIZED_VIEW -> {
+ if (temporary || !(TableParser.createTable(in, false) instanceof SchemaChange.CreateTableAs table)) { throw in.unexpected(); }
+ yield new SchemaChange.CreateMaterializedView(table); }
       case TYPE -> UserTypeParser.createType(in);
       case DOMAIN -> UserTypeParser.createDomain(in);
       case COLUMN -> throw in.unexpected();
     };
   }
 
-  static ObjectKind kind(Tokens in, String verb) {
+  static SchemaChange refresh(Tokens in) {
+  in.expect("materialized", "view");
+  boolean concurrently = in.accept("concurrently");
+  return new SchemaChange.Refresh(in.qualifiedName(), concurrently, in.accept("with", "data") || !in.accept("with", "no", "data"));
+}
+
+static ObjectKind kind(Tokens in, String verb) {
+ if (in.accept("materialized", "view")) { return ObjectKind.MATERIALIZED_VIEW; }
     String word = in.acceptAny("table", "view", "index", "sequence", "schema", "type", "domain");
     if (word.isEmpty()) {
       throw otherObject(in, verb);

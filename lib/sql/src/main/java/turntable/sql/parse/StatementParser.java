@@ -26,7 +26,7 @@ final class StatementParser {
       Keywords.words("select with values table ( insert update delete merge");
   private static final Set<String> UNSUPPORTED =
       Keywords.words(
-          "checkpoint cluster do import listen load notify reassign refresh reindex security");
+          "checkpoint cluster do import listen load notify reassign reindex security");
   private static final Set<String> ROLE_WORDS = Keywords.words("role user group");
 
   private StatementParser() {}
@@ -66,7 +66,8 @@ final class StatementParser {
       case "create" -> role ? AccessParser.createRole(in) : SchemaParser.create(in);
       case "alter" -> role ? AccessParser.alterRole(in) : AlterParser.alter(in);
       case "drop" -> role ? AccessParser.dropRole(in) : SchemaParser.drop(in);
-      case "truncate" -> SchemaParser.truncate(in);
+      case "refresh" -> SchemaParser.refresh(in);
+case "truncate" -> SchemaParser.truncate(in);
       case "comment" -> SchemaParser.comment(in);
       case "grant", "revoke" -> AccessParser.grant(in, word.equals("revoke"));
       default -> {

@@ -20,24 +20,25 @@ public sealed interface StoredObject {
    * @param options storage parameters such as {@code fillfactor=100}, which change no answer; and
    *     the marks of row security
    * @param typeIds the enums and domains that its columns and texts use, at any depth
-   */
+ * @param source the query of a materialized view, which is otherwise a table
+ */
   record Rel(
       Definition definition,
       Access access,
       Map<Integer, String> comments,
       List<String> options,
-      @Since(3) List<Long> typeIds)
+      @Since(3) List<Long> typeIds, @Since(3) Definition.@Nullable View source)
       implements StoredObject {
     // No storage parameter looks like these, as each has an equals sign.
     public static final String ROW_SECURITY = "row security";
     public static final String FORCED_ROW_SECURITY = "forced row security";
 
-    public static final String MERGE_INCREMENTS = "merge_increments";
+    public static final String UNPOPULATED = "unpopulated";
+public static final String MERGE_INCREMENTS = "merge_increments";
 
     public Rel(
         Definition definition, Access access, Map<Integer, String> comments, List<String> options) {
-      this(definition, access, comments, options, List.of());
-    }
+      this(definition, access, comments, options, List.of(), null); }
 
     public boolean mergesIncrements() {
       return options.contains(MERGE_INCREMENTS + "=on");
@@ -48,23 +49,40 @@ public sealed interface StoredObject {
     }
 
     public Rel with(Definition changed) {
-      return new Rel(changed, access, comments, options, typeIds);
+      return new Rel(changed, access, comments, options, typeIds, source);
     }
 
     public Rel with(Access changed) {
-      return new Rel(definition, changed, comments, options, typeIds);
+      return new Rel(definition, changed, comments, options, typeIds, source);
     }
 
-    public Rel withComments(Map<Integer, String> changed) {
-      return new Rel(definition, access, changed, options, typeIds);
+    /** The query of a view, materialized or not. */
+public Definition.@Nullable View view() {
+  return source != null && definition instanceof Definition.Table table
+     ? new Definition.View(source.query(), source.searchPath(), table.columns(), source.dependencies())
+     : definition instanceof Definition.View view ? view : null;
+}
+
+public Rel withView(Definition.View changed) {
+  return definition instanceof Definition.View ? with(changed)
+     : new Rel(definition, access, comments, options, typeIds, new Definition.View(changed.query(), changed.searchPath(), List.of(), changed.dependencies()));
+}
+
+/** Sets or clears one of the marks. */
+public Rel marked(String mark, boolean on) {
+  return withOptions(Stream.concat(options.stream().filter(option -> !option.equals(mark)), on ? Stream.of(mark) : Stream.empty()).toList());
+}
+
+public Rel withComments(Map<Integer, String> changed) {
+      return new Rel(definition, access, changed, options, typeIds, source);
     }
 
     public Rel withOptions(List<String> changed) {
-      return new Rel(definition, access, comments, changed, typeIds);
+      return new Rel(definition, access, comments, changed, typeIds, source);
     }
 
     public Rel withTypeIds(List<Long> changed) {
-      return new Rel(definition, access, comments, options, changed);
+      return new Rel(definition, access, comments, options, changed, source);
     }
   }
 

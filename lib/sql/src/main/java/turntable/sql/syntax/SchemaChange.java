@@ -13,10 +13,9 @@ public sealed interface SchemaChange extends Statement {
     VIEW,
     INDEX,
     SEQUENCE,
-    COLUMN,
-    TYPE,
-    DOMAIN
-  }
+    COLUMN, TYPE, DOMAIN, MATERIALIZED_VIEW;
+
+@Override public String toString() { return name().replace('_', ' '); } }
 
   enum OnCommit {
     PRESERVE_ROWS,
@@ -116,7 +115,11 @@ public sealed interface SchemaChange extends Statement {
       Sourced<Query> query)
       implements SchemaChange {}
 
-  record CreateIndex(
+  record CreateMaterializedView(CreateTableAs table) implements SchemaChange {}
+
+record Refresh(QualifiedName name, boolean concurrently, boolean withData) implements SchemaChange {}
+
+record CreateIndex(
       @Nullable String name,
       QualifiedName table,
       boolean unique,

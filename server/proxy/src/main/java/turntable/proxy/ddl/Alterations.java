@@ -63,6 +63,7 @@ final class Alterations {
       throw SqlException.unsupported("SET ENGINE together with other changes");
     }
     Item before = named(alter);
+if (before.isMaterialized() && !alter.alterations().stream().allMatch(MaterializedViews::allows)) { Editor.ordinaryTable(before); }
     if (before.kind() == Entry.Kind.TABLE
         && !(alter.alterations().getFirst() instanceof SetEngine)) {
       editor.rights().requireOwner(before);
@@ -214,15 +215,9 @@ final class Alterations {
     StoredObject.Rel rel = table.rel();
     String mark =
         set.forOwner() ? StoredObject.Rel.FORCED_ROW_SECURITY : StoredObject.Rel.ROW_SECURITY;
-    List<String> options = new ArrayList<>(rel.options());
-    options.remove(mark);
-    if (set.on()) {
-      options.add(mark);
-    }
-    editor.replace(table, rel.withOptions(options));
-  }
+    editor.replace(table, rel.marked(mark, set.on())); }
 
-  private boolean hasConstraint(Item table, String name, boolean ifExists) {
+private boolean hasConstraint(Item table, String name, boolean ifExists) {
     return new Constraints(editor).exists(Editor.ofKind(table, Entry.Kind.TABLE), name)
         || editor.skip(
             ifExists,

@@ -32,7 +32,7 @@ import turntable.sql.syntax.SchemaChange.KeyConstraint;
  */
 final class Constraints {
   /** No stored schema can have this name. */
-  private static final String SCHEMA_OF_OLD_ROWS = "pg_before";
+  static final String SCHEMA_OF_OLD_ROWS = "pg_before";
 
   private final Editor editor;
   private final Workspace workspace;

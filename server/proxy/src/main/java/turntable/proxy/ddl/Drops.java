@@ -113,7 +113,7 @@ public final class Drops {
         drop.ifExists(),
         new SqlException(
             state,
-            drop.kind().name().toLowerCase(Locale.ROOT)
+            drop.kind().toString().toLowerCase(Locale.ROOT)
                 + " \""
                 + name.name()
                 + "\" does not exist"));

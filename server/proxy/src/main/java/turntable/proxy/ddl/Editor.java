@@ -116,8 +116,12 @@ public final class Editor {
   }
 
   Item table(QualifiedName name) {
-    return ofKind(relation(name), Entry.Kind.TABLE);
-  }
+    return ordinaryTable(relation(name)); }
+
+static Item ordinaryTable(Item item) {
+  if (item.isMaterialized()) { throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + item.name() + "\" is not a table"); }
+  return ofKind(item, Entry.Kind.TABLE);
+}
 
   static Item ofKind(Item item, Entry.Kind kind) {
     if (item.kind() != kind) {
@@ -295,7 +299,7 @@ public final class Editor {
 
   private StoredObject withTypeIds(StoredObject object) {
     return object instanceof StoredObject.Rel rel
-        ? rel.withTypeIds(new TypeUsers(this).usedBy(rel.definition()))
+        ? rel.withTypeIds(new TypeUsers(this).usedBy(rel))
         : object;
   }
 

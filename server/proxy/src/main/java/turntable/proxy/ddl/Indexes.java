@@ -84,7 +84,7 @@ public final class Indexes {
 
   /** Null if it exists already. Without {@code check}, the caller answers for the table's rows. */
   @Nullable Item create(CreateIndex create, boolean check) {
-    Item table = editor.table(create.table());
+    Item table = Editor.ofKind(editor.relation(create.table()), Entry.Kind.TABLE);
     editor.rights().requireOwner(table);
     editor.workspace().requireNoCursorOn(table, "CREATE INDEX");
     editor.rights().require(editor.get(table.parent()), Access.Privilege.CREATE);

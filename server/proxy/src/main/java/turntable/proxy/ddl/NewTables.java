@@ -82,20 +82,13 @@ final class NewTables {
     if (!editor.claim(schema.id(), name, header.ifNotExists())) {
       return "CREATE TABLE AS";
     }
-    if (create.columns().size() > query.results().size()) {
-      throw new SqlException(SqlState.SYNTAX_ERROR, "too many column names were specified");
-    }
+    
     // Under its own name, the new table could hide one that the query reads.
     boolean hides = query.dependencies().stream().anyMatch(read -> read.name().equals(name));
     TableDraft draft =
         TableDraft.fresh(editor, schema, hides ? "pg_new_" + editor.workspace().newId() : name);
-    for (TableColumn column : Views.columns(query, create.columns())) {
-      int folded = query.results().get(column.id() - 1).foldedModifier();
-      draft.addColumn(
-          column.name(), create.withData() ? column.type().withModifier(folded) : column.type());
-    }
-    Item table = finish(draft, header);
-    String tag =
+    Item table = forRowsOf(query, create, draft);
+String tag =
         create.withData()
             ? "SELECT " + editor.workspace().fill(table, create.query().text())
             : "CREATE TABLE AS";
@@ -105,7 +98,17 @@ final class NewTables {
     return tag;
   }
 
-  private Item finish(TableDraft draft, TableHeader header) {
+  /** Makes an empty table with a query's columns. */
+Item forRowsOf(BoundStatement query, CreateTableAs create, TableDraft draft) {
+  if (create.columns().size() > query.results().size()) { throw new SqlException(SqlState.SYNTAX_ERROR, "too many column names were specified"); }
+  for (TableColumn column : Views.columns(query, create.columns())) {
+    int folded = query.results().get(column.id() - 1).foldedModifier();
+    draft.addColumn(column.name(), create.withData() ? column.type().withModifier(folded) : column.type());
+  }
+  return finish(draft, create.header());
+}
+
+private Item finish(TableDraft draft, TableHeader header) {
     Item table = draft.create(storageOptions(header.storage(), editor));
     if (header.onCommit() != OnCommit.PRESERVE_ROWS && !editor.isTemporary(table)) {
       throw new SqlException(

@@ -52,7 +52,9 @@ public final class SchemaChanges {
         new Domains(editor).create(create);
         yield "CREATE DOMAIN";
       }
-      case Drop drop -> {
+      case SchemaChange.CreateMaterializedView create -> new MaterializedViews(editor).create(create.table());
+case SchemaChange.Refresh refresh -> { new MaterializedViews(editor).refresh(refresh); yield "REFRESH MATERIALIZED VIEW"; }
+case Drop drop -> {
         Drops.drop(drop, editor);
         yield "DROP " + drop.kind();
       }
@@ -80,7 +82,9 @@ public final class SchemaChanges {
       return new UserTypes(editor).named(kind, name);
     }
     Item item = editor.relation(name);
-    return kind == ObjectKind.COLUMN || (kind == ObjectKind.TABLE && !exactly)
+    if (kind == ObjectKind.MATERIALIZED_VIEW) { return MaterializedViews.require(item); }
+if (kind == ObjectKind.TABLE && exactly) { return Editor.ordinaryTable(item); }
+return kind == ObjectKind.COLUMN || kind == ObjectKind.TABLE
         ? item
         : Editor.ofKind(item, Entry.Kind.valueOf(kind.name()));
   }

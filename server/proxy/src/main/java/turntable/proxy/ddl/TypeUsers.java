@@ -1,5 +1,6 @@
 package turntable.proxy.ddl;
 
+import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -36,7 +37,7 @@ final class TypeUsers {
   }
 
   /** The ids of the types that a definition uses. */
-  List<Long> usedBy(Definition definition) {
+  List<Long> usedBy(StoredObject.Rel rel) { Definition definition = Objects.requireNonNullElse(rel.view(), rel.definition());
     if (!editor.entries().hasAny(Entry.Kind.TYPE)) {
       return List.of();
     }
@@ -129,8 +130,8 @@ final class TypeUsers {
       draft.removeConstraint(check.name());
       draft.addCheck(change.of(check));
     }
-    draft.save();
-  }
+    Item saved = draft.save();
+if (table.view() instanceof Definition.View source) { editor.replace(saved, saved.rel().withView(change.of(source))); } }
 
   private record Change(Map<List<String>, SqlType> before, NamedType.Declared newer) {
     String of(String text, Function<String, Object> parser) {
@@ -181,7 +182,7 @@ final class TypeUsers {
   /** Takes the type out of all that use it, as DROP ... CASCADE does. */
   void release(Item type) {
     for (Item user : of(type)) {
-      if (user.kind() != Entry.Kind.TABLE) {
+      if (user.kind() != Entry.Kind.TABLE || user.isMaterialized()) {
         Drops.dropWithDependents(user, editor);
       }
     }

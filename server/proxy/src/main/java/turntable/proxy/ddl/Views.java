@@ -1,5 +1,8 @@
 package turntable.proxy.ddl;
 
+import turntable.sql.bind.Binder;
+import java.util.stream.Stream;
+import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -33,7 +36,7 @@ final class Views {
     return editor
         .entries()
         .dependents(relation.id())
-        .filter(item -> item.kind() == Entry.Kind.VIEW)
+        .filter(item -> item.view() != null)
         .toList();
   }
 
@@ -61,41 +64,14 @@ final class Views {
   }
 
   void create(CreateView create) {
-    BoundStatement query = editor.workspace().bind(create.query().tree());
-    if (!query.parameters().isEmpty()) {
-      throw new SqlException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $1");
-    }
-    if (!(query.program() instanceof Program.Read)) {
-      throw SqlException.unsupported("a view that locks rows");
-    }
-    if (create.columns().size() > query.results().size()) {
+BoundStatement query = bind(create.query().tree());
+if (create.columns().size() > query.results().size()) {
       throw new SqlException(
           SqlState.SYNTAX_ERROR, "CREATE VIEW specifies more column names than columns");
     }
-    List<Item> read =
-        query.dependencies().stream()
-            .map(relation -> editor.entries().byId(relation.id()))
-            .filter(Objects::nonNull)
-            .distinct()
-            .toList();
-    Item schema =
-        editor.schemaFor(
-            create.name(), create.temporary() || read.stream().anyMatch(editor::isTemporary));
-    List<String> path =
-        editor.workspace().scope().searchPath().stream()
-            .filter(name -> !name.equals(Scope.TEMP) || schema.name().startsWith(Scope.TEMP_PREFIX))
-            .toList();
-    Definition.View view =
-        new Definition.View(
-            editor.storedText().ofQuery(create.query().text()),
-            path,
-            columns(query, create.columns()),
-            query.dependencies().stream()
-                .filter(each -> !(each.definition() instanceof Definition.Type))
-                .map(Views::asSeenNow)
-                .toList());
-    read.forEach(editor::relyOn);
-    Item old = editor.entries().byName(Editor.relationName(schema.id(), create.name().name()));
+    Item schema = editor.schemaFor(create.name(), create.temporary() || read(query).anyMatch(editor::isTemporary));
+Definition.View view = define(create.query().text(), query, create.columns(), schema);
+Item old = editor.entries().byName(Editor.relationName(schema.id(), create.name().name()));
     if (old == null || !create.orReplace()) {
       editor.createRelation(
           schema.id(), create.name().name(), view, editor.rights().roleId(), List.of());
@@ -104,7 +80,28 @@ final class Views {
     }
   }
 
-  /** The views whose answers rest on this column. */
+  BoundStatement bind(Query tree) {
+  BoundStatement query = editor.workspace().bind(tree);
+  if (!query.parameters().isEmpty()) { throw new SqlException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $1"); }
+  if (!(query.program() instanceof Program.Read)) { throw SqlException.unsupported("a view that locks rows"); }
+  return query;
+}
+
+Stream<Item> read(BoundStatement query) {
+  return query.dependencies().stream().flatMap(relation -> Stream.ofNullable(editor.entries().byId(relation.id())));
+}
+
+/** The commit then fails if another session changes what the query reads. */
+Definition.View define(String text, BoundStatement query, List<String> names, Item schema) {
+  read(query).forEach(editor::relyOn);
+  return new Definition.View(
+      editor.storedText().ofQuery(text),
+      editor.workspace().scope().searchPath().stream().filter(name -> !name.equals(Scope.TEMP) || schema.name().startsWith(Scope.TEMP_PREFIX)).toList(),
+      columns(query, names),
+      query.dependencies().stream().filter(each -> !(each.definition() instanceof Definition.Type)).map(Views::asSeenNow).toList());
+}
+
+/** The views whose answers rest on this column. */
   List<Item> reading(Item table, TableColumn column) {
     return over(table, editor).stream()
         .filter(view -> bind(view).uses(table.id(), column.id()))
@@ -129,15 +126,13 @@ final class Views {
   }
 
   private BoundStatement bind(Item view) {
-    return editor
-        .workspace()
-        .bind((Query) Parser.parseStatement("SELECT * FROM " + editor.entries().sqlName(view)));
-  }
+    return Binder.bindView(new Relation(view.id(), editor.entries().schemaName(view), view.name(), requireNonNull(view.view())), editor.workspace().names());
+}
 
-  /** Tells the views that read a relation where it is now. */
+/** Tells the views that read a relation where it is now. */
   void follow(Item relation, String schema) {
     for (Item item : over(relation, editor)) {
-      Definition.View view = (Definition.View) item.rel().definition();
+      Definition.View view = requireNonNull(item.view());
       List<Definition.Dependency> dependencies =
           view.dependencies().stream()
               .map(read ->
@@ -153,9 +148,7 @@ final class Views {
               .toList();
       editor.replace(
           item,
-          item.rel()
-              .with(
-                  new Definition.View(
+          item.rel().withView(new Definition.View(
                       view.query(), view.searchPath(), view.columns(), dependencies)));
     }
   }

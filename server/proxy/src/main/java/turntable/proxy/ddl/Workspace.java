@@ -71,8 +71,7 @@ public interface Workspace {
   long fill(Item table, String query);
 
   /**
-   * Replaces a locked table's rows with those of a query, which reads the old rows as {@code
-   * before}.
+   * Replaces a locked table's rows with those of a query, which reads the old rows as {@code before}. Returns how many.
    */
-  void rewrite(Item table, String query, Relation before);
+  long rewrite(Item table, String query, Relation before);
 }

@@ -1,5 +1,8 @@
 package turntable.proxy.plan;
 
+import turntable.sql.SqlState;
+import turntable.sql.schema.StoredObject;
+import turntable.sql.SqlException;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntToLongFunction;
@@ -82,7 +85,11 @@ public final class CachedPlan {
         };
     Relation target = statement.target();
     Item table = target == null ? null : names.entries().byId(target.id());
-    if (table != null && table.rel().mergesIncrements()) {
+    if (table != null && table.isMaterialized() && !(form instanceof StatementText.InsertInto)) {
+  throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "cannot change materialized view \"" + table.name() + '"');
+}
+requirePopulated(bound, names.entries());
+if (table != null && table.rel().mergesIncrements()) {
       statement.mergeIfIncrement();
     }
     this.constantErrors = constantErrors;
@@ -212,7 +219,17 @@ public final class CachedPlan {
         ((Program.Read<Plan>) read.program()).query(), read.sources(), estimatedRows, resources);
   }
 
-  private boolean reads(long tableId) {
+  private static void requirePopulated(BoundStatement bound, Entries entries) {
+  for (Relation relation : bound.relations()) {
+    Item item = entries.byId(relation.id());
+    if (item != null && item.isMaterialized() && item.rel().options().contains(StoredObject.Rel.UNPOPULATED)) {
+      throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "materialized view \"" + item.name() + "\" has not been populated")
+          .with('H', "Use the REFRESH MATERIALIZED VIEW command.");
+    }
+  }
+}
+
+private boolean reads(long tableId) {
     for (long id : statement.tableIds()) {
       if (id == tableId) {
         return true;

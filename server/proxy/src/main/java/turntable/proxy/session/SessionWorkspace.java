@@ -1,5 +1,6 @@
 package turntable.proxy.session;
 
+import turntable.sql.schema.Definition;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -263,15 +264,16 @@ final class SessionWorkspace implements Workspace {
   }
 
   @Override
-  public void rewrite(Item table, String query, Relation before) {
+  public long rewrite(Item table, String query, Relation before) {
     Planned insert =
         planning.plan(
             new Recipe(
                 new StatementText.InsertInto(entries.asRelation(table), query),
                 List.of(),
                 List.of(before)));
-    onNewestRows(
-        List.of(table), () -> queries.write(insert, new Call(List.of(), null, false), null, true));
+    Supplier<Long> write = () -> queries.write(insert, new Call(List.of(), null, false), null, true);
+// A refresh reads other tables, and does so at the transaction's snapshot.
+return before.definition() instanceof Definition.View ? write.get() : onNewestRows(List.of(table), write);
   }
 
   /** No engine can run the query, so its rows are sent to one as in a COPY. */

@@ -24,7 +24,7 @@ record ColumnInfo(RelationInfo relation, TableColumn column) {
   static Stream<ColumnInfo> attributes(RelationInfo relation) {
     return Stream.concat(
         Stream.of(SystemColumn.values())
-            .filter(_ -> relation.kind() == 'r' || relation.kind() == 'S')
+            .filter(_ -> relation.kind() != 'v' && relation.kind() != 'i')
             .map(column -> new ColumnInfo(relation, column.column())),
         withDropped(relation));
   }

@@ -1,5 +1,6 @@
 package turntable.proxy.system;
 
+import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -52,7 +53,7 @@ final class Dependencies {
         "pg_rewrite",
         new Contents<>(
                 Contents.PER_RELATION,
-                seek -> seek.relations().filter(r -> r.definition() instanceof Definition.View))
+                seek -> seek.relations().filter(r -> r.view() != null))
             .key("oid", Seek.Key.ID, Dependencies::ruleOf)
             .key("ev_class", Seek.Key.ID, RelationInfo::id)
             .constant("rulename", "_RETURN")
@@ -194,7 +195,7 @@ final class Dependencies {
   }
 
   private static Stream<Row> of(RelationInfo relation, Directory directory) {
-    return switch (relation.definition()) {
+    return switch (Objects.requireNonNullElse(relation.view(), relation.definition())) {
       case Definition.Type _ -> Stream.empty();
       case Definition.SystemView _ ->
           isOwn(relation.schema())
@@ -242,8 +243,8 @@ final class Dependencies {
    */
   private static Stream<Row> ofRule(RelationInfo relation, RelationInfo read, Directory directory) {
     long rule = ruleOf(relation);
-    Definition.View view = (Definition.View) relation.definition();
-    BoundStatement query = Binder.bindView(relation.asRelation(), directory.session().namespace());
+    Definition.View view = requireNonNull(relation.view());
+    BoundStatement query = Binder.bindView(relation.asView(), directory.session().namespace());
     List<Integer> columnIds =
         read.columns().stream()
             .map(TableColumn::id)

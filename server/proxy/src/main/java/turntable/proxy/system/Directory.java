@@ -150,7 +150,7 @@ record Directory(SessionInfo session, Entries entries, Layouts layouts) {
         item == null
             ? ' '
             : switch (item.kind()) {
-              case TABLE -> 'r';
+              case TABLE -> item.isMaterialized() ? 'm' : 'r';
               case VIEW -> 'v';
               case SEQUENCE -> 'S';
               case INDEX -> 'i';

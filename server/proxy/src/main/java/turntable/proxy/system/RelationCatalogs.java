@@ -79,7 +79,10 @@ final class RelationCatalogs {
             .named("schemaname", "viewname", r -> r)
             .with("viewowner", (r, directory) -> directory.ownerName(r))
             .with("definition", (r, directory) -> ViewText.of(r, false, directory)));
-    add.accept(
+    add.accept("pg_matviews", ofKind('m').named("schemaname", "matviewname", r -> r)
+ .with("matviewowner", (r, directory) -> directory.ownerName(r)).with("hasindexes", RelationCatalogs::hasIndex)
+ .with("ispopulated", RelationInfo::isPopulated).with("definition", (r, directory) -> ViewText.of(r, false, directory)));
+add.accept(
         "pg_indexes",
         new Contents<>(PER_RELATION, RelationCatalogs::indexesOf)
             .named("schemaname", "indexname", r -> r)
@@ -119,21 +122,20 @@ final class RelationCatalogs {
         .with(
             "relam",
             r ->
-                r.kind() == 'r'
-                    ? Long.valueOf(HEAP)
+                r.kind() == 'r' || r.kind() == 'm' ? Long.valueOf(HEAP)
                     : r.kind() == 'i'
                         ? TypeCatalogs.ACCESS_METHODS.get(r.shape().method())
                         : Long.valueOf(0))
         .with("reltype", TypeCatalogs::rowType)
         .constant("reltuples", -1.0)
-        .constant("relispopulated", true)
+        .with("relispopulated", RelationInfo::isPopulated)
         .with("relhasindex", RelationCatalogs::hasIndex)
         .with("relhastriggers", RelationCatalogs::hasTriggers)
         .with("relpersistence", r -> r.schema().temporary() ? 't' : 'p')
         .with("relkind", RelationInfo::kind)
         .with("relnatts", r -> r.columns().size())
         .with("relchecks", r -> r.checks().size())
-        .with("relhasrules", r -> r.kind() == 'v')
+        .with("relhasrules", r -> r.kind() == 'v' || r.kind() == 'm')
         .with("relreplident", r -> r.isStoredTable() ? 'd' : 'n')
         .with(
             "relacl",

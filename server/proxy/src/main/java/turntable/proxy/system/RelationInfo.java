@@ -1,5 +1,6 @@
 package turntable.proxy.system;
 
+import turntable.catalog.api.Entry;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -24,7 +25,7 @@ import turntable.sql.type.SqlType;
 /**
  * A row of pg_class.
  *
- * @param kind PostgreSQL's relkind: r, v, S or i; or t for an enum or a domain, which is not in
+ * @param kind PostgreSQL's relkind: r, v, m, S or i; or t for an enum or a domain, which is not in
  *     pg_class
  * @param definition for an index, that of its table
  * @param item null for a system relation
@@ -56,8 +57,15 @@ record RelationInfo(
   }
 
   boolean isStoredTable() {
-    return kind == 'r' && item != null;
-  }
+    return item != null && item.kind() == Entry.Kind.TABLE; }
+
+/** The query of a view, materialized or not. */
+Definition.@Nullable View view() { return item == null ? null : item.view(); }
+
+/** A view, materialized or not, as its query. */
+Relation asView() { return new Relation(id, schema.name(), name, requireNonNull(view())); }
+
+boolean isPopulated() { return !(stored() instanceof StoredObject.Rel rel && rel.options().contains(StoredObject.Rel.UNPOPULATED)); }
 
   IndexShape shape() {
     return Parser.parseIndexShape(requireNonNull(index()).text());

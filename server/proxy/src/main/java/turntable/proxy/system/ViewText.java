@@ -30,13 +30,13 @@ record ViewText(Definition.View view, Directory directory) {
   private static final Pattern TAKES_ALL_COLUMNS = Pattern.compile("(?i)(?<!\\()\\*|\\bnatural\\b");
 
   static @Nullable String of(RelationInfo relation, boolean pretty, Directory directory) {
-    if (!(relation.definition() instanceof Definition.View view)) {
+    if (!(relation.view() instanceof Definition.View view)) {
       return null;
     }
     ViewText text = new ViewText(view, directory);
     return directory
             .definitions(pretty)
-            .view(relation.asRelation(), text::source)
+            .view(relation.asView(), text::source)
             .orElseGet(() -> " " + text.query(relation.name()))
         + ";";
   }
