@@ -118,7 +118,10 @@ final class RestCatalog implements Requests.Service {
     return caller
         .entries()
         .ofKind(Entry.Kind.SCHEMA)
-        .filter(schema -> isShown(schema) && caller.rights().allows(schema, Privilege.USAGE))
+        .filter(schema ->
+            caller.entries().isHere(schema)
+                && isShown(schema)
+                && caller.rights().allows(schema, Privilege.USAGE))
         .map(Item::name)
         .sorted()
         .map(List::of)

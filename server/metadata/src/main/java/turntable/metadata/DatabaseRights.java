@@ -1,6 +1,9 @@
 package turntable.metadata;
 
+import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Access.Privilege;
 
@@ -9,7 +12,9 @@ import turntable.sql.schema.Access.Privilege;
  * revoked from PUBLIC, which is stored as a grant to no role.
  */
 public final class DatabaseRights {
-  /** The entry that holds them. It is made by the first grant or revocation. */
+  /**
+   * The entry that holds those on the first database. It is made by the first grant or revocation.
+   */
   public static final Entry.Name ENTRY = new Entry.Name(Entry.Space.SETTING, 0, "database");
 
   private DatabaseRights() {}
@@ -22,8 +27,27 @@ public final class DatabaseRights {
     return new Access.Grant(Access.NO_ROLE, privilege);
   }
 
+  public static @Nullable Item holder(Entries entries) {
+    return entries.database() == Entries.FIRST_DATABASE
+        ? entries.byName(ENTRY)
+        : entries.byId(entries.database());
+  }
+
+  /** The id of a database, given the name of the cluster's first. */
+  public static long idOf(String name, String first, Entries entries) {
+    if (name.equals(first)) {
+      return Entries.FIRST_DATABASE;
+    }
+    Item database = entries.database(name);
+    if (database == null) {
+      throw new SqlException(
+          SqlState.INVALID_CATALOG_NAME, "database \"" + name + "\" does not exist");
+    }
+    return database.id();
+  }
+
   public static boolean allow(Rights rights, Privilege privilege) {
-    Item database = rights.entries().byName(ENTRY);
+    Item database = holder(rights.entries());
     return rights.administrator()
         || (database != null && rights.allows(database, privilege))
         || (isPublicAtFirst(privilege)

@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,9 +31,13 @@ import turntable.sql.type.Texts;
 
 /** The entries at one moment. Immutable; a change costs time logarithmic in their number. */
 public final class Entries {
+  /** The database that a cluster starts with, which has no entry. */
+  public static final long FIRST_DATABASE = 0;
+
   public static final Entries EMPTY =
       new Entries(
           0,
+          FIRST_DATABASE,
           HashTreePMap.empty(),
           TreePMap.empty(
               Comparator.comparing(Entry.Name::space)
@@ -41,6 +47,8 @@ public final class Entries {
           HashTreePMap.empty());
 
   private final long definitionsAt;
+  private final long database;
+  private final Map<Long, Entries> otherDatabases = new ConcurrentHashMap<>(0);
   private final PMap<Long, Item> byId;
   private final TreePMap<Entry.Name, Item> byName;
   private final PMap<Long, PSet<Long>> dependents;
@@ -49,11 +57,13 @@ public final class Entries {
 
   private Entries(
       long definitionsAt,
+      long database,
       PMap<Long, Item> byId,
       TreePMap<Entry.Name, Item> byName,
       PMap<Long, PSet<Long>> dependents,
       PMap<Entry.Kind, PSet<Long>> byKind) {
     this.definitionsAt = definitionsAt;
+    this.database = database;
     this.byId = byId;
     this.byName = byName;
     this.dependents = dependents;
@@ -79,7 +89,34 @@ public final class Entries {
   }
 
   public @Nullable Item schema(String name) {
-    return byName(new Entry.Name(Entry.Space.SCHEMA, 0, name));
+    return byName(schemaEntry(name));
+  }
+
+  /** The schemas that Turntable makes for sessions and locks belong to no one database. */
+  public Entry.Name schemaEntry(String name) {
+    return new Entry.Name(Entry.Space.SCHEMA, name.startsWith("pg_") ? 0 : database, name);
+  }
+
+  /** The same entries, with the names of schemas looked up in this database. */
+  public Entries in(long other) {
+    return other == database
+        ? this
+        : otherDatabases.computeIfAbsent(
+            other, _ -> new Entries(definitionsAt, other, byId, byName, dependents, byKind));
+  }
+
+  public long database() {
+    return database;
+  }
+
+  public @Nullable Item database(String name) {
+    return byName(new Entry.Name(Entry.Space.DATABASE, 0, name));
+  }
+
+  /** Whether a schema, or what lies in one, can be named from this database. */
+  public boolean isHere(Item item) {
+    Item schema = item.kind() == Entry.Kind.SCHEMA ? item : byId(item.parent());
+    return schema != null && schema.entry().name().equals(schemaEntry(schema.name()));
   }
 
   public @Nullable Item role(String name) {
@@ -118,7 +155,7 @@ public final class Entries {
   /** The enum, the domain or the array of one that has this id. */
   public @Nullable SqlType type(long oid) {
     Item item = byId(ObjectIds.relationOf(oid));
-    if (item == null || item.kind() != Entry.Kind.TYPE) {
+    if (item == null || item.kind() != Entry.Kind.TYPE || !isHere(item)) {
       return null;
     }
     return oid == item.id()
@@ -269,7 +306,12 @@ public final class Entries {
                   : new Item(entry, share));
     }
     return new Entries(
-        updates.definitionsAt(), result.byId, result.byName, result.dependents, result.byKind);
+        updates.definitionsAt(),
+        database,
+        result.byId,
+        result.byName,
+        result.dependents,
+        result.byKind);
   }
 
   private Stream<Item> items(@Nullable Set<Long> ids) {
@@ -284,6 +326,7 @@ public final class Entries {
     }
     return new Entries(
         definitionsAt,
+        database,
         rest.byId.plus(item.id(), item),
         rest.byName.plus(item.entry().name(), item),
         links,
@@ -303,6 +346,7 @@ public final class Entries {
     Entry.Name name = old.entry().name();
     return new Entries(
         definitionsAt,
+        database,
         byId.minus(id),
         old.equals(byName(name)) ? byName.minus(name) : byName,
         links,

@@ -81,11 +81,15 @@ public final class Item {
   }
 
   /** The query of a view, materialized or not; else null. */
-public Definition.@Nullable View view() { return object instanceof Rel rel ? rel.view() : null; }
+  public Definition.@Nullable View view() {
+    return object instanceof Rel rel ? rel.view() : null;
+  }
 
-public boolean isMaterialized() { return object instanceof Rel rel && rel.source() != null; }
+  public boolean isMaterialized() {
+    return object instanceof Rel rel && rel.source() != null;
+  }
 
-public SqlType type() {
+  public SqlType type() {
     return ((Definition.Type) rel().definition()).type();
   }
 

@@ -11,25 +11,42 @@ import turntable.sql.schema.Definition;
 /** Keeps the entries up to date by pulling changes when a read point shows that there are some. */
 public final class Mirror {
   private final Catalog catalog;
-  private final Interner<List<Definition.TableColumn>> columns = Interner.newWeakInterner();
-  private final CatalogTurns pulling = new CatalogTurns();
-  private volatile Entries current = Entries.EMPTY;
+  private final long database;
+  private final Copy copy;
+
+  /** What the mirrors of all databases share. */
+  private static final class Copy {
+    final Interner<List<Definition.TableColumn>> columns = Interner.newWeakInterner();
+    final CatalogTurns pulling = new CatalogTurns();
+    volatile Entries current = Entries.EMPTY;
+  }
 
   public Mirror(Catalog catalog) {
+    this(catalog, Entries.FIRST_DATABASE, new Copy());
+  }
+
+  private Mirror(Catalog catalog, long database, Copy copy) {
     this.catalog = catalog;
+    this.database = database;
+    this.copy = copy;
+  }
+
+  /** The same mirror, whose entries look names up in another database. */
+  public Mirror in(long other) {
+    return new Mirror(catalog, other, copy);
   }
 
   /** The newest entries heard of. Never blocks. */
   public Entries current() {
-    return current;
+    return copy.current.in(database);
   }
 
   /** Entries at least as new as the read point. Callers that wait together share one request. */
   public Entries atLeast(ReadPoint point, Deadline deadline) {
-    while (current.definitionsAt() < point.definitionsAt()) {
-      var _ = pulling.take(deadline, () -> pull(point.definitionsAt(), deadline));
+    while (copy.current.definitionsAt() < point.definitionsAt()) {
+      var _ = copy.pulling.take(deadline, () -> pull(point.definitionsAt(), deadline));
     }
-    return current;
+    return current();
   }
 
   /** Entries that include every change acknowledged before this call. */
@@ -38,13 +55,13 @@ public final class Mirror {
   }
 
   private Entries pull(long position, Deadline deadline) {
-    Entries known = current;
+    Entries known = copy.current;
     if (known.definitionsAt() < position) {
-      current =
+      copy.current =
           known.updated(
               Transport.await(catalog.entriesSince(known.definitionsAt(), position, deadline)),
-              columns::intern);
+              copy.columns::intern);
     }
-    return current;
+    return current();
   }
 }

@@ -11,7 +11,6 @@ import turntable.proxy.dispatch.StalePlanException;
 import turntable.proxy.dispatch.Transaction;
 import turntable.proxy.session.Services;
 import turntable.sql.SqlException;
-import turntable.sql.schema.Access;
 import turntable.sql.schema.StoredObject;
 
 /**
@@ -28,10 +27,7 @@ final class FirstEntries {
       StoredObject role =
           new StoredObject.Role(
               true, true, Verifier.of(settings.password()).toText(), -1, List.of(), Map.of());
-      StoredObject schema =
-          new StoredObject.Schema(
-              new Access(roleId, List.of(new Access.Grant(Access.PUBLIC, Access.Privilege.USAGE))),
-              "standard public schema");
+      StoredObject schema = StoredObject.Schema.standardPublic(roleId);
       Transaction work = services.dispatcher().begin(Transaction.Isolation.READ_COMMITTED);
       work.stage(
           new EntryChange.Create(

@@ -82,9 +82,14 @@ final class SchemaParser {
             options,
             in.accept("owned", "by") ? owningColumn(in) : null);
       }
-      case SCHEMA -> schema(in); case MATERIALIZED_VIEW -> {
- if (temporary || !(TableParser.createTable(in, false) instanceof SchemaChange.CreateTableAs table)) { throw in.unexpected(); }
- yield new SchemaChange.CreateMaterializedView(table); }
+      case SCHEMA -> schema(in);
+      case MATERIALIZED_VIEW -> {
+        if (temporary
+            || !(TableParser.createTable(in, false) instanceof SchemaChange.CreateTableAs table)) {
+          throw in.unexpected();
+        }
+        yield new SchemaChange.CreateMaterializedView(table);
+      }
       case TYPE -> UserTypeParser.createType(in);
       case DOMAIN -> UserTypeParser.createDomain(in);
       case COLUMN -> throw in.unexpected();
@@ -92,13 +97,18 @@ final class SchemaParser {
   }
 
   static SchemaChange refresh(Tokens in) {
-  in.expect("materialized", "view");
-  boolean concurrently = in.accept("concurrently");
-  return new SchemaChange.Refresh(in.qualifiedName(), concurrently, in.accept("with", "data") || !in.accept("with", "no", "data"));
-}
+    in.expect("materialized", "view");
+    boolean concurrently = in.accept("concurrently");
+    return new SchemaChange.Refresh(
+        in.qualifiedName(),
+        concurrently,
+        in.accept("with", "data") || !in.accept("with", "no", "data"));
+  }
 
-static ObjectKind kind(Tokens in, String verb) {
- if (in.accept("materialized", "view")) { return ObjectKind.MATERIALIZED_VIEW; }
+  static ObjectKind kind(Tokens in, String verb) {
+    if (in.accept("materialized", "view")) {
+      return ObjectKind.MATERIALIZED_VIEW;
+    }
     String word = in.acceptAny("table", "view", "index", "sequence", "schema", "type", "domain");
     if (word.isEmpty()) {
       throw otherObject(in, verb);

@@ -25,8 +25,7 @@ final class StatementParser {
   private static final Set<String> PLANNABLE =
       Keywords.words("select with values table ( insert update delete merge");
   private static final Set<String> UNSUPPORTED =
-      Keywords.words(
-          "checkpoint cluster do import listen load notify reassign reindex security");
+      Keywords.words("checkpoint cluster do import listen load notify reassign reindex security");
   private static final Set<String> ROLE_WORDS = Keywords.words("role user group");
 
   private StatementParser() {}
@@ -63,11 +62,20 @@ final class StatementParser {
       case "vacuum", "analyze", "analyse" -> vacuum(in, !word.equals("vacuum"));
       case "call" ->
           new CallProcedure(in.qualifiedName(), in.accept("(", ")") ? List.of() : arguments(in));
-      case "create" -> role ? AccessParser.createRole(in) : SchemaParser.create(in);
-      case "alter" -> role ? AccessParser.alterRole(in) : AlterParser.alter(in);
-      case "drop" -> role ? AccessParser.dropRole(in) : SchemaParser.drop(in);
+      case "create" ->
+          in.accept("database")
+              ? DatabaseParser.create(in)
+              : role ? AccessParser.createRole(in) : SchemaParser.create(in);
+      case "alter" ->
+          in.accept("database")
+              ? DatabaseParser.alter(in)
+              : role ? AccessParser.alterRole(in) : AlterParser.alter(in);
+      case "drop" ->
+          in.accept("database")
+              ? DatabaseParser.drop(in)
+              : role ? AccessParser.dropRole(in) : SchemaParser.drop(in);
       case "refresh" -> SchemaParser.refresh(in);
-case "truncate" -> SchemaParser.truncate(in);
+      case "truncate" -> SchemaParser.truncate(in);
       case "comment" -> SchemaParser.comment(in);
       case "grant", "revoke" -> AccessParser.grant(in, word.equals("revoke"));
       default -> {

@@ -11,7 +11,13 @@ import turntable.sql.syntax.IndexShape;
 
 /** What a catalog entry's bytes say. docs/formats/definitions.md gives the layout. */
 public sealed interface StoredObject {
-  record Schema(Access access, @Nullable String comment) implements StoredObject {}
+  record Schema(Access access, @Nullable String comment) implements StoredObject {
+    public static Schema standardPublic(long owner) {
+      return new Schema(
+          new Access(owner, List.of(new Access.Grant(Access.PUBLIC, Access.Privilege.USAGE))),
+          "standard public schema");
+    }
+  }
 
   /**
    * A table, view, sequence or type.
@@ -20,25 +26,27 @@ public sealed interface StoredObject {
    * @param options storage parameters such as {@code fillfactor=100}, which change no answer; and
    *     the marks of row security
    * @param typeIds the enums and domains that its columns and texts use, at any depth
- * @param source the query of a materialized view, which is otherwise a table
- */
+   * @param source the query of a materialized view, which is otherwise a table
+   */
   record Rel(
       Definition definition,
       Access access,
       Map<Integer, String> comments,
       List<String> options,
-      @Since(3) List<Long> typeIds, @Since(3) Definition.@Nullable View source)
+      @Since(3) List<Long> typeIds,
+      @Since(3) Definition.@Nullable View source)
       implements StoredObject {
     // No storage parameter looks like these, as each has an equals sign.
     public static final String ROW_SECURITY = "row security";
     public static final String FORCED_ROW_SECURITY = "forced row security";
 
     public static final String UNPOPULATED = "unpopulated";
-public static final String MERGE_INCREMENTS = "merge_increments";
+    public static final String MERGE_INCREMENTS = "merge_increments";
 
     public Rel(
         Definition definition, Access access, Map<Integer, String> comments, List<String> options) {
-      this(definition, access, comments, options, List.of(), null); }
+      this(definition, access, comments, options, List.of(), null);
+    }
 
     public boolean mergesIncrements() {
       return options.contains(MERGE_INCREMENTS + "=on");
@@ -57,23 +65,36 @@ public static final String MERGE_INCREMENTS = "merge_increments";
     }
 
     /** The query of a view, materialized or not. */
-public Definition.@Nullable View view() {
-  return source != null && definition instanceof Definition.Table table
-     ? new Definition.View(source.query(), source.searchPath(), table.columns(), source.dependencies())
-     : definition instanceof Definition.View view ? view : null;
-}
+    public Definition.@Nullable View view() {
+      return source != null && definition instanceof Definition.Table table
+          ? new Definition.View(
+              source.query(), source.searchPath(), table.columns(), source.dependencies())
+          : definition instanceof Definition.View view ? view : null;
+    }
 
-public Rel withView(Definition.View changed) {
-  return definition instanceof Definition.View ? with(changed)
-     : new Rel(definition, access, comments, options, typeIds, new Definition.View(changed.query(), changed.searchPath(), List.of(), changed.dependencies()));
-}
+    public Rel withView(Definition.View changed) {
+      return definition instanceof Definition.View
+          ? with(changed)
+          : new Rel(
+              definition,
+              access,
+              comments,
+              options,
+              typeIds,
+              new Definition.View(
+                  changed.query(), changed.searchPath(), List.of(), changed.dependencies()));
+    }
 
-/** Sets or clears one of the marks. */
-public Rel marked(String mark, boolean on) {
-  return withOptions(Stream.concat(options.stream().filter(option -> !option.equals(mark)), on ? Stream.of(mark) : Stream.empty()).toList());
-}
+    /** Sets or clears one of the marks. */
+    public Rel marked(String mark, boolean on) {
+      return withOptions(
+          Stream.concat(
+                  options.stream().filter(option -> !option.equals(mark)),
+                  on ? Stream.of(mark) : Stream.empty())
+              .toList());
+    }
 
-public Rel withComments(Map<Integer, String> changed) {
+    public Rel withComments(Map<Integer, String> changed) {
       return new Rel(definition, access, changed, options, typeIds, source);
     }
 

@@ -13,9 +13,16 @@ public sealed interface SchemaChange extends Statement {
     VIEW,
     INDEX,
     SEQUENCE,
-    COLUMN, TYPE, DOMAIN, MATERIALIZED_VIEW;
+    COLUMN,
+    TYPE,
+    DOMAIN,
+    MATERIALIZED_VIEW;
 
-@Override public String toString() { return name().replace('_', ' '); } }
+    @Override
+    public String toString() {
+      return name().replace('_', ' ');
+    }
+  }
 
   enum OnCommit {
     PRESERVE_ROWS,
@@ -91,6 +98,13 @@ public sealed interface SchemaChange extends Statement {
    */
   record LikeTable(QualifiedName table, int index, Set<String> including) {}
 
+  record CreateDatabase(String name, List<Statement.Option> options) implements SchemaChange {}
+
+  record DropDatabase(String name, boolean ifExists, boolean force) implements SchemaChange {}
+
+  /** A rename, or a change of owner. */
+  record AlterDatabase(String name, Alteration alteration) implements SchemaChange {}
+
   record CreateSchema(String name, boolean ifNotExists, @Nullable String owner)
       implements SchemaChange {}
 
@@ -117,9 +131,10 @@ public sealed interface SchemaChange extends Statement {
 
   record CreateMaterializedView(CreateTableAs table) implements SchemaChange {}
 
-record Refresh(QualifiedName name, boolean concurrently, boolean withData) implements SchemaChange {}
+  record Refresh(QualifiedName name, boolean concurrently, boolean withData)
+      implements SchemaChange {}
 
-record CreateIndex(
+  record CreateIndex(
       @Nullable String name,
       QualifiedName table,
       boolean unique,

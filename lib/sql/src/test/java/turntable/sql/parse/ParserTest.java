@@ -88,7 +88,7 @@ class ParserTest {
   @ValueSource(
       strings = {
         "CREATE FUNCTION f() RETURNS int AS 'SELECT 1' LANGUAGE sql",
-        "CREATE MATERIALIZED VIEW v AS SELECT 1",
+        "CREATE RULE r AS ON INSERT TO t DO NOTHING",
         "LISTEN c",
         "DO $$ BEGIN END $$",
         "CREATE TABLE t (a int REFERENCES u MATCH PARTIAL)",

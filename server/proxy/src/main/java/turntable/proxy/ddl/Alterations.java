@@ -63,7 +63,10 @@ final class Alterations {
       throw SqlException.unsupported("SET ENGINE together with other changes");
     }
     Item before = named(alter);
-if (before.isMaterialized() && !alter.alterations().stream().allMatch(MaterializedViews::allows)) { Editor.ordinaryTable(before); }
+    if (before.isMaterialized()
+        && !alter.alterations().stream().allMatch(MaterializedViews::allows)) {
+      Editor.ordinaryTable(before);
+    }
     if (before.kind() == Entry.Kind.TABLE
         && !(alter.alterations().getFirst() instanceof SetEngine)) {
       editor.rights().requireOwner(before);
@@ -215,9 +218,10 @@ if (before.isMaterialized() && !alter.alterations().stream().allMatch(Materializ
     StoredObject.Rel rel = table.rel();
     String mark =
         set.forOwner() ? StoredObject.Rel.FORCED_ROW_SECURITY : StoredObject.Rel.ROW_SECURITY;
-    editor.replace(table, rel.marked(mark, set.on())); }
+    editor.replace(table, rel.marked(mark, set.on()));
+  }
 
-private boolean hasConstraint(Item table, String name, boolean ifExists) {
+  private boolean hasConstraint(Item table, String name, boolean ifExists) {
     return new Constraints(editor).exists(Editor.ofKind(table, Entry.Kind.TABLE), name)
         || editor.skip(
             ifExists,
@@ -231,7 +235,7 @@ private boolean hasConstraint(Item table, String name, boolean ifExists) {
       Grants.requireCreateOnDatabase(editor);
       SchemaChanges.claimSchema(name, false, editor);
       Entries before = editor.entries();
-      editor.replace(item, new Entry.Name(Entry.Space.SCHEMA, 0, name), item.object());
+      editor.replace(item, editor.entries().schemaEntry(name), item.object());
       new UserTypes(editor).followSchema(item, name);
       before
           .dependents(item.id())

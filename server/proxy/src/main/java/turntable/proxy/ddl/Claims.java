@@ -21,7 +21,7 @@ public final class Claims {
     for (long id : dependent.supports()) {
       Item support = editor.entries().byId(id);
       if (support != null
-          && support.kind() != Entry.Kind.SCHEMA
+          && support.entry().name().space() == Entry.Space.RELATION
           && support.entry().definedAt() != 0
           && !editor.isTemporary(support)
           && editor.entries().byName(name(id, dependent)) == null) {

@@ -138,7 +138,7 @@ public final class Drops {
                   Views.over(item, editor).stream(), editor.entries().foreignKeysTo(item.id()))
               .toList();
       case TYPE -> new TypeUsers(editor).of(item);
-      case VIEW, INDEX, ROLE, SETTING, RECORD, CONSTRAINT -> Views.over(item, editor);
+      case VIEW, INDEX, DATABASE, ROLE, SETTING, RECORD, CONSTRAINT -> Views.over(item, editor);
     };
   }
 

@@ -116,12 +116,15 @@ public final class Editor {
   }
 
   Item table(QualifiedName name) {
-    return ordinaryTable(relation(name)); }
+    return ordinaryTable(relation(name));
+  }
 
-static Item ordinaryTable(Item item) {
-  if (item.isMaterialized()) { throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + item.name() + "\" is not a table"); }
-  return ofKind(item, Entry.Kind.TABLE);
-}
+  static Item ordinaryTable(Item item) {
+    if (item.isMaterialized()) {
+      throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + item.name() + "\" is not a table");
+    }
+    return ofKind(item, Entry.Kind.TABLE);
+  }
 
   static Item ofKind(Item item, Entry.Kind kind) {
     if (item.kind() != kind) {

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import turntable.catalog.api.Entry;
 import turntable.metadata.DatabaseRights;
+import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.Rights;
 import turntable.sql.SqlException;
@@ -111,9 +112,10 @@ final class Grants {
   }
 
   private Item database(String name) {
-    if (!name.equals(editor.workspace().session().database())) {
-      throw new SqlException(
-          SqlState.INVALID_CATALOG_NAME, "database \"" + name + "\" does not exist");
+    long id =
+        DatabaseRights.idOf(name, editor.workspace().session().firstDatabase(), editor.entries());
+    if (id != Entries.FIRST_DATABASE) {
+      return editor.get(id);
     }
     editor.rights().requireAdministrator("change rights on the database");
     Item database = editor.entries().byName(DatabaseRights.ENTRY);

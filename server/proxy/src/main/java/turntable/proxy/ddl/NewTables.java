@@ -82,13 +82,13 @@ final class NewTables {
     if (!editor.claim(schema.id(), name, header.ifNotExists())) {
       return "CREATE TABLE AS";
     }
-    
+
     // Under its own name, the new table could hide one that the query reads.
     boolean hides = query.dependencies().stream().anyMatch(read -> read.name().equals(name));
     TableDraft draft =
         TableDraft.fresh(editor, schema, hides ? "pg_new_" + editor.workspace().newId() : name);
     Item table = forRowsOf(query, create, draft);
-String tag =
+    String tag =
         create.withData()
             ? "SELECT " + editor.workspace().fill(table, create.query().text())
             : "CREATE TABLE AS";
@@ -99,16 +99,19 @@ String tag =
   }
 
   /** Makes an empty table with a query's columns. */
-Item forRowsOf(BoundStatement query, CreateTableAs create, TableDraft draft) {
-  if (create.columns().size() > query.results().size()) { throw new SqlException(SqlState.SYNTAX_ERROR, "too many column names were specified"); }
-  for (TableColumn column : Views.columns(query, create.columns())) {
-    int folded = query.results().get(column.id() - 1).foldedModifier();
-    draft.addColumn(column.name(), create.withData() ? column.type().withModifier(folded) : column.type());
+  Item forRowsOf(BoundStatement query, CreateTableAs create, TableDraft draft) {
+    if (create.columns().size() > query.results().size()) {
+      throw new SqlException(SqlState.SYNTAX_ERROR, "too many column names were specified");
+    }
+    for (TableColumn column : Views.columns(query, create.columns())) {
+      int folded = query.results().get(column.id() - 1).foldedModifier();
+      draft.addColumn(
+          column.name(), create.withData() ? column.type().withModifier(folded) : column.type());
+    }
+    return finish(draft, create.header());
   }
-  return finish(draft, create.header());
-}
 
-private Item finish(TableDraft draft, TableHeader header) {
+  private Item finish(TableDraft draft, TableHeader header) {
     Item table = draft.create(storageOptions(header.storage(), editor));
     if (header.onCommit() != OnCommit.PRESERVE_ROWS && !editor.isTemporary(table)) {
       throw new SqlException(

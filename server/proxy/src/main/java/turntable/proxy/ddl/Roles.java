@@ -206,7 +206,8 @@ final class Roles {
             Entry.Kind.TABLE,
             Entry.Kind.VIEW,
             Entry.Kind.SEQUENCE,
-            Entry.Kind.TYPE)
+            Entry.Kind.TYPE,
+            Entry.Kind.DATABASE)
         .flatMap(editor.entries()::ofKind)
         .filter(item ->
             item.access().owner() == role.id()

@@ -52,9 +52,25 @@ public final class SchemaChanges {
         new Domains(editor).create(create);
         yield "CREATE DOMAIN";
       }
-      case SchemaChange.CreateMaterializedView create -> new MaterializedViews(editor).create(create.table());
-case SchemaChange.Refresh refresh -> { new MaterializedViews(editor).refresh(refresh); yield "REFRESH MATERIALIZED VIEW"; }
-case Drop drop -> {
+      case SchemaChange.CreateMaterializedView create ->
+          new MaterializedViews(editor).create(create.table());
+      case SchemaChange.Refresh refresh -> {
+        new MaterializedViews(editor).refresh(refresh);
+        yield "REFRESH MATERIALIZED VIEW";
+      }
+      case SchemaChange.CreateDatabase create -> {
+        new Databases(editor).create(create);
+        yield "CREATE DATABASE";
+      }
+      case SchemaChange.DropDatabase drop -> {
+        new Databases(editor).drop(drop);
+        yield "DROP DATABASE";
+      }
+      case SchemaChange.AlterDatabase alter -> {
+        new Databases(editor).alter(alter);
+        yield "ALTER DATABASE";
+      }
+      case Drop drop -> {
         Drops.drop(drop, editor);
         yield "DROP " + drop.kind();
       }
@@ -82,9 +98,13 @@ case Drop drop -> {
       return new UserTypes(editor).named(kind, name);
     }
     Item item = editor.relation(name);
-    if (kind == ObjectKind.MATERIALIZED_VIEW) { return MaterializedViews.require(item); }
-if (kind == ObjectKind.TABLE && exactly) { return Editor.ordinaryTable(item); }
-return kind == ObjectKind.COLUMN || kind == ObjectKind.TABLE
+    if (kind == ObjectKind.MATERIALIZED_VIEW) {
+      return MaterializedViews.require(item);
+    }
+    if (kind == ObjectKind.TABLE && exactly) {
+      return Editor.ordinaryTable(item);
+    }
+    return kind == ObjectKind.COLUMN || kind == ObjectKind.TABLE
         ? item
         : Editor.ofKind(item, Entry.Kind.valueOf(kind.name()));
   }
@@ -110,7 +130,7 @@ return kind == ObjectKind.COLUMN || kind == ObjectKind.TABLE
     Roles.requireMember(owner, editor);
     if (claimSchema(create.name(), create.ifNotExists(), editor)) {
       editor.create(
-          new Entry.Name(Entry.Space.SCHEMA, 0, create.name()),
+          editor.entries().schemaEntry(create.name()),
           Entry.Kind.SCHEMA,
           new StoredObject.Schema(Access.ownedBy(owner.id()), null));
     }

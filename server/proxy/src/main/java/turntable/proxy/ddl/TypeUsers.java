@@ -1,10 +1,10 @@
 package turntable.proxy.ddl;
 
-import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -37,7 +37,8 @@ final class TypeUsers {
   }
 
   /** The ids of the types that a definition uses. */
-  List<Long> usedBy(StoredObject.Rel rel) { Definition definition = Objects.requireNonNullElse(rel.view(), rel.definition());
+  List<Long> usedBy(StoredObject.Rel rel) {
+    Definition definition = Objects.requireNonNullElse(rel.view(), rel.definition());
     if (!editor.entries().hasAny(Entry.Kind.TYPE)) {
       return List.of();
     }
@@ -90,6 +91,7 @@ final class TypeUsers {
     return editor
         .entries()
         .ofKind(Entry.Kind.TYPE)
+        .filter(editor.entries()::isHere)
         .map(item -> item.type().declared().getFirst())
         .collect(
             Collectors.toMap(
@@ -131,7 +133,10 @@ final class TypeUsers {
       draft.addCheck(change.of(check));
     }
     Item saved = draft.save();
-if (table.view() instanceof Definition.View source) { editor.replace(saved, saved.rel().withView(change.of(source))); } }
+    if (table.view() instanceof Definition.View source) {
+      editor.replace(saved, saved.rel().withView(change.of(source)));
+    }
+  }
 
   private record Change(Map<List<String>, SqlType> before, NamedType.Declared newer) {
     String of(String text, Function<String, Object> parser) {

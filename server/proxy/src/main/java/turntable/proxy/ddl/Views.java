@@ -1,19 +1,19 @@
 package turntable.proxy.ddl;
 
-import turntable.sql.bind.Binder;
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import turntable.catalog.api.Entry;
 import turntable.metadata.Item;
 import turntable.proxy.plan.Scope;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.bind.Binder;
 import turntable.sql.parse.Parser;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Program;
@@ -33,11 +33,7 @@ final class Views {
   }
 
   static List<Item> over(Item relation, Editor editor) {
-    return editor
-        .entries()
-        .dependents(relation.id())
-        .filter(item -> item.view() != null)
-        .toList();
+    return editor.entries().dependents(relation.id()).filter(item -> item.view() != null).toList();
   }
 
   /** A query's results as columns, the first of them under the given names. */
@@ -64,14 +60,16 @@ final class Views {
   }
 
   void create(CreateView create) {
-BoundStatement query = bind(create.query().tree());
-if (create.columns().size() > query.results().size()) {
+    BoundStatement query = bind(create.query().tree());
+    if (create.columns().size() > query.results().size()) {
       throw new SqlException(
           SqlState.SYNTAX_ERROR, "CREATE VIEW specifies more column names than columns");
     }
-    Item schema = editor.schemaFor(create.name(), create.temporary() || read(query).anyMatch(editor::isTemporary));
-Definition.View view = define(create.query().text(), query, create.columns(), schema);
-Item old = editor.entries().byName(Editor.relationName(schema.id(), create.name().name()));
+    Item schema =
+        editor.schemaFor(
+            create.name(), create.temporary() || read(query).anyMatch(editor::isTemporary));
+    Definition.View view = define(create.query().text(), query, create.columns(), schema);
+    Item old = editor.entries().byName(Editor.relationName(schema.id(), create.name().name()));
     if (old == null || !create.orReplace()) {
       editor.createRelation(
           schema.id(), create.name().name(), view, editor.rights().roleId(), List.of());
@@ -81,27 +79,37 @@ Item old = editor.entries().byName(Editor.relationName(schema.id(), create.name(
   }
 
   BoundStatement bind(Query tree) {
-  BoundStatement query = editor.workspace().bind(tree);
-  if (!query.parameters().isEmpty()) { throw new SqlException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $1"); }
-  if (!(query.program() instanceof Program.Read)) { throw SqlException.unsupported("a view that locks rows"); }
-  return query;
-}
+    BoundStatement query = editor.workspace().bind(tree);
+    if (!query.parameters().isEmpty()) {
+      throw new SqlException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $1");
+    }
+    if (!(query.program() instanceof Program.Read)) {
+      throw SqlException.unsupported("a view that locks rows");
+    }
+    return query;
+  }
 
-Stream<Item> read(BoundStatement query) {
-  return query.dependencies().stream().flatMap(relation -> Stream.ofNullable(editor.entries().byId(relation.id())));
-}
+  Stream<Item> read(BoundStatement query) {
+    return query.dependencies().stream()
+        .flatMap(relation -> Stream.ofNullable(editor.entries().byId(relation.id())));
+  }
 
-/** The commit then fails if another session changes what the query reads. */
-Definition.View define(String text, BoundStatement query, List<String> names, Item schema) {
-  read(query).forEach(editor::relyOn);
-  return new Definition.View(
-      editor.storedText().ofQuery(text),
-      editor.workspace().scope().searchPath().stream().filter(name -> !name.equals(Scope.TEMP) || schema.name().startsWith(Scope.TEMP_PREFIX)).toList(),
-      columns(query, names),
-      query.dependencies().stream().filter(each -> !(each.definition() instanceof Definition.Type)).map(Views::asSeenNow).toList());
-}
+  /** The commit then fails if another session changes what the query reads. */
+  Definition.View define(String text, BoundStatement query, List<String> names, Item schema) {
+    read(query).forEach(editor::relyOn);
+    return new Definition.View(
+        editor.storedText().ofQuery(text),
+        editor.workspace().scope().searchPath().stream()
+            .filter(name -> !name.equals(Scope.TEMP) || schema.name().startsWith(Scope.TEMP_PREFIX))
+            .toList(),
+        columns(query, names),
+        query.dependencies().stream()
+            .filter(each -> !(each.definition() instanceof Definition.Type))
+            .map(Views::asSeenNow)
+            .toList());
+  }
 
-/** The views whose answers rest on this column. */
+  /** The views whose answers rest on this column. */
   List<Item> reading(Item table, TableColumn column) {
     return over(table, editor).stream()
         .filter(view -> bind(view).uses(table.id(), column.id()))
@@ -126,10 +134,13 @@ Definition.View define(String text, BoundStatement query, List<String> names, It
   }
 
   private BoundStatement bind(Item view) {
-    return Binder.bindView(new Relation(view.id(), editor.entries().schemaName(view), view.name(), requireNonNull(view.view())), editor.workspace().names());
-}
+    return Binder.bindView(
+        new Relation(
+            view.id(), editor.entries().schemaName(view), view.name(), requireNonNull(view.view())),
+        editor.workspace().names());
+  }
 
-/** Tells the views that read a relation where it is now. */
+  /** Tells the views that read a relation where it is now. */
   void follow(Item relation, String schema) {
     for (Item item : over(relation, editor)) {
       Definition.View view = requireNonNull(item.view());
@@ -148,7 +159,9 @@ Definition.View define(String text, BoundStatement query, List<String> names, It
               .toList();
       editor.replace(
           item,
-          item.rel().withView(new Definition.View(
+          item.rel()
+              .withView(
+                  new Definition.View(
                       view.query(), view.searchPath(), view.columns(), dependencies)));
     }
   }

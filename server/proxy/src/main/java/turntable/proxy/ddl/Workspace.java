@@ -71,7 +71,8 @@ public interface Workspace {
   long fill(Item table, String query);
 
   /**
-   * Replaces a locked table's rows with those of a query, which reads the old rows as {@code before}. Returns how many.
+   * Replaces a locked table's rows with those of a query, which reads the old rows as {@code
+   * before}. Returns how many.
    */
   long rewrite(Item table, String query, Relation before);
 }

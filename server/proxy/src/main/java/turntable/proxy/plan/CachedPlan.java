@@ -1,8 +1,5 @@
 package turntable.proxy.plan;
 
-import turntable.sql.SqlState;
-import turntable.sql.schema.StoredObject;
-import turntable.sql.SqlException;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntToLongFunction;
@@ -18,6 +15,8 @@ import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.proxy.dispatch.Statement;
 import turntable.proxy.wire.Replies.Field;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.ConstantErrors;
 import turntable.sql.plan.JoinedRows;
@@ -27,6 +26,7 @@ import turntable.sql.plan.SessionValues;
 import turntable.sql.plan.Source;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
+import turntable.sql.schema.StoredObject;
 import turntable.sql.type.SqlType;
 
 /** A bound statement, with what must hold for it to be used. Safe for several threads. */
@@ -86,10 +86,11 @@ public final class CachedPlan {
     Relation target = statement.target();
     Item table = target == null ? null : names.entries().byId(target.id());
     if (table != null && table.isMaterialized() && !(form instanceof StatementText.InsertInto)) {
-  throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "cannot change materialized view \"" + table.name() + '"');
-}
-requirePopulated(bound, names.entries());
-if (table != null && table.rel().mergesIncrements()) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE, "cannot change materialized view \"" + table.name() + '"');
+    }
+    requirePopulated(bound, names.entries());
+    if (table != null && table.rel().mergesIncrements()) {
       statement.mergeIfIncrement();
     }
     this.constantErrors = constantErrors;
@@ -220,16 +221,20 @@ if (table != null && table.rel().mergesIncrements()) {
   }
 
   private static void requirePopulated(BoundStatement bound, Entries entries) {
-  for (Relation relation : bound.relations()) {
-    Item item = entries.byId(relation.id());
-    if (item != null && item.isMaterialized() && item.rel().options().contains(StoredObject.Rel.UNPOPULATED)) {
-      throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "materialized view \"" + item.name() + "\" has not been populated")
-          .with('H', "Use the REFRESH MATERIALIZED VIEW command.");
+    for (Relation relation : bound.relations()) {
+      Item item = entries.byId(relation.id());
+      if (item != null
+          && item.isMaterialized()
+          && item.rel().options().contains(StoredObject.Rel.UNPOPULATED)) {
+        throw new SqlException(
+                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "materialized view \"" + item.name() + "\" has not been populated")
+            .with('H', "Use the REFRESH MATERIALIZED VIEW command.");
+      }
     }
   }
-}
 
-private boolean reads(long tableId) {
+  private boolean reads(long tableId) {
     for (long id : statement.tableIds()) {
       if (id == tableId) {
         return true;

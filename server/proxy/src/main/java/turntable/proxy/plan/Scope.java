@@ -11,11 +11,20 @@ import turntable.metadata.Item;
  *
  * @param searchPath the schemas tried for a bare name, the implicit ones included
  * @param tempSchema the stored schema that {@code pg_temp} stands for, if the session has one
+ * @param database as {@link Entries#database()}
  */
-public record Scope(List<String> searchPath, @Nullable String tempSchema) {
+public record Scope(List<String> searchPath, @Nullable String tempSchema, long database) {
   public static final String TEMP = "pg_temp";
   public static final String TEMP_PREFIX = "pg_temp_";
   private static final String CATALOG = "pg_catalog";
+
+  public Scope(List<String> searchPath, @Nullable String tempSchema) {
+    this(searchPath, tempSchema, Entries.FIRST_DATABASE);
+  }
+
+  public Scope in(long other) {
+    return new Scope(searchPath, tempSchema, other);
+  }
 
   /** Adds the implicit schemas to those that a session has named. */
   public static Scope of(List<String> named, @Nullable String tempSchema) {
@@ -39,6 +48,6 @@ public record Scope(List<String> searchPath, @Nullable String tempSchema) {
     if (schema.equals(TEMP) || schema.equals(tempSchema)) {
       return tempSchema == null ? null : entries.relation(tempSchema, name);
     }
-    return schema.startsWith(TEMP_PREFIX) ? null : entries.relation(schema, name);
+    return schema.startsWith(TEMP_PREFIX) ? null : entries.in(database).relation(schema, name);
   }
 }

@@ -101,7 +101,7 @@ final class AdvisoryLocks implements AdvisoryFunctions.Locks {
       int number =
           locks.lock(
               AdvisoryTable.obtain(session.services()),
-              AdvisoryTable.key(lock),
+              AdvisoryTable.key(lock, session.database().id()),
               lock.shared() ? LockMode.FOR_SHARE : LockMode.FOR_UPDATE,
               !patient,
               session.transaction().ownerId(),

@@ -40,8 +40,9 @@ final class AdvisoryTable {
     return new TableColumn(id, name, SqlType.INT8, true, null, Definition.Identity.NONE, null);
   }
 
-  static List<Long> key(AdvisoryFunctions.Lock lock) {
-    return List.of(lock.pair() ? 2L : 1L, lock.key());
+  /** Each database has locks of its own. */
+  static List<Long> key(AdvisoryFunctions.Lock lock, long database) {
+    return List.of(4 * database + (lock.pair() ? 2L : 1L), lock.key());
   }
 
   static Relation obtain(Services services) {

@@ -60,9 +60,9 @@ public final class Login {
   private void logInAndConverse(Connection connection) {
     try {
       Map<String, String> startup = new LinkedHashMap<>();
-      Item role = identify(connection, startup);
-      if (role != null) {
-        converse(connection, role, startup);
+      Admitted admitted = identify(connection, startup);
+      if (admitted != null) {
+        converse(connection, admitted, startup);
       }
     } catch (ConnectionEnded ended) {
       if (ended.reason() != null) {
@@ -76,7 +76,7 @@ public final class Login {
   }
 
   /** The role that the client has proved to be, or null if it wants no session. */
-  private @Nullable Item identify(Connection connection, Map<String, String> startup) {
+  private @Nullable Admitted identify(Connection connection, Map<String, String> startup) {
     if (!loggingIn.tryAcquire()) {
       throw new SqlException(SqlState.TOO_MANY_CONNECTIONS, "sorry, too many clients already");
     }
@@ -119,7 +119,10 @@ public final class Login {
     }
   }
 
-  private Item authenticate(Connection connection, Map<String, String> startup, Deadline deadline) {
+  private record Admitted(Item role, Database database) {}
+
+  private Admitted authenticate(
+      Connection connection, Map<String, String> startup, Deadline deadline) {
     ProxySettings.Tls tls = services.settings().tls();
     if (tls != null && tls.required() && !connection.encrypted()) {
       throw refused("this server requires TLS");
@@ -136,24 +139,24 @@ public final class Login {
     }
     String asked = startup.remove("database");
     String database = asked == null || asked.isEmpty() ? user : asked;
-    if (!database.equals(services.settings().database())) {
-      throw new SqlException(
-          SqlState.INVALID_CATALOG_NAME, "database \"" + database + "\" does not exist");
-    }
-    DatabaseRights.require(new Rights(entries, role.id()), Access.Privilege.CONNECT, database);
-    return role;
+    long id = DatabaseRights.idOf(database, services.settings().database(), entries);
+    DatabaseRights.require(
+        new Rights(entries.in(id), role.id()), Access.Privilege.CONNECT, database);
+    return new Admitted(role, new Database(id, database));
   }
 
-  private void converse(Connection connection, Item role, Map<String, String> startup) {
+  private void converse(Connection connection, Admitted admitted, Map<String, String> startup) {
+    Item role = admitted.role();
     int processId =
         (int) (RetryBudget.waitFor(deadline -> sessionIds.next(deadline)) % Integer.MAX_VALUE);
     Session session =
         new Session(
-            services,
+            services.in(admitted.database().id()),
             connection,
             processId,
             random.nextInt(),
             role,
+            admitted.database(),
             StartupSettings.of(role, startup, services.settings()));
     services.sessions().add(session, role);
     try {

@@ -367,7 +367,7 @@ final class Planning {
   }
 
   private Statement.Plannable parse(String text) {
-    if (Parser.parse(text, session.services().settings().database()).getFirst().tree()
+    if (Parser.parse(text, session.database().name()).getFirst().tree()
         instanceof Statement.Plannable tree) {
       return tree;
     }

@@ -37,6 +37,10 @@ final class SchemaCommands {
   }
 
   Answer change(SchemaChange change, List<SqlType> types, Call call) {
+    if (change instanceof SchemaChange.CreateDatabase
+        || change instanceof SchemaChange.DropDatabase) {
+      transaction.requireAlone("CREATE or DROP DATABASE", call.last());
+    }
     return stage(types, call, editor -> SchemaChanges.apply(change, editor));
   }
 

@@ -34,4 +34,26 @@ public record Services(
     Tally tally,
     Numbers entryIds,
     Map<String, Procedure> procedures,
-    ScheduledExecutorService timer) {}
+    ScheduledExecutorService timer) {
+  /** For the sessions of one database. */
+  Services in(long database) {
+    return new Services(
+        settings,
+        catalog,
+        mirror.in(database),
+        dispatcher,
+        drift,
+        records,
+        plans,
+        results,
+        system,
+        kernel,
+        memory,
+        admission,
+        sessions,
+        tally,
+        entryIds,
+        procedures,
+        timer);
+  }
+}

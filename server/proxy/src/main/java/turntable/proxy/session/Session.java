@@ -42,6 +42,7 @@ final class Session {
 
   private final Services services;
   private final Connection connection;
+  private final Database database;
   private final int processId;
   private final int secret;
   private final Settings settings;
@@ -88,7 +89,9 @@ final class Session {
       int processId,
       int secret,
       Item role,
+      Database database,
       Settings settings) {
+    this.database = database;
     this.services = services;
     this.connection = connection;
     this.processId = processId;
@@ -103,6 +106,10 @@ final class Session {
   /** Microseconds since 1970. */
   static long now() {
     return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+  }
+
+  Database database() {
+    return database;
   }
 
   Services services() {
@@ -161,7 +168,7 @@ final class Session {
     if (!settings.values().equals(scopeValues)
         || !Objects.equals(scope.tempSchema(), temporary.name())) {
       scopeValues = settings.values();
-      scope = Scope.of(namedSchemas(), temporary.name());
+      scope = Scope.of(namedSchemas(), temporary.name()).in(database.id());
     }
     return scope;
   }
@@ -379,6 +386,7 @@ final class Session {
     return new Activity(
         processId,
         services.settings().self().name(),
+        database.id(),
         role.id(),
         role.name(),
         settings.values().get("application_name"),

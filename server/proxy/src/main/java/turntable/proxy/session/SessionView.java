@@ -38,6 +38,11 @@ final class SessionView implements SessionInfo {
 
   @Override
   public String database() {
+    return session.database().name();
+  }
+
+  @Override
+  public String firstDatabase() {
     return session.services().settings().database();
   }
 
@@ -118,6 +123,7 @@ final class SessionView implements SessionInfo {
                 : new Activity(
                     each.processId(),
                     each.proxy(),
+                    each.databaseId(),
                     each.userId(),
                     each.user(),
                     each.application(),

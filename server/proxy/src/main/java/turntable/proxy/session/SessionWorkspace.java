@@ -1,6 +1,5 @@
 package turntable.proxy.session;
 
-import turntable.sql.schema.Definition;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -33,6 +32,7 @@ import turntable.sql.SqlState;
 import turntable.sql.bind.Binder;
 import turntable.sql.memory.WorkMemory;
 import turntable.sql.plan.BoundStatement;
+import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
 import turntable.sql.syntax.Query;
 import turntable.sql.type.Environment;
@@ -271,9 +271,12 @@ final class SessionWorkspace implements Workspace {
                 new StatementText.InsertInto(entries.asRelation(table), query),
                 List.of(),
                 List.of(before)));
-    Supplier<Long> write = () -> queries.write(insert, new Call(List.of(), null, false), null, true);
-// A refresh reads other tables, and does so at the transaction's snapshot.
-return before.definition() instanceof Definition.View ? write.get() : onNewestRows(List.of(table), write);
+    Supplier<Long> write =
+        () -> queries.write(insert, new Call(List.of(), null, false), null, true);
+    // A refresh reads other tables, and does so at the transaction's snapshot.
+    return before.definition() instanceof Definition.View
+        ? write.get()
+        : onNewestRows(List.of(table), write);
   }
 
   /** No engine can run the query, so its rows are sent to one as in a COPY. */

@@ -195,7 +195,7 @@ final class Statements {
           text.chars().filter(c -> c <= Byte.MAX_VALUE && !Character.isLetterOrDigit(c)).count();
       WorkMemory.expect(session.connection().bytesToWorkOn() + tokens * BYTES_PER_TOKEN);
     }
-    return Parser.parse(text, session.services().settings().database());
+    return Parser.parse(text, session.database().name());
   }
 
   private Prepared prepareOneOfMany(Sourced<Statement> statement) {

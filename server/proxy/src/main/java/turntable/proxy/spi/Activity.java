@@ -4,6 +4,7 @@ package turntable.proxy.spi;
 public record Activity(
     int processId,
     String proxy,
+    long databaseId,
     long userId,
     String user,
     String application,

@@ -36,6 +36,9 @@ public interface SessionInfo {
 
   String database();
 
+  /** The name of the database that the cluster started with. */
+  String firstDatabase();
+
   /** The role that logged in. */
   Item sessionUser();
 

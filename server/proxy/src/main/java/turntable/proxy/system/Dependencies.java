@@ -1,9 +1,9 @@
 package turntable.proxy.system;
 
-import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -52,8 +52,7 @@ final class Dependencies {
     add.accept(
         "pg_rewrite",
         new Contents<>(
-                Contents.PER_RELATION,
-                seek -> seek.relations().filter(r -> r.view() != null))
+                Contents.PER_RELATION, seek -> seek.relations().filter(r -> r.view() != null))
             .key("oid", Seek.Key.ID, Dependencies::ruleOf)
             .key("ev_class", Seek.Key.ID, RelationInfo::id)
             .constant("rulename", "_RETURN")

@@ -36,14 +36,14 @@ record Directory(SessionInfo session, Entries entries, Layouts layouts) {
   static final long SYSTEM_ROLE = 6171;
 
   static final String SYSTEM_ROLE_NAME = "pg_database_owner";
-  static final long DATABASE_ID = 5;
 
   Stream<SchemaInfo> schemas() {
     return Stream.concat(
         SchemaInfo.SYSTEM.stream(),
         entries
             .ofKind(Entry.Kind.SCHEMA)
-            .filter(schema -> !schema.name().equals(SystemCatalog.ADVISORY_SCHEMA))
+            .filter(schema ->
+                entries.isHere(schema) && !schema.name().equals(SystemCatalog.ADVISORY_SCHEMA))
             .map(SchemaInfo::of));
   }
 
@@ -54,7 +54,7 @@ record Directory(SessionInfo session, Entries entries, Layouts layouts) {
 
   @Nullable SchemaInfo schema(long id) {
     Item item = entries.byId(id);
-    return item != null && item.kind() == Entry.Kind.SCHEMA
+    return item != null && item.kind() == Entry.Kind.SCHEMA && entries.isHere(item)
         ? SchemaInfo.of(item)
         : SchemaInfo.SYSTEM.stream().filter(schema -> schema.id() == id).findFirst().orElse(null);
   }
@@ -118,13 +118,14 @@ record Directory(SessionInfo session, Entries entries, Layouts layouts) {
 
   /** The enums and domains, as relations of the kind t. */
   Stream<RelationInfo> types() {
-    return entries.ofKind(Entry.Kind.TYPE).map(item -> describe(item, 't'));
+    return entries.ofKind(Entry.Kind.TYPE).filter(entries::isHere).map(item -> describe(item, 't'));
   }
 
   /** As {@link #holderOf}, but it may be an enum or a domain. */
   @Nullable RelationInfo definerOf(long oid) {
     return entries.byId(ObjectIds.relationOf(oid)) instanceof Item item
             && item.kind() == Entry.Kind.TYPE
+            && entries.isHere(item)
         ? describe(item, 't')
         : holderOf(oid);
   }
@@ -154,9 +155,9 @@ record Directory(SessionInfo session, Entries entries, Layouts layouts) {
               case VIEW -> 'v';
               case SEQUENCE -> 'S';
               case INDEX -> 'i';
-              case SCHEMA, ROLE, SETTING, RECORD, CONSTRAINT, TYPE -> ' ';
+              case SCHEMA, ROLE, SETTING, RECORD, CONSTRAINT, TYPE, DATABASE -> ' ';
             };
-    return item == null || kind == ' ' ? null : describe(item, kind);
+    return item == null || kind == ' ' || !entries.isHere(item) ? null : describe(item, kind);
   }
 
   private RelationInfo describe(Item item, char kind) {

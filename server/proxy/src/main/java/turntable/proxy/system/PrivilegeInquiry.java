@@ -80,11 +80,8 @@ record PrivilegeInquiry(Directory directory, Arguments arguments, int objectArgu
   }
 
   @Nullable Boolean onDatabase() {
-    if (object() instanceof String name && !name.equals(directory.session().database())) {
-      throw new SqlException(
-          SqlState.INVALID_CATALOG_NAME, "database \"" + name + "\" does not exist");
-    }
-    if (object() instanceof Long id && id != Directory.DATABASE_ID) {
+    DatabaseInfo database = DatabaseInfo.find(object(), directory).orElse(null);
+    if (database == null) {
       return null;
     }
     return wanted("CONNECT TEMP TEMPORARY CREATE").stream()
@@ -92,7 +89,8 @@ record PrivilegeInquiry(Directory directory, Arguments arguments, int objectArgu
             word.endsWith(GRANT_OPTION)
                 ? rights().administrator()
                 : DatabaseRights.allow(
-                    rights(), word.equals("TEMP") ? Privilege.TEMPORARY : Privilege.valueOf(word)));
+                    new Rights(directory.entries().in(database.id()), rights().roleId()),
+                    word.equals("TEMP") ? Privilege.TEMPORARY : Privilege.valueOf(word)));
   }
 
   boolean onRole() {

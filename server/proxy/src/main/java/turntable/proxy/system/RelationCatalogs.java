@@ -79,10 +79,15 @@ final class RelationCatalogs {
             .named("schemaname", "viewname", r -> r)
             .with("viewowner", (r, directory) -> directory.ownerName(r))
             .with("definition", (r, directory) -> ViewText.of(r, false, directory)));
-    add.accept("pg_matviews", ofKind('m').named("schemaname", "matviewname", r -> r)
- .with("matviewowner", (r, directory) -> directory.ownerName(r)).with("hasindexes", RelationCatalogs::hasIndex)
- .with("ispopulated", RelationInfo::isPopulated).with("definition", (r, directory) -> ViewText.of(r, false, directory)));
-add.accept(
+    add.accept(
+        "pg_matviews",
+        ofKind('m')
+            .named("schemaname", "matviewname", r -> r)
+            .with("matviewowner", (r, directory) -> directory.ownerName(r))
+            .with("hasindexes", RelationCatalogs::hasIndex)
+            .with("ispopulated", RelationInfo::isPopulated)
+            .with("definition", (r, directory) -> ViewText.of(r, false, directory)));
+    add.accept(
         "pg_indexes",
         new Contents<>(PER_RELATION, RelationCatalogs::indexesOf)
             .named("schemaname", "indexname", r -> r)
@@ -122,7 +127,8 @@ add.accept(
         .with(
             "relam",
             r ->
-                r.kind() == 'r' || r.kind() == 'm' ? Long.valueOf(HEAP)
+                r.kind() == 'r' || r.kind() == 'm'
+                    ? Long.valueOf(HEAP)
                     : r.kind() == 'i'
                         ? TypeCatalogs.ACCESS_METHODS.get(r.shape().method())
                         : Long.valueOf(0))

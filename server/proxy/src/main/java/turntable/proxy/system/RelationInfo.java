@@ -1,6 +1,5 @@
 package turntable.proxy.system;
 
-import turntable.catalog.api.Entry;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Entry;
 import turntable.metadata.Item;
 import turntable.sql.SqlException;
 import turntable.sql.bind.RowExpression;
@@ -57,15 +57,23 @@ record RelationInfo(
   }
 
   boolean isStoredTable() {
-    return item != null && item.kind() == Entry.Kind.TABLE; }
+    return item != null && item.kind() == Entry.Kind.TABLE;
+  }
 
-/** The query of a view, materialized or not. */
-Definition.@Nullable View view() { return item == null ? null : item.view(); }
+  /** The query of a view, materialized or not. */
+  Definition.@Nullable View view() {
+    return item == null ? null : item.view();
+  }
 
-/** A view, materialized or not, as its query. */
-Relation asView() { return new Relation(id, schema.name(), name, requireNonNull(view())); }
+  /** A view, materialized or not, as its query. */
+  Relation asView() {
+    return new Relation(id, schema.name(), name, requireNonNull(view()));
+  }
 
-boolean isPopulated() { return !(stored() instanceof StoredObject.Rel rel && rel.options().contains(StoredObject.Rel.UNPOPULATED)); }
+  boolean isPopulated() {
+    return !(stored() instanceof StoredObject.Rel rel
+        && rel.options().contains(StoredObject.Rel.UNPOPULATED));
+  }
 
   IndexShape shape() {
     return Parser.parseIndexShape(requireNonNull(index()).text());

@@ -65,10 +65,10 @@ final class ServerCatalogs {
             .constant("grantor", Directory.SYSTEM_ROLE));
     add.accept(
         "pg_database",
-        new Contents<>(1, _ -> Stream.of(Directory.DATABASE_ID))
-            .with("oid", id -> id)
-            .database("datname")
-            .constant("datdba", Directory.SYSTEM_ROLE)
+        new Contents<>(Contents.FEW, seek -> DatabaseInfo.all(seek.directory()))
+            .with("oid", DatabaseInfo::oid)
+            .with("datname", DatabaseInfo::name)
+            .with("datdba", DatabaseInfo::owner)
             .constant("encoding", UTF8_ENCODING)
             .constant("datlocprovider", 'c')
             .constant("datallowconn", true)
@@ -94,8 +94,13 @@ final class ServerCatalogs {
     add.accept(
         "pg_stat_activity",
         new Contents<>(Contents.PER_SCHEMA, seek -> seek.directory().session().activity().stream())
-            .constant("datid", Directory.DATABASE_ID)
-            .database("datname")
+            .with("datid", a -> DatabaseInfo.oidOf(a.databaseId()))
+            .with(
+                "datname",
+                (a, directory) ->
+                    DatabaseInfo.find(DatabaseInfo.oidOf(a.databaseId()), directory)
+                        .map(DatabaseInfo::name)
+                        .orElse(null))
             .with("pid", Activity::processId)
             .with("usesysid", Activity::userId)
             .with("usename", Activity::user)

@@ -130,7 +130,8 @@ record SessionFunctions(Directory directory, Catalog catalog, long startTime)
     }
     return switch (relation.kind()) {
           case 'r' -> "table ";
-          case 'v' -> "view "; case 'm' -> "materialized view ";
+          case 'v' -> "view ";
+          case 'm' -> "materialized view ";
           case 'i' -> "index ";
           default -> "sequence ";
         }

@@ -3,7 +3,9 @@ package turntable.proxy.system;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Catalog;
+import turntable.catalog.api.Entry;
 import turntable.catalog.api.ReadPoint;
+import turntable.metadata.Item;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.type.Types;
@@ -26,13 +28,19 @@ record Sizes(Directory directory, Catalog catalog) {
         : 0;
   }
 
-  long ofDatabase(Object nameOrId) {
-    if (!nameOrId.equals(directory.session().database())
-        && !nameOrId.equals(Directory.DATABASE_ID)) {
-      throw new SqlException(
-          SqlState.INVALID_CATALOG_NAME, "database \"" + nameOrId + "\" does not exist");
-    }
-    return ofAllTables();
+  @Nullable Long ofDatabase(Object nameOrId) {
+    return DatabaseInfo.find(nameOrId, directory)
+        .map(database -> directory.entries().in(database.id()))
+        .map(entries -> {
+          long[] ids =
+              entries
+                  .ofKind(Entry.Kind.TABLE)
+                  .filter(entries::isHere)
+                  .mapToLong(Item::id)
+                  .toArray();
+          return sum(ClusterViews.await(deadline -> catalog.readPoint(ids, deadline)));
+        })
+        .orElse(null);
   }
 
   long ofAllTables() {

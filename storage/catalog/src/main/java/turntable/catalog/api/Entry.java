@@ -19,7 +19,9 @@ public record Entry(Name name, long id, Kind kind, long definedAt, byte[] defini
     /** A foreign key. */
     CONSTRAINT,
     /** An enum or a domain. */
-    TYPE
+    TYPE,
+    /** One besides the cluster's first, which has no entry. It is the parent of its schemas. */
+    DATABASE
   }
 
   /**
@@ -34,6 +36,7 @@ public record Entry(Name name, long id, Kind kind, long definedAt, byte[] defini
     RELATION,
     ROLE,
     SETTING,
-    RECORD
+    RECORD,
+    DATABASE
   }
 }

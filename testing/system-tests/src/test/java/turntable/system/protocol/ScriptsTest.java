@@ -53,7 +53,9 @@ final class ScriptsTest {
         "foreign_keys",
         "row_types",
         "enums",
-        "domains", "materialized"
+        "domains",
+        "refreshes",
+        "databases"
       })
   void printsWhatPostgresPrints(String script) {
     String expected = transcript(postgres, script);
@@ -97,7 +99,8 @@ final class ScriptsTest {
             "SELECT * FROM books.a_count ORDER BY account",
             "SELECT * FROM books.a_few, books.all_tags",
             "SELECT conname, pg_get_constraintdef(oid) FROM pg_constraint WHERE contype = 'f' AND connamespace = 'books'::regnamespace ORDER BY 1",
-            "SELECT nextval('books.invoice')", "SELECT * FROM books.staged ORDER BY 1",
+            "SELECT nextval('books.invoice')",
+            "SELECT * FROM books.staged ORDER BY 1",
             "SELECT *, enum_range(stage) FROM books.payouts ORDER BY stage",
             "INSERT INTO books.payouts DEFAULT VALUES RETURNING *",
             "INSERT INTO books.labels (title) VALUES ('two') RETURNING *",

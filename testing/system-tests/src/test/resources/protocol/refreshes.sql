@@ -49,8 +49,8 @@ SELECT * FROM later ORDER BY k;
 REFRESH MATERIALIZED VIEW later WITH NO DATA;
 SELECT * FROM later;
 COMMENT ON MATERIALIZED VIEW sums IS 'By kind';
-SELECT matviewname, hasindexes, ispopulated, definition FROM pg_matviews WHERE schemaname = 'materialized' ORDER BY 1;
-SELECT table_name FROM information_schema.tables WHERE table_schema = 'materialized' ORDER BY 1;
+SELECT matviewname, hasindexes, ispopulated, definition FROM pg_matviews WHERE schemaname = 'refreshes' ORDER BY 1;
+SELECT table_name FROM information_schema.tables WHERE table_schema = 'refreshes' ORDER BY 1;
 \d+ sums
 CREATE TEMP TABLE passing (a int);
 CREATE MATERIALIZED VIEW never AS SELECT * FROM passing;
@@ -58,4 +58,4 @@ DROP TABLE sales;
 DROP MATERIALIZED VIEW sums;
 DROP MATERIALIZED VIEW IF EXISTS absent, by_id;
 DROP TABLE sales CASCADE;
-SELECT relname FROM pg_class WHERE relnamespace = 'materialized'::regnamespace;
+SELECT relname FROM pg_class WHERE relnamespace = 'refreshes'::regnamespace;

@@ -1,0 +1,35 @@
+\set home :DBNAME
+CREATE TABLE only_here (a int);
+CREATE DATABASE second ENCODING 'UTF8' TEMPLATE template0;
+CREATE DATABASE second;
+CREATE DATABASE odd COLOUR red;
+BEGIN;
+CREATE DATABASE third;
+ROLLBACK;
+\set QUIET on
+\connect second
+SELECT current_database(), to_regclass('databases.only_here'), to_regnamespace('databases');
+CREATE SCHEMA databases;
+CREATE TYPE databases.kind AS ENUM ('a');
+CREATE TABLE only_here (b text PRIMARY KEY, k kind DEFAULT 'a', id serial);
+CREATE TABLE child (b text REFERENCES only_here);
+CREATE VIEW v AS SELECT * FROM only_here;
+CREATE TEMP TABLE passing AS SELECT 1 AS n;
+INSERT INTO only_here VALUES ('x');
+SELECT * FROM only_here;
+SELECT * FROM second.databases.v, passing;
+SELECT table_catalog, table_schema, table_name FROM information_schema.tables WHERE table_schema !~ '^(pg_|information|turntable)' ORDER BY 2, 3;
+SELECT datname FROM pg_stat_activity WHERE pid = pg_backend_pid();
+SELECT pg_try_advisory_lock(1), has_database_privilege('second', 'CONNECT'), pg_database_size('second') > 0;
+DROP DATABASE second;
+\connect :home
+SELECT * FROM only_here;
+SELECT to_regtype('kind'), (SELECT count(*) FROM pg_class WHERE relname = 'only_here');
+ALTER DATABASE second RENAME TO renamed;
+SELECT datname FROM pg_database WHERE datname IN ('second', 'renamed');
+\connect renamed
+SELECT * FROM v;
+\connect :home
+DROP DATABASE renamed WITH (FORCE);
+DROP DATABASE renamed;
+DROP DATABASE IF EXISTS renamed;
