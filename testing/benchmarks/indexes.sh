@@ -97,7 +97,7 @@ bulk() {
 }
 
 build() {
-  local writers builder flips=0 shown='' from
+  local writers builder flips=0 engines=(b a) shown='' from
   create growing
   sql -c "INSERT INTO growing $(payments "$rows")"
   run 8 $((4 * seconds)) "INSERT INTO growing VALUES (:new, :c, md5(:new::text), 'paid', 1, now());
@@ -110,7 +110,7 @@ build() {
   builder=$!
   while sleep 2 && kill -0 $builder 2>/dev/null; do
     shown+=" $(sql -At -c 'SELECT max(percent_done) FROM turntable.index_builds')"
-    sql -c "ALTER TABLE growing SET ENGINE $([ $((flips++ % 2)) = 0 ] && echo b || echo a)"
+    sql -c "ALTER TABLE growing SET ENGINE ${engines[flips++ % 2]}"
     [ $flips != 1 ] || [ -z "${KILL:-}" ] || restart_engine_a
   done
   wait $builder

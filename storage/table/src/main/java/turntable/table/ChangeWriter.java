@@ -13,6 +13,9 @@ public interface ChangeWriter extends AutoCloseable {
   /** Ends the change. Throws UNIQUE_VIOLATION if two live rows share a key. */
   Change finish();
 
+  /** After finish, whether its indexes have shown that no two rows share a unique key's value. */
+  boolean isSurelyDistinct();
+
   /** After UNIQUE_VIOLATION, the greater id of the two rows. */
   long duplicateId();
 

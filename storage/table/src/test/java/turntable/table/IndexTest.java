@@ -194,6 +194,29 @@ class IndexTest {
   }
 
   @Test
+  void eachVersionOfTheTailFindsJustItsOwnUniqueKeys() {
+    Random random = new Random(11);
+    List<Snapshot> versions = new ArrayList<>(List.of(fixture.latest(node)));
+    List<Map<Long, String>> models = new ArrayList<>(List.of(Map.of()));
+    for (int step = 0; step < 3000; step++) {
+      int from = random.nextInt(8) == 0 ? random.nextInt(versions.size()) : versions.size() - 1;
+      Map<Long, String> model = new TreeMap<>(models.get(from));
+      long id = random.nextInt(40);
+      String code = code(random.nextInt(60));
+      boolean deleted = model.containsValue(code);
+      model.compute(id, (_, _) -> deleted ? null : code);
+      Row row = new Row(id, step, deleted, new Object[] {id, code, id});
+      versions.add(versions.get(from).with(new Change.Rows(List.of(row))));
+      models.add(model);
+      int read = random.nextBoolean() ? versions.size() - 1 : random.nextInt(versions.size());
+      String sought = code(random.nextInt(60));
+      Row found = versions.get(read).findUnique(CODE, List.of(sought));
+      assertThat(found == null ? null : models.get(read).get(found.id()))
+          .isEqualTo(models.get(read).containsValue(sought) ? sought : null);
+    }
+  }
+
+  @Test
   void checkFindsAnIndexThatLacksARow() {
     load(0, 5_000, 0);
     Run other = Run.STORED.unwrap(((Change.Files) rows(1, 5_000, 0)).run());

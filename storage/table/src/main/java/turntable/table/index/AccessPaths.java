@@ -1,5 +1,7 @@
 package turntable.table.index;
 
+import turntable.table.read.LayerReader;
+import turntable.table.layer.MemoryLayer;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -173,20 +175,31 @@ public final class AccessPaths {
     return found;
   }
 
-  /** The primary keys of a layer's rows that may have these values; null if it lacks the index. */
-  public static @Nullable List<Object[]> byUniqueKey(
-      FileStore store, Schema schema, Layer layer, Definition.Key constraint, List<Object> values) {
-    TableIndex index = schema.indexes().of(constraint);
-    Entries entries = Entries.of(layer, index, schema, store);
-    if (entries == null) {
-      return null;
-    }
+  /** The bytes of a whole key. */
+  public static byte[] keyOf(TableIndex index, List<Object> values) {
     EntryBytes key = new EntryBytes();
     for (int i = 0; i < values.size(); i++) {
       index.parts().get(i).write(values.get(i), key);
     }
-    List<Object[]> keys = new ArrayList<>(1);
-    EntryCursor cursor = entries.read(EntryRange.startingWith(key.copy(), true), false);
+    return key.copy();
+  }
+
+  /** The primary keys of a layer's rows that may have this key; null if it lacks the index. */
+  public static @Nullable List<Object[]> byUniqueKey(
+      FileStore store, Schema schema, Layer layer, TableIndex index, byte[] key) {
+    List<byte[]> known =
+        LayerReader.requireKey(layer, schema) instanceof MemoryLayer memory
+            ? memory.keys().find(key, memory, index, schema)
+            : null;
+    Entries entries = known != null ? null : Entries.of(layer, index, schema, store);
+    EntryCursor cursor =
+        known != null
+            ? EntryCursor.of(known.iterator())
+            : entries == null ? null : entries.read(EntryRange.startingWith(key, true), false);
+    if (cursor == null) {
+      return null;
+    }
+    List<Object[]> keys = new ArrayList<>(0);
     for (byte[] entry = cursor.next(); entry != null; entry = cursor.next()) {
       keys.add(EntryBytes.primaryKey(entry, schema.order().width()));
     }

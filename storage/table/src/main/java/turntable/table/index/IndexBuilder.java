@@ -1,5 +1,6 @@
 package turntable.table.index;
 
+import java.util.function.BiConsumer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -16,12 +17,21 @@ import turntable.table.format.Schema;
 import turntable.table.layer.Layer;
 import turntable.table.layer.Run;
 
-/** Gives runs the indexes that a definition asks for. New files are named by {@code position}. */
-public record IndexBuilder(FileStore store, long tableId, long position, Schema schema) {
+/**
+ * Gives runs the indexes that a definition asks for. New files are named by {@code position}.
+ *
+ * @param onCollision is told, on any thread, if two rows may share the value of a unique key
+ */
+public record IndexBuilder(
+    FileStore store, long tableId, long position, Schema schema, Runnable onCollision) {
   /** A smaller run is indexed on the caller's thread, in some tens of milliseconds. */
   private static final int MIN_THREADED_ROWS = 50_000;
 
   private static final int INDEXES_AT_ONCE = 4;
+
+  public IndexBuilder(FileStore store, long tableId, long position, Schema schema) {
+    this(store, tableId, position, schema, () -> {});
+  }
 
   /**
    * The steps that {@link #complete} will report: two for each row in each index that it builds.
@@ -85,9 +95,15 @@ public record IndexBuilder(FileStore store, long tableId, long position, Schema 
 
   private Run.Index build(
       TableIndex index, Run run, List<? extends Layer> inputs, LongConsumer steps) {
+    BiConsumer<byte[], byte[]> neighbours =
+        (left, right) -> {
+          if (index.unique() && index.mayCollide(left, right)) {
+            onCollision.run();
+          }
+        };
     try (EntrySorter sorter =
         new EntrySorter(
-            store, () -> new IndexWriter(store, tableId, position, index.filtered()), steps)) {
+            store, () -> new IndexWriter(store, tableId, position, index.filtered(), neighbours), steps)) {
       List<Run.Index> parts = partsOf(index, run, inputs);
       if (parts != null) {
         parts.forEach(part -> Stream.ofNullable(part.root()).forEach(sorter::add));

@@ -1,5 +1,6 @@
 package turntable.table.index;
 
+import java.util.function.BiConsumer;
 import com.github.luben.zstd.ZstdCompressCtx;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -28,6 +29,7 @@ final class IndexWriter {
   private final long tableId;
   private final long position;
   private final boolean filtered;
+  private final BiConsumer<byte[], byte[]> neighbours;
   private final List<CompletableFuture<Segment>> files = new ArrayList<>();
   private final List<byte[]> page = new ArrayList<>();
   private final IntArrayList hashes = new IntArrayList();
@@ -36,8 +38,13 @@ final class IndexWriter {
   private int fileBytes;
   private byte[] last = NOTHING;
 
-  /** With {@code filtered}, each file gets a filter of its keys. */
-  IndexWriter(FileStore store, long tableId, long position, boolean filtered) {
+  /**
+   * With {@code filtered}, each file gets a filter of its keys. {@code neighbours} is shown each
+   * entry after the one before it.
+   */
+  IndexWriter(
+      FileStore store, long tableId, long position, boolean filtered, BiConsumer<byte[], byte[]> neighbours) {
+    this.neighbours = neighbours;
     this.store = store;
     this.tableId = tableId;
     this.position = position;
@@ -50,6 +57,9 @@ final class IndexWriter {
   }
 
   void add(byte[] entry) {
+    if (last.length > 0) {
+      neighbours.accept(last, entry);
+    }
     last = entry;
     page.add(entry);
     pageBytes += entry.length;

@@ -1,5 +1,6 @@
 package turntable.table.index;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import static java.util.Objects.requireNonNull;
 
 import java.time.ZoneId;
@@ -60,6 +61,10 @@ public final class TableIndex {
   private final int keyWidth;
   private final int[] fieldsRead;
   private final int[] fieldsHeld;
+
+  /** Where each part is among {@link #fieldsRead}, unless it is computed. */
+  private final int[] placesRead;
+
   private final boolean covers;
   private final List<SqlType> typesRead;
   private final List<Evaluator> values;
@@ -91,6 +96,10 @@ public final class TableIndex {
     typesRead = read.stream().map(Column::type).toList();
     fieldsHeld =
         Stream.concat(read.stream(), included.stream()).mapToInt(Column::id).distinct().toArray();
+    placesRead =
+        parts.stream()
+            .mapToInt(part -> IntArrayList.wrap(fieldsRead).indexOf(part.field()))
+            .toArray();
     covers = !included.isEmpty();
     Scope scope = new Scope();
     Compiler compiler =
@@ -121,6 +130,24 @@ public final class TableIndex {
   /** Whether its files have filters of their keys, as one that is to become unique must too. */
   boolean filtered() {
     return unique || declared.candidate() != null;
+  }
+
+  /** Whether it has a condition or an expression. */
+  boolean computes() {
+    return computes;
+  }
+
+  /** Whether two entries are of rows that its key, were it unique, might not allow. */
+  boolean mayCollide(byte[] left, byte[] right) {
+    if (!Arrays.equals(left, 0, EntryBytes.keyLength(left), right, 0, EntryBytes.keyLength(right))) {
+      return false;
+    }
+    for (int i = 0, at = 0; i < parts.size(); at = parts.get(i++).skip(left, at)) {
+      if (left[at] != KeyPart.PRESENT) {
+        return false;
+      }
+    }
+    return true;
   }
 
   List<KeyPart> parts() {
@@ -273,6 +300,10 @@ public final class TableIndex {
   /** The keys of the rows that meet the condition. It notes the other rows. */
   private Vector[] compute(Batch rows, BitSet excluded, boolean lenient) {
     Vector[] keys = new Vector[parts.size()];
+    if (!computes) {
+      Arrays.setAll(keys, i -> rows.columns()[placesRead[i]]);
+      return keys;
+    }
     try (Run run =
         new Run(
             new Run.Inputs(
@@ -309,8 +340,7 @@ public final class TableIndex {
     try {
       return value.evaluate(rows, run);
     } catch (SqlException e) {
-      if (!computes
-          || e.state() == SqlState.SERIALIZATION_FAILURE
+      if (e.state() == SqlState.SERIALIZATION_FAILURE
           || (e.state() == SqlState.OUT_OF_MEMORY && rows.size() == 1)) {
         throw e;
       }

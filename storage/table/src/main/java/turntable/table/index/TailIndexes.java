@@ -51,7 +51,7 @@ public final class TailIndexes {
     return entries;
   }
 
-  private static List<byte[]> entriesOf(
+  static List<byte[]> entriesOf(
       List<byte[]> written, MemoryLayer layer, TableIndex index, Schema schema) {
     List<byte[]> rows = written.stream().filter(row -> !RowLayout.isDelete(row)).toList();
     List<byte[]> entries = new ArrayList<>(rows.size());

@@ -1,5 +1,6 @@
 package turntable.table.layer;
 
+import turntable.table.index.TailKeys;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,13 +16,13 @@ import turntable.table.read.KeyRanges;
 import turntable.table.read.Projection;
 
 /** Rows from the log's tail, or staged ones, that share a layout. */
-public record MemoryLayer(RowLayout layout, KeyOrder order, RowTree tree, TailIndexes indexes)
+public record MemoryLayer(RowLayout layout, KeyOrder order, RowTree tree, TailIndexes indexes, TailKeys keys)
     implements Layer {
   /** A scan starts with few rows, because a LIMIT may end it. */
   private static final int FIRST_CHUNK_ROWS = 128;
 
   MemoryLayer(RowLayout layout) {
-    this(layout, new KeyOrder(layout.keyTypes()), new RowTree(), new TailIndexes());
+    this(layout, new KeyOrder(layout.keyTypes()), new RowTree(), new TailIndexes(), new TailKeys());
   }
 
   public static MemoryLayer of(RowLayout layout, List<byte[]> rows) {
@@ -43,7 +44,7 @@ public record MemoryLayer(RowLayout layout, KeyOrder order, RowTree tree, TailIn
     for (byte[] row : rows) {
       grown = grown.put(order, layout.key(row), row);
     }
-    return new MemoryLayer(layout, order, grown, indexes);
+    return new MemoryLayer(layout, order, grown, indexes, keys.with(rows, this));
   }
 
   public @Nullable Chunk find(Object[] key, Projection projection) {

@@ -1,5 +1,6 @@
 package turntable.table.read;
 
+import turntable.table.index.TableIndex;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -128,10 +129,12 @@ public final class LayeredSnapshot implements Snapshot {
   /** The primary keys of the rows, live or not, that may have the values. */
   private Set<Object[]> candidates(
       List<Layer> layers, Definition.Key constraint, List<Object> values) {
-    IndexGuides.load(store, schema.indexes().of(constraint), layers);
+    TableIndex index = schema.indexes().of(constraint);
+    byte[] key = AccessPaths.keyOf(index, values);
+    IndexGuides.load(store, index, layers);
     Set<Object[]> keys = new TreeSet<>(schema.order()::compare);
     for (Layer layer : layers) {
-      List<Object[]> indexed = AccessPaths.byUniqueKey(store, schema, layer, constraint, values);
+      List<Object[]> indexed = AccessPaths.byUniqueKey(store, schema, layer, index, key);
       keys.addAll(
           indexed != null
               ? indexed

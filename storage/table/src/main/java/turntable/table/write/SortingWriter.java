@@ -67,6 +67,7 @@ public final class SortingWriter implements ChangeWriter {
   private ChunkBuilder buffer;
   private long bufferBytes;
   private long duplicateId;
+  private volatile boolean distinct;
   private RunWriter run;
   private Object @Nullable [] lastKey;
 
@@ -191,6 +192,11 @@ public final class SortingWriter implements ChangeWriter {
     return duplicateId;
   }
 
+  @Override
+  public boolean isSurelyDistinct() {
+    return distinct;
+  }
+
   private RuntimeException duplicate(Object[] key) {
     Definition.Key primaryKey = projection.schema().definition().primaryKey();
     if (primaryKey == null) {
@@ -233,8 +239,9 @@ public final class SortingWriter implements ChangeWriter {
       mergeOldestRuns();
     }
     lots.close();
+    distinct = finished.getFirst().needsStoredIndexes();
     Run whole =
-        new IndexBuilder(store, tableId, position, projection.schema())
+        new IndexBuilder(store, tableId, position, projection.schema(), () -> distinct = false)
             .complete(finished.remove(), List.of());
     return new Change.Files(Run.STORED.wrap(whole), position, whole.rows());
   }

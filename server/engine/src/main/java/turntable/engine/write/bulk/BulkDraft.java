@@ -46,10 +46,13 @@ public final class BulkDraft implements AutoCloseable {
   }
 
   /**
-   * Looking up a unique value costs a step for each file, so a longer load sorts the table's values
-   * with its own.
+   * Unique values are looked up in the indexes' filters. If those cannot stay in the cache, a longer
+   * load sorts the table's values with its own.
    */
   private static final long MAX_ROWS_LOOKED_UP = 250_000;
+
+  /** A filter takes two bytes for each key, and the filters may have a tenth of the heap. */
+  private static final int HEAP_BYTES_PER_KEY = 20;
 
   private final WriteRun run;
   private final Layout layout;
@@ -58,9 +61,6 @@ public final class BulkDraft implements AutoCloseable {
 
   /** The rows met so far, if a join can meet one twice. */
   private final @Nullable MetRows met;
-
-  /** For an insert. The ChangeWriter checks only the primary key. */
-  private final @Nullable UniqueKeys uniqueKeys;
 
   /** For supplied rows: how many came before each run of consecutive ids. */
   private final NavigableMap<Long, Long> rowsBefore = new TreeMap<>();
@@ -75,7 +75,6 @@ public final class BulkDraft implements AutoCloseable {
         run.program().changes().joins() && !inserts() ? new MetRows(run.job().memory()) : null;
     this.targetEmpty = inserts() && isEmpty(run.view().own());
     this.writer = run.changes().writer(run.position());
-    this.uniqueKeys = inserts() ? new UniqueKeys(run, this::blameDuplicate) : null;
   }
 
   /** Whether each row's fate is its own affair, and the client wants only the count. */
@@ -127,17 +126,9 @@ public final class BulkDraft implements AutoCloseable {
           new Batch(
               Arrays.copyOfRange(batch.columns(), start, batch.columns().length), batch.size()),
           rows);
-      if (uniqueKeys != null) {
-        Snapshot target = run.view().own();
-        if (!sortsStoredValues
-            && !isBehind()
-            && layout.constraints() > 1
-            && rows > Math.min(MAX_ROWS_LOOKED_UP, target.estimatedRows())) {
-          sortsStoredValues = true;
-          uniqueKeys.addStored(target, run.job());
-        }
+      if (inserts()) {
+        sortsStoredValues |= rows > MAX_ROWS_LOOKED_UP && outgrowsCache() && !isBehind();
         requireVacant(fields);
-        uniqueKeys.add(fields);
       } else {
         requireSameKeys(batch, fields);
       }
@@ -178,6 +169,11 @@ public final class BulkDraft implements AutoCloseable {
 
   private SqlException blameDuplicate(SqlException error, ChangeWriter sorter) {
     return error.state() == SqlState.UNIQUE_VIOLATION ? blame(error, sorter.duplicateId()) : error;
+  }
+
+  private boolean outgrowsCache() {
+    return run.view().own().estimatedRows() * (layout.constraints() - 1)
+        > Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_KEY;
   }
 
   /** Whether its snapshot may show keys that were freed before the statement began. */
@@ -232,10 +228,25 @@ public final class BulkDraft implements AutoCloseable {
     } catch (SqlException error) {
       throw blameDuplicate(error, writer);
     }
-    if (uniqueKeys != null) {
-      uniqueKeys.requireDistinct();
+    if (inserts() && layout.constraints() > 1 && (sortsStoredValues || !writer.isSurelyDistinct())) {
+      requireDistinct(change);
     }
     return change;
+  }
+
+  /** The ChangeWriter checks only the primary key exactly. */
+  private void requireDistinct(Change change) {
+    try (UniqueKeys keys = new UniqueKeys(run, this::blameDuplicate);
+        BatchStream written = run.services().tables().read(change, run.view().own().definition())) {
+      if (sortsStoredValues) {
+        keys.addStored(run.view().own(), run.job());
+      }
+      for (Batch batch = written.next(); batch != null; batch = written.next()) {
+        run.job().checkCancelled();
+        keys.add(batch);
+      }
+      keys.requireDistinct();
+    }
   }
 
   @Override
@@ -243,9 +254,6 @@ public final class BulkDraft implements AutoCloseable {
     writer.close();
     if (met != null) {
       met.release();
-    }
-    if (uniqueKeys != null) {
-      uniqueKeys.close();
     }
   }
 }
