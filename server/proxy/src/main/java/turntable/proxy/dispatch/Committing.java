@@ -52,7 +52,9 @@ final class Committing {
       int unsealed = owner.step();
       List<Reply.Sealed> seals = new Sealer(links, owner, work, budget).seal(tables);
       long position = links.positions().fresh();
-      if (seals != null && position != 0) {
+      if (seals != null) {
+        // A seal that stores files may outlast any position that was fresh before it.
+        position = position != 0 ? position : links.readPoint(new long[0], budget).position();
         Outcome outcome = submit(seals, position);
         if (outcome instanceof Outcome.Committed committed) {
           Map<Long, EngineProtocol.Made> made = made(seals, committed);

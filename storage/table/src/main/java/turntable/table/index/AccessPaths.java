@@ -1,7 +1,5 @@
 package turntable.table.index;
 
-import turntable.table.read.LayerReader;
-import turntable.table.layer.MemoryLayer;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -11,11 +9,12 @@ import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.Restriction;
 import turntable.kernel.vector.BatchStream;
-import turntable.sql.schema.Definition;
 import turntable.table.cache.FileStore;
 import turntable.table.format.Schema;
 import turntable.table.layer.Layer;
+import turntable.table.layer.MemoryLayer;
 import turntable.table.read.KeyFetcher;
+import turntable.table.read.LayerReader;
 import turntable.table.read.Projection;
 import turntable.table.read.ScanSize;
 

@@ -1,6 +1,5 @@
 package turntable.table.index;
 
-import java.util.function.BiConsumer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -8,6 +7,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -103,7 +103,9 @@ public record IndexBuilder(
         };
     try (EntrySorter sorter =
         new EntrySorter(
-            store, () -> new IndexWriter(store, tableId, position, index.filtered(), neighbours), steps)) {
+            store,
+            () -> new IndexWriter(store, tableId, position, index.filtered(), neighbours),
+            steps)) {
       List<Run.Index> parts = partsOf(index, run, inputs);
       if (parts != null) {
         parts.forEach(part -> Stream.ofNullable(part.root()).forEach(sorter::add));

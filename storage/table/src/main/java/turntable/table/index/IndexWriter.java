@@ -1,6 +1,5 @@
 package turntable.table.index;
 
-import java.util.function.BiConsumer;
 import com.github.luben.zstd.ZstdCompressCtx;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -10,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import turntable.net.Transport;
 import turntable.table.cache.FileStore;
@@ -43,7 +43,11 @@ final class IndexWriter {
    * entry after the one before it.
    */
   IndexWriter(
-      FileStore store, long tableId, long position, boolean filtered, BiConsumer<byte[], byte[]> neighbours) {
+      FileStore store,
+      long tableId,
+      long position,
+      boolean filtered,
+      BiConsumer<byte[], byte[]> neighbours) {
     this.neighbours = neighbours;
     this.store = store;
     this.tableId = tableId;

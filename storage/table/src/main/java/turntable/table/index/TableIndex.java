@@ -1,8 +1,8 @@
 package turntable.table.index;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -139,7 +139,8 @@ public final class TableIndex {
 
   /** Whether two entries are of rows that its key, were it unique, might not allow. */
   boolean mayCollide(byte[] left, byte[] right) {
-    if (!Arrays.equals(left, 0, EntryBytes.keyLength(left), right, 0, EntryBytes.keyLength(right))) {
+    if (!Arrays.equals(
+        left, 0, EntryBytes.keyLength(left), right, 0, EntryBytes.keyLength(right))) {
       return false;
     }
     for (int i = 0, at = 0; i < parts.size(); at = parts.get(i++).skip(left, at)) {

@@ -67,7 +67,10 @@ public record Contents(List<Layer> layers, boolean truncated, long tailBytes) {
       bytes +=
           300
               + (layer instanceof MemoryLayer memory
-                  ? memory.tree().bytes() + 80 * memory.rows() + memory.indexes().weight() + memory.keys().weight()
+                  ? memory.tree().bytes()
+                      + 80 * memory.rows()
+                      + memory.indexes().weight()
+                      + memory.keys().weight()
                   : 0);
     }
     return bytes;

@@ -1,6 +1,5 @@
 package turntable.table.layer;
 
-import turntable.table.index.TailKeys;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,11 +11,13 @@ import turntable.table.format.RowLayout;
 import turntable.table.format.Schema;
 import turntable.table.format.Values;
 import turntable.table.index.TailIndexes;
+import turntable.table.index.TailKeys;
 import turntable.table.read.KeyRanges;
 import turntable.table.read.Projection;
 
 /** Rows from the log's tail, or staged ones, that share a layout. */
-public record MemoryLayer(RowLayout layout, KeyOrder order, RowTree tree, TailIndexes indexes, TailKeys keys)
+public record MemoryLayer(
+    RowLayout layout, KeyOrder order, RowTree tree, TailIndexes indexes, TailKeys keys)
     implements Layer {
   /** A scan starts with few rows, because a LIMIT may end it. */
   private static final int FIRST_CHUNK_ROWS = 128;

@@ -1,6 +1,5 @@
 package turntable.table.read;
 
-import turntable.table.index.TableIndex;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -20,6 +19,7 @@ import turntable.table.format.Schema;
 import turntable.table.index.AccessPaths;
 import turntable.table.index.IndexGuides;
 import turntable.table.index.OrderedRead;
+import turntable.table.index.TableIndex;
 import turntable.table.layer.Chunk;
 import turntable.table.layer.Contents;
 import turntable.table.layer.Layer;

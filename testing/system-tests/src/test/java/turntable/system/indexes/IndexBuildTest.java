@@ -13,8 +13,10 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import turntable.engineapi.Request;
 import turntable.net.Address;
 import turntable.net.Deadline;
 import turntable.net.Method;
@@ -31,6 +33,7 @@ class IndexBuildTest {
 
   private final CompletableFuture<Boolean> released = new CompletableFuture<>();
   private final CompletableFuture<String> builder = new CompletableFuture<>();
+  private final AtomicInteger seals = new AtomicInteger();
 
   @Test
   void aBuildHoldsNothingUpAndOutlivesItsNode() throws Exception {
@@ -69,6 +72,23 @@ class IndexBuildTest {
     }
   }
 
+  /** Sealing stores the rows and their indexes, for longer than a proxy's position stays fresh. */
+  @Test
+  void aCommitThatIsSlowToIndexIsSealedOnce() throws Exception {
+    try (EmbeddedCluster cluster = new EmbeddedCluster(root, this::holdingIndexFiles);
+        Connection session = cluster.connect()) {
+      run(session, "CREATE TABLE t (id int PRIMARY KEY, n int); CREATE INDEX ON t (n)");
+      run(session, "BEGIN");
+      for (int first = 0; first < 2100; first += 700) {
+        run(session, "INSERT INTO t SELECT g + " + first + ", g FROM generate_series(1, 700) g");
+      }
+      var _ = builder.thenRun(() -> released.completeOnTimeout(true, 1500, TimeUnit.MILLISECONDS));
+      run(session, "COMMIT");
+      assertThat(builder).isDone();
+      assertThat(seals).hasValue(1);
+    }
+  }
+
   private static String plan(Connection session) throws SQLException {
     return TextRows.of(session, "EXPLAIN SELECT * FROM t WHERE n = 7919").toString();
   }
@@ -86,6 +106,9 @@ class IndexBuildTest {
       @Override
       public <Q, R> CompletableFuture<R> call(
           Address to, Method<Q, R> method, Q request, Deadline deadline) {
+        if (request instanceof Request run && run.work() instanceof Request.Seal) {
+          seals.incrementAndGet();
+        }
         if (!method.name().equals("blob.put") || !request.toString().contains(".index")) {
           return network.call(to, method, request, deadline);
         }

@@ -46,8 +46,8 @@ public final class BulkDraft implements AutoCloseable {
   }
 
   /**
-   * Unique values are looked up in the indexes' filters. If those cannot stay in the cache, a longer
-   * load sorts the table's values with its own.
+   * Unique values are looked up in the indexes' filters. If those cannot stay in the cache, a
+   * longer load sorts the table's values with its own.
    */
   private static final long MAX_ROWS_LOOKED_UP = 250_000;
 
@@ -228,7 +228,9 @@ public final class BulkDraft implements AutoCloseable {
     } catch (SqlException error) {
       throw blameDuplicate(error, writer);
     }
-    if (inserts() && layout.constraints() > 1 && (sortsStoredValues || !writer.isSurelyDistinct())) {
+    if (inserts()
+        && layout.constraints() > 1
+        && (sortsStoredValues || !writer.isSurelyDistinct())) {
       requireDistinct(change);
     }
     return change;
