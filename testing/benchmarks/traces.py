@@ -34,6 +34,7 @@ def main(work, step, slow_ms):
             phase = phases.get(at[:19])
             kind = kind_of(int(trips), query)
             if phase and kind:
+                kind += "-after-flip" if "handOver" in steps else ""
                 group = (phase, kind, "slow" if float(total) >= slow_ms else "rest")
                 counts[group] += 1
                 for each in steps.split(", "):

@@ -11,7 +11,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,11 +49,15 @@ final class DerivedCodecs {
       return known;
     }
     if (type.isEnum()) {
-      Map<String, Codec<Object>> constants = new HashMap<>();
-      for (Object constant : type.getEnumConstants()) {
-        constants.put(((Enum<?>) constant).name(), BasicCodecs.of((_, _) -> {}, _ -> constant));
-      }
-      return tagged(constants, value -> ((Enum<?>) value).name());
+      return new TaggedCodec(
+          type,
+          Arrays.stream(type.getEnumConstants())
+              .map(constant ->
+                  new TaggedCodec.Case(
+                      ((Enum<?>) constant).name(),
+                      constant,
+                      BasicCodecs.of((_, _) -> {}, _ -> constant)))
+              .toList());
     }
     Instance instance = new Instance(type, arguments);
     if (started.containsKey(instance)) {
@@ -68,20 +71,17 @@ final class DerivedCodecs {
             (value, out) -> complete.getFirst().write(value, out),
             in -> complete.getFirst().read(in)));
     complete.add(type.isRecord() ? record(type, arguments) : sealed(type, arguments));
+    started.put(instance, complete.getFirst());
     return complete.getFirst();
   }
 
   private Codec<Object> sealed(Class<?> type, List<Codec<Object>> arguments) {
-    Map<String, Codec<Object>> cases = new HashMap<>();
-    leaves(type)
-        .distinct()
-        .forEach(leaf -> {
-          if (cases.put(leaf.getSimpleName(), derive(leaf, arguments)) != null) {
-            throw new IllegalArgumentException(
-                type + " has two cases named " + leaf.getSimpleName());
-          }
-        });
-    return tagged(cases, value -> value.getClass().getSimpleName());
+    return new TaggedCodec(
+        type,
+        leaves(type)
+            .distinct()
+            .map(leaf -> new TaggedCodec.Case(leaf.getSimpleName(), leaf, derive(leaf, arguments)))
+            .toList());
   }
 
   private static Stream<Class<?>> leaves(Class<?> type) {
@@ -92,29 +92,6 @@ final class DerivedCodecs {
       throw new IllegalArgumentException("no codec for " + type);
     }
     return Arrays.stream(type.getPermittedSubclasses()).flatMap(DerivedCodecs::leaves);
-  }
-
-  private static Codec<Object> tagged(
-      Map<String, Codec<Object>> byName, Function<Object, String> nameOf) {
-    Map<Integer, Codec<Object>> byTag = new HashMap<>();
-    byName.forEach((name, codec) -> {
-      if (byTag.put(name.hashCode(), codec) != null) {
-        throw new IllegalArgumentException("the tag of " + name + " is taken; rename it");
-      }
-    });
-    return BasicCodecs.of(
-        (value, out) -> {
-          String name = nameOf.apply(value);
-          out.writeInt(name.hashCode());
-          requireNonNull(byName.get(name)).write(value, out);
-        },
-        in -> {
-          Codec<Object> codec = byTag.get(in.readInt());
-          if (codec == null) {
-            throw new IllegalArgumentException("a tag that is none of " + byName.keySet());
-          }
-          return codec.read(in);
-        });
   }
 
   private Codec<Object> record(Class<?> type, List<Codec<Object>> arguments) {
