@@ -14,6 +14,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,6 +27,7 @@ import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
 import turntable.sql.schema.Definition;
+import turntable.sql.type.TypeKind;
 import turntable.table.format.Schema;
 import turntable.table.format.Values;
 import turntable.table.layer.Layer;
@@ -143,9 +145,20 @@ public final class TableIndexes {
     return fields.size() + computed.indexOf(value);
   }
 
-  /** Names can be swapped, so an expression's text goes with the ids of its columns. */
+  /**
+   * Names and labels can be swapped, so an expression's text goes with the ids of its columns and
+   * the ranks of its enum values.
+   */
   private String describe(@Nullable String text, Expr value) {
-    return (text == null ? "" : text.length() + ":" + text) + describe(Exprs.freeColumns(value));
+    return (text == null ? "" : text.length() + ":" + text)
+        + describe(Exprs.freeColumns(value))
+        + ranksIn(value);
+  }
+
+  private static String ranksIn(Expr value) {
+    return value instanceof Expr.Constant constant && constant.type().kind() == TypeKind.ENUM
+        ? constant.value() + ";"
+        : Exprs.children(value).stream().map(TableIndexes::ranksIn).collect(Collectors.joining());
   }
 
   private String describe(Collection<Column> columns) {

@@ -71,6 +71,22 @@ class ComputedKeysTest {
       INSERT INTO single VALUES (1)
       INSERT INTO single VALUES (2)
       SELECT count(*), sum(n), sum(id) FROM u
+      CREATE TYPE phase AS ENUM ('open', 'held', 'done')
+      CREATE TABLE e (id int PRIMARY KEY, phase phase, n int)
+      INSERT INTO e SELECT g, (ARRAY['open', 'held', 'done'])[1 + g % 3]::phase, g / 3 FROM generate_series(1, 6000) g
+      CREATE INDEX ON e (n) WHERE phase = 'open'
+      CREATE INDEX ON e (n) WHERE phase = 'held'
+      CREATE INDEX ON e (phase, n)
+      BEGIN
+      ALTER TYPE phase RENAME VALUE 'open' TO 'spare'
+      ALTER TYPE phase RENAME VALUE 'held' TO 'open'
+      ALTER TYPE phase RENAME VALUE 'spare' TO 'held'
+      COMMIT
+      SELECT id FROM e WHERE n = 7 AND phase = 'open'
+      SELECT id FROM e WHERE phase = 'held' ORDER BY n LIMIT 2
+      ALTER TYPE phase ADD VALUE 'new' BEFORE 'held'
+      UPDATE e SET phase = 'new' WHERE id = 50
+      SELECT id FROM e ORDER BY phase, n LIMIT 3
       """;
 
   @ParameterizedTest
