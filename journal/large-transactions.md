@@ -30,7 +30,29 @@ took 37 s, against 21 s without savepoints.
 
 ## Chunks and flips
 
-Chunks were at first applied as the query gave their rows, so a flip ran the query again. Now the rows go to files first, and only applying them starts
-over. Handing over the chunks that are done would need a running statement's locks to pass at a flip, and is not built.
+Chunks were at first applied as the query gave their rows, so a flip ran the query again. Then the rows went to files first, and only applying them
+started over. That still refused an upsert of 70,000 rows whose table flipped every 0.4 s.
+
+| Option | Why not, or why |
+| --- | --- |
+| The hand-over waits for the running statement | Every other write to the table would wait with it |
+| One request for each chunk | A round trip and a new start for each, also when nothing flips |
+| Each finished chunk's claim is kept as a part, and an overtaken writer answers with what it has done | Chosen (2f953f3). The hand-over already passes kept parts on. |
+
+A flip still loses the chunk under way, so a resumed write starts with 1,024 rows and doubles. With a flip every 30 ms on a busy machine even most of
+those were lost, and the deadline refused the write after 7.6 s. Lost pieces no longer count as waiting, and such a write then took up to 36 s.
+That run also showed that each retired writer kept its copy of a transaction's locks until the end: some 200 flips filled an engine's account.
 
 A chunk told its predecessors' keys by comparing with the snapshot. That is wrong once another has moved a unique value since: it could be taken twice.
+
+## Rows that are only locked
+
+Past 10,000, such rows used to be written again as they were, so that the claim would cover them. A `REPEATABLE READ` transaction then took them for
+changed. They now go to files of their own, which only the claim reads and no commit names.
+
+## A trade that never came
+
+Trading key locks for a claim waited until no other claim was being granted, since that one would miss it. But a claim tests every key lock, and the
+waiting traders held tens of thousands. In the soak there was soon no such moment: 173 claims were under way, statements stood for over six minutes, and
+clean-up stood behind them. A trade now tells the claims that are under way (5203252). That let a waiting claim overlap a granted one, and the first version let a
+key lock that passed the one miss the other. It was found by reading, not by a test.

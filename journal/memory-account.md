@@ -49,6 +49,23 @@ with 0.7 s left to learn the outcome. So no commit begins in the last 1.5 s, and
 About 60% of the soak's heavy work is refused. A thousand clients that never pause offer some 20 s of work at a time, and no statement may wait for half of that.
 Most remaining slow short statements meet a collector's pause on an engine, whose live data is well under half of its heap.
 
+## The half hour
+
+A run of 24 minutes on one 8-core machine gave five `08007`s, refused 74% of the heavy work, and left 6 GB on each blob node. Runs of 150 s on such
+machines, whose speed varied threefold within the hour, showed these causes.
+
+| Seen | Cause | Change |
+| --- | --- | --- |
+| `08007` | A write that had queued for memory was given up at its deadline, and the question whether it had committed got 0.7 s | Such a write tells the proxy that it will not commit by itself. A proxy's own pauses do not count against the question. |
+| A proxy's catalog client blocked for 5.8 s | The JDK had woken a long statement at a contended monitor, and wakes no other waiter until that one has run | It runs at once, among short statements (dced3ff) |
+| Half of a writer's time in claims against key locks | Inserts of 1,001 to 4,096 rows kept a lock for each row, which no account was charged for | They are drafted like larger ones |
+| 8 MB/s on each blob node | Deletes kept all their values. The rest is history, which stays for the retention: an hour, so no shorter run can level off. | Deletes keep only their keys: 4.5 MB/s |
+| Twenty heavy queries at once on one core, all spilling | Only memory limited them | At most four may be under half a second old. Short reads' p99 went from 195 to 109 ms in one pair of runs, and no more work got done. |
+
+The guess was that the collector's settings cost the 30% in pauses. A young generation that G1 sizes itself, larger regions, a heap that never shrinks
+and immediate promotion each left that share where it was or raised it: a 534 MB heap is copying live sorts and arrays. Long work at a low priority served a third
+fewer heavy reads. None was kept, and about two thirds of the heavy work is still refused after waiting its 6 s.
+
 ## `--memory`
 
 The heaps came to 10,600 MB for `--memory 8000`, since each catalog member's least heap was added on top. Now the least heaps come out
