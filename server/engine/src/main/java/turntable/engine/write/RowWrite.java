@@ -134,7 +134,8 @@ public final class RowWrite {
   }
 
   /**
-   * FOR KEY SHARE does not mind a change that left the row's keys alone, unless it waited for it.
+   * FOR KEY SHARE does not mind a change that left the row's keys alone, unless that was made under
+   * a lock that it waited for.
    */
   private boolean sharesKeys(@Nullable Row row, Proposal proposal, LockMode mode) {
     return mode == LockMode.FOR_KEY_SHARE
@@ -172,8 +173,9 @@ public final class RowWrite {
         LockMode mode = modeFor(proposal);
         LockedRows.Slot slot =
             rows.take(proposal.oldKey(), mode, patient && mode != LockMode.FOR_KEY_SHARE);
-        boolean waited = slot == null && patient;
-        if (waited) {
+        boolean waitedForChange = false;
+        if (slot == null && patient) {
+          waitedForChange = rows.awaitChange(proposal.oldKey(), mode);
           slot = rows.take(proposal.oldKey(), mode);
         }
         if (slot == null && command == Program.Command.LOCK_NOWAIT) {
@@ -185,7 +187,8 @@ public final class RowWrite {
         if (slot == null) {
           hidden.add(proposal.oldKey());
 
-        } else if (!isAsRead(row, proposal) && (waited || !sharesKeys(row, proposal, mode))) {
+        } else if (!isAsRead(row, proposal)
+            && (waitedForChange || !sharesKeys(row, proposal, mode))) {
           run.noteConcurrentChange();
 
           if (row != null && row.id() == proposal.id()) {

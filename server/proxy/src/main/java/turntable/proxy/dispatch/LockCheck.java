@@ -21,7 +21,6 @@ record LockCheck(Links links, LockOwner owner, StagedWork work) {
 
   ReadPoint readPoint(long[] tableIds, List<StagedTable> locked, RetryBudget budget) {
     ReadPoint point = confirmed(tableIds, locked, budget);
-    work.noteReadPoint(point);
     NamedLocks guard = work.guard();
     if (guard != null) {
       guard.confirm(budget);

@@ -218,7 +218,7 @@ final class StagedTransaction implements Transaction {
   }
 
   private boolean isAheadOfReadPoint(Grant grant) {
-    ReadPoint confirmed = work.newestReadPoint();
+    ReadPoint confirmed = work.lastWritePoint();
     return grant.sawNewer() || grant.scannedAt() > (confirmed == null ? 0 : confirmed.position());
   }
 
@@ -355,8 +355,8 @@ final class StagedTransaction implements Transaction {
   }
 
   @Override
-  public @Nullable ReadPoint newestReadPoint() {
-    return work.newestReadPoint();
+  public @Nullable ReadPoint lastWritePoint() {
+    return work.lastWritePoint();
   }
 
   @Override

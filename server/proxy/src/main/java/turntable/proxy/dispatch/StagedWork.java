@@ -59,14 +59,14 @@ final class StagedWork {
   private long bytes;
   private boolean hadIncrements;
   private @Nullable NamedLocks guard;
-  private @Nullable ReadPoint newestReadPoint;
+  private @Nullable ReadPoint lastWritePoint;
 
-  void noteReadPoint(ReadPoint point) {
-    newestReadPoint = point;
+  void noteWritePoint(ReadPoint point) {
+    lastWritePoint = point;
   }
 
-  @Nullable ReadPoint newestReadPoint() {
-    return newestReadPoint;
+  @Nullable ReadPoint lastWritePoint() {
+    return lastWritePoint;
   }
 
   void guardWith(NamedLocks locks) {

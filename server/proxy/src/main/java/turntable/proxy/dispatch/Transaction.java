@@ -54,8 +54,11 @@ public interface Transaction extends Runner {
   /** The committed tables that it has truncated or rewritten. */
   List<Long> emptiedTables();
 
-  /** After a wait, this may be later than the one that a statement was given. */
-  @Nullable ReadPoint newestReadPoint();
+  /**
+   * Where its last write ran. After a wait, that may be later than the read point that it was
+   * given.
+   */
+  @Nullable ReadPoint lastWritePoint();
 
   /** Whether this is the error of a transaction that a failure has cost a lock. */
   static boolean lostLock(RuntimeException failure) {

@@ -185,6 +185,9 @@ final class Writing {
             .watched()
             .report(soFar == null ? written.keyReports() : soFar.keyReportsWith(written));
         scope.noteCached(statement, shipment, node);
+        if (early == null && scope.work() != null) {
+          scope.work().noteWritePoint(scope.pinned() ? scope.point() : scope.snapshot());
+        }
         if (early == null && target.head().definedAt() != 0) {
           links.written().note(target);
         } else if (early != null && written.staged() != null) {

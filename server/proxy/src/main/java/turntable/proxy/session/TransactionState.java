@@ -378,7 +378,7 @@ final class TransactionState {
 
   /** A write may have waited for a table that was then emptied, and gone on at a later point. */
   void noteWritten(CachedPlan plan) {
-    ReadPoint point = work == null ? null : work.newestReadPoint();
+    ReadPoint point = work == null ? null : work.lastWritePoint();
     if (point != null) {
       Entries entries = entriesAt(point);
       if (!onNewestRows && !readsSuit(plan)) {

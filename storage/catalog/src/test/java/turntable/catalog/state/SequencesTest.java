@@ -89,6 +89,20 @@ class SequencesTest {
   }
 
   @Test
+  void aClaimOutlastsOneThatWentAheadOfIt() {
+    SequenceState claimed =
+        ((SequenceReply.Done) use(0, new SequenceRequest.Claim(HOLDER))).state();
+    SequenceRequest.Holder later =
+        new SequenceRequest.Holder(HOLDER.alteration() + 1, HOLDER.proxy());
+    apply(
+        new Command.UseSequence(
+            new SequenceRequest(ID, claimed, 0, true, new SequenceRequest.Claim(later))));
+    use(0, new SequenceRequest.Alter(later, 1, 1, 1000, 7L, claimed));
+    use(0, new SequenceRequest.Release(later.alteration()));
+    assertThat(use(0, new SequenceRequest.Draw(1))).isEqualTo(new SequenceReply.Held(HOLDER, true));
+  }
+
+  @Test
   void anAlterationIsNotMadeOverADrawThatPassedItsClaim() {
     SequenceState claimed =
         ((SequenceReply.Done) use(0, new SequenceRequest.Claim(HOLDER))).state();

@@ -98,6 +98,16 @@ class EarlierReadsTest extends TwoClients {
   }
 
   @Test
+  void aStatementIsDescribedAfterItsWait() {
+    one.must("COMMIT");
+    other.must("BEGIN", "ALTER TABLE t ALTER v TYPE numeric(9,2)");
+    CompletableFuture<String> locked = one.start("SELECT v FROM t WHERE id = 1 FOR UPDATE");
+    other.awaitLockWaitOf(locked);
+    other.must("COMMIT");
+    assertThat(locked.join()).isEqualTo("10.00");
+  }
+
+  @Test
   void aReadIsForgottenWithItsSavepoint() {
     other.must("TRUNCATE t");
     assertThat(one.must("ROLLBACK TO unread", "SELECT count(*) FROM t")).isEqualTo("0");

@@ -129,6 +129,15 @@ class SnapshotsTest extends TwoClients {
   }
 
   @Test
+  void norIsAUniqueValueThatAnotherHasFreedTakenTwice() {
+    one.must("COMMIT");
+    other.must("UPDATE t SET spare = id", "ALTER TABLE t ADD UNIQUE (spare)");
+    one.must("BEGIN ISOLATION LEVEL REPEATABLE READ", READ);
+    other.must("UPDATE t SET spare = NULL WHERE id = 1");
+    assertThat(one.run("INSERT INTO t VALUES (3, 0, 1)")).isEqualTo(REFUSED);
+  }
+
+  @Test
   void aSchemaChangeTakesTheSnapshot() {
     one.must("COMMIT", "BEGIN ISOLATION LEVEL REPEATABLE READ", "CREATE TABLE u (a int)");
     other.must("DELETE FROM t");

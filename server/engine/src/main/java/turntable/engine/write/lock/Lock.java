@@ -23,6 +23,7 @@ final class Lock {
     final Lock lock;
     final Holder holder;
     final LockMode mode;
+    private final int changesBefore;
     private int uses;
     private @Nullable Hold previous;
     private @Nullable Hold next;
@@ -32,6 +33,12 @@ final class Lock {
       this.lock = lock;
       this.holder = holder;
       this.mode = mode;
+      this.changesBefore = lock.changes;
+    }
+
+    /** Whether the row has been locked for a change under this hold. */
+    boolean coversChange() {
+      return lock.changes != changesBefore;
     }
 
     CompletableFuture<Void> gone() {
@@ -57,6 +64,9 @@ final class Lock {
   private int wantedByWaiters;
 
   private long lastPassedAt;
+
+  /** How often it has been granted for a change. */
+  private int changes;
 
   /**
    * About the median time between two turns. It moves by a small step toward each sample, so that
@@ -110,6 +120,17 @@ final class Lock {
     }
     blockedByHolds = blocked;
     return null;
+  }
+
+  /** As {@link #obstacle}, but the one that was granted first. */
+  @Nullable Hold oldestObstacle(Holder holder, LockMode mode) {
+    Hold oldest = null;
+    for (Hold hold = first; hold != null; hold = hold.next) {
+      if (hold.holder != holder && hold.mode.blocks(mode)) {
+        oldest = hold;
+      }
+    }
+    return oldest;
   }
 
   /** The transactions whose holds keep the holder from this mode. */
@@ -178,6 +199,9 @@ final class Lock {
       blockedByHolds |= mode.blocked();
     }
     hold.uses++;
+    if (mode == LockMode.CHANGE || mode == LockMode.CHANGE_KEY || mode == LockMode.APPLY) {
+      changes++;
+    }
     holder.add(step, hold);
   }
 

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.run.AgainException;
@@ -123,6 +124,16 @@ public final class LockedRows {
       slot.held = slot.held.and(mode);
     }
     return slot;
+  }
+
+  /**
+   * Waits for a key, and returns whether its row was changed under the lock that was in the way.
+   */
+  public boolean awaitChange(RowKey key, LockMode mode) {
+    Locking held = requireNonNull(locking);
+    BooleanSupplier changed = held.writer().locks().watchObstacle(held.holder(), key, mode);
+    take(key, mode);
+    return changed.getAsBoolean();
   }
 
   /** What is at a key now, without a lock. */
@@ -306,11 +317,10 @@ public final class LockedRows {
     if (occupant(key) != null) {
       throw Constraints.duplicate(run, key);
     }
-    if (key.primary()
-        && run.request().mode() == Request.Mode.REPEATABLE_READ
+    if (run.request().mode() == Request.Mode.REPEATABLE_READ
         && !requireNonNull(slots.get(key)).written
         && key.findIn(run.view().own()) != null) {
-      // Another has freed the key since the snapshot, whose row the new one would hide.
+      // Another has freed the key since the snapshot, which would then have it twice.
       run.noteConcurrentChange();
     }
     take(key, LockMode.CHANGE_KEY).put(row, LockMode.CHANGE_KEY);

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -127,6 +128,17 @@ public final class Locks {
   /** For what happened under earlier writers. */
   public synchronized void noteLockedUntil(long position) {
     lockedUntil = Math.max(lockedUntil, position);
+  }
+
+  /** Will tell whether a row was changed under the lock that now keeps this holder from it. */
+  synchronized BooleanSupplier watchObstacle(Holder holder, RowKey key, LockMode mode) {
+    Lock lock = keys.get(key);
+    Lock.Hold hold = lock == null ? null : lock.oldestObstacle(holder, mode);
+    return () -> {
+      synchronized (this) {
+        return hold == null || hold.coversChange();
+      }
+    };
   }
 
   public synchronized List<RowKey> lockedAgainst(Holder holder, LockMode mode) {

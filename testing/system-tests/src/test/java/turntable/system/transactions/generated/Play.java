@@ -203,6 +203,7 @@ final class Play {
       return true;
     }
     Map<Session, Set<Session>> blockers = awaitPostgres();
+    blockers.forEach(referee::waitsOnOracle);
     for (Session session : busy(each -> each.hasAskedOracle() && !blockers.containsKey(each))) {
       if (!answers(session)) {
         throw referee.stillWaits(session);

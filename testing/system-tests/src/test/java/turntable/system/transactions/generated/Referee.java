@@ -30,8 +30,7 @@ final class Referee {
 
   private static final String READERS = "readers take no lock";
 
-  private static final String LOST_PLACE =
-      "a wait for a table lost its place in the queue at a flip";
+  private static final String LOST_PLACE = "a wait lost its place in the queue at a flip";
 
   private final List<Session> sessions;
   private final Tally tally;
@@ -150,6 +149,14 @@ final class Referee {
             .anyMatch(theirs -> theirs.contains("SET v", "SET u"));
   }
 
+  /** Turntable may wait too, but has read its other tables by then. */
+  void waitsOnOracle(Session session, Set<Session> blockers) {
+    session.waitedToRead |=
+        blockers.stream()
+            .anyMatch(blocker ->
+                session.statement().sources().stream().anyMatch(blocker.transaction::locksWhole));
+  }
+
   private static boolean involvesReader(Statement statement, Transaction blocker) {
     return statement.sources().stream().anyMatch(blocker::locksWhole)
         || (statement.keepsReadersOff()
@@ -158,6 +165,15 @@ final class Referee {
 
   /** PostgreSQL has answered, and Turntable still waits. */
   Stop stillWaits(Session session) {
+    if (session.mayHaveLostPlace()
+        && sessions.stream()
+            .anyMatch(other ->
+                other != session
+                    && other.isBusy()
+                    && other.actual().isDone()
+                    && other.statement().targets().equals(session.statement().targets()))) {
+      return parted(LOST_PLACE);
+    }
     Answer expected = session.expected().join();
     return sessions.stream().anyMatch(each -> each.transaction.mayHaveLostLocks())
         ? parted("locks were claimed again in another order")
@@ -223,7 +239,10 @@ final class Referee {
           && !(actual.matches(expected) && expected.text().matches("(.*\\d\\|.*)"))) {
         throw differs(session, earlier + ", as at the snapshot", false);
       }
-    } else if (blocked && !actual.isError()) {
+    } else if (blocked && (!actual.isError() || actual.isError(Answer.NO_SUCH_COLUMN))) {
+      if (actual.isError()) {
+        session.failOnOracle();
+      }
       tally.add("reads not compared, as PostgreSQL would wait");
     } else if (!actual.matches(expected)) {
       throw differs(session, expected.toString(), false);
@@ -290,6 +309,9 @@ final class Referee {
             .anyMatch(other ->
                 other != session
                     && statement.targets().stream().anyMatch(other.transaction::holdsAsReader))) {
+      return parted(READERS);
+    }
+    if (session.waitedToRead) {
       return parted(READERS);
     }
     if (failsBeforeLocking(session)) {

@@ -14,6 +14,9 @@ final class Session {
   /** Whether its statement was sent just after a crash. */
   boolean mayNotKnowOfCrash;
 
+  /** Whether PostgreSQL held its statement up for a table that it only reads. */
+  boolean waitedToRead;
+
   private long sentAt;
   private boolean mayHaveStartedOver;
   private boolean mayHaveLostPlace;
@@ -30,6 +33,7 @@ final class Session {
     sentAt = System.nanoTime();
     mayHaveStartedOver = false;
     mayHaveLostPlace = false;
+    waitedToRead = false;
     actual = tested.start(statement.sql());
   }
 

@@ -68,11 +68,11 @@ record Statement(int session, String sql) implements Step {
   }
 
   boolean mayAddKey() {
-    return contains("INSERT", "SET id");
+    return contains("INSERT", "SET id", "SET u");
   }
 
   boolean mayRemoveKey() {
-    return contains("DELETE", "SET id");
+    return contains("DELETE", "SET id", "SET u");
   }
 
   /** Whether it reads rows beside the one with a given key. */
