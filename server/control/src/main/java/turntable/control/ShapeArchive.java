@@ -21,11 +21,11 @@ import turntable.net.Codec;
  */
 final class ShapeArchive {
   private static final String PREFIX = "shapes/";
-  private static final byte FORMAT = 2;
+  private static final byte FORMAT = 3;
   private static final int LIST_LIMIT = 100;
-  private static final Codec<Saved> CODEC = Codec.of(Saved.class);
+  private static final Codec<Saved> CODEC = Codec.of(Saved.class, FORMAT);
 
-  /** Format 1 had the shapes alone. */
+  /** Format 1 had the shapes alone, and format 2 no declared types. */
   record Saved(ShapeRegistry.Contents shapes, Usage.Contents usage) {}
 
   private final BlobStore store;
@@ -57,9 +57,9 @@ final class ShapeArchive {
       int format = in.read();
       switch (format) {
         case 1 ->
-            registry.restore(Codec.of(ShapeRegistry.Contents.class).fromBytes(in.readAllBytes()));
-        case FORMAT -> {
-          Saved saved = CODEC.fromBytes(in.readAllBytes());
+            registry.restore(Codec.of(ShapeRegistry.Contents.class, format).fromBytes(in.readAllBytes()));
+        case 2, FORMAT -> {
+          Saved saved = Codec.of(Saved.class, format).fromBytes(in.readAllBytes());
           registry.restore(saved.shapes());
           usage.restore(saved.usage());
         }

@@ -1,0 +1,59 @@
+package turntable.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import turntable.blob.MemoryStore;
+import turntable.controlapi.KnownShape;
+import turntable.net.Codec;
+import turntable.sql.type.SqlType;
+
+class ShapeArchiveTest {
+  private static final KnownShape SHAPE =
+      new KnownShape(
+          1,
+          "SELECT * FROM t WHERE a = $1 AND b = $2",
+          List.of("public"),
+          List.of(SqlType.INT8, SqlType.TEXT),
+          "Z",
+          false,
+          true,
+          KnownShape.Verdict.PASSED,
+          7,
+          "");
+
+  private final MemoryStore store = new MemoryStore();
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void anEarlierFormatIsReadAndThenReplaced(int format) throws IOException {
+    ShapeRegistry.Contents shapes =
+        new ShapeRegistry.Contents(List.of(new ShapeRegistry.Known(SHAPE, List.of())));
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (OutputStream out = new GZIPOutputStream(bytes)) {
+      out.write(format);
+      out.write(
+          format == 1
+              ? Codec.of(ShapeRegistry.Contents.class, 1).toBytes(shapes)
+              : Codec.of(ShapeArchive.Saved.class, 2)
+                  .toBytes(new ShapeArchive.Saved(shapes, new Usage().contents())));
+    }
+    String old = "shapes/0-" + bytes.size();
+    store.put(old, bytes.toByteArray());
+
+    Usage changed = new Usage();
+    changed.dismiss(SHAPE.key());
+    new ShapeArchive(store, new ShapeRegistry(), changed, () -> 1).saveIfChanged();
+    assertThat(ShapeArchive.saved(store)).hasSize(1).doesNotContain(old);
+
+    ShapeRegistry restored = new ShapeRegistry();
+    new ShapeArchive(store, restored, new Usage(), () -> 2).restore();
+    assertThat(restored.contents().shapes()).extracting(ShapeRegistry.Known::shape).containsExactly(SHAPE);
+  }
+}
