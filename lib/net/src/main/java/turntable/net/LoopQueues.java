@@ -1,7 +1,10 @@
 package turntable.net;
 
 import io.netty.channel.EventLoopGroup;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.StreamSupport;
 
 /** The work that waits for a node's network threads. */
@@ -13,5 +16,15 @@ public record LoopQueues(EventLoopGroup loops) {
             .filter(loop -> !loop.isShuttingDown())
             .map(loop -> CompletableFuture.runAsync(() -> {}, loop))
             .toArray(CompletableFuture[]::new));
+  }
+
+  /** For how long the collector has stopped them since the process began. */
+  public long pausedNanos() {
+    return TimeUnit.MILLISECONDS.toNanos(
+        ManagementFactory.getGarbageCollectorMXBeans().stream()
+            // A concurrent collector also reports the time of its whole cycles.
+            .filter(collector -> !collector.getName().endsWith("Cycles"))
+            .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+            .sum());
   }
 }

@@ -57,7 +57,8 @@ final class ShapeArchive {
       int format = in.read();
       switch (format) {
         case 1 ->
-            registry.restore(Codec.of(ShapeRegistry.Contents.class, format).fromBytes(in.readAllBytes()));
+            registry.restore(
+                Codec.of(ShapeRegistry.Contents.class, format).fromBytes(in.readAllBytes()));
         case 2, FORMAT -> {
           Saved saved = Codec.of(Saved.class, format).fromBytes(in.readAllBytes());
           registry.restore(saved.shapes());

@@ -54,6 +54,8 @@ class ShapeArchiveTest {
 
     ShapeRegistry restored = new ShapeRegistry();
     new ShapeArchive(store, restored, new Usage(), () -> 2).restore();
-    assertThat(restored.contents().shapes()).extracting(ShapeRegistry.Known::shape).containsExactly(SHAPE);
+    assertThat(restored.contents().shapes())
+        .extracting(ShapeRegistry.Known::shape)
+        .containsExactly(SHAPE);
   }
 }

@@ -19,7 +19,7 @@ public final class HeapGrowth {
   private static final double MOST_BUSY = 0.1;
 
   /** How much each period counts in that share. One long collection is no sign of pressure. */
-  private static final double WEIGHT = 0.0125;
+  private static final double WEIGHT = 0.025;
 
   private static final double STEP = 1.25;
 

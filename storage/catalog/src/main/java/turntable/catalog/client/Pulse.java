@@ -10,7 +10,8 @@ import turntable.net.LoopQueues;
 
 /**
  * Times a node's heartbeats: how long they travel, and how late they start. A busy node is slow to
- * read its answers too, so it also times the queues of its own network threads.
+ * read its answers too, so it also times the queues of its own network threads. Its collector's
+ * pauses come with its load, and count as such a queue.
  */
 final class Pulse {
   /** Several seconds, in which even an overloaded node gets one answer without queueing. */
@@ -25,6 +26,7 @@ final class Pulse {
   private @Nullable Address nextHop;
   private @Nullable Deadline due;
   private long sentAt;
+  private long pausedBefore;
   private long answers;
   private long quickestOfRun = Long.MAX_VALUE;
 
@@ -38,17 +40,21 @@ final class Pulse {
   void sending(Address to) {
     long now = scheduler.nanoTime();
     sentAt = now;
+    LoopQueues timed = queues;
+    long pausedInAll = timed == null ? 0 : timed.pausedNanos();
+    long paused = pausedInAll - pausedBefore;
+    pausedBefore = pausedInAll;
     if (due != null) {
-      stalls.add(now - due.nanoTime());
+      stalls.add(now - due.nanoTime() - paused);
       due = null;
     }
     if (!to.equals(nextHop)) {
       nextHop = to;
       travel.reset();
     }
-    LoopQueues timed = queues;
     if (timed != null) {
-      var _ = timed.passed().thenRun(() -> queueing.add(scheduler.nanoTime() - now));
+      var _ =
+          timed.passed().thenRun(() -> queueing.add(Math.max(paused, scheduler.nanoTime() - now)));
     }
   }
 
