@@ -28,6 +28,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class EagerThreads {
   private static final long LONG_TURN_NANOS = 2_000_000;
+  private static final long URGENT_TURN_NANOS = 10_000_000;
   private static final long NEW_TURN_NANOS = 100_000;
   private static final ThreadMXBean CLOCKS = ManagementFactory.getThreadMXBean();
 
@@ -163,6 +164,16 @@ public final class EagerThreads {
     }
   }
 
+  /**
+   * For work that holds others up until it ends. While it is long work, its turns are much longer
+   * than those of the rest.
+   */
+  public static void hurry() {
+    if (OWN.isBound()) {
+      OWN.get().urgent = true;
+    }
+  }
+
   /** For a thread that serves one request after another, once the long one has ended. */
   public static void returnFromLongWork() {
     if (OWN.isBound()) {
@@ -191,6 +202,7 @@ public final class EagerThreads {
     private @Nullable Loop host;
     private @Nullable ThreadPoolExecutor hostPool;
     private long turnStart;
+    private boolean urgent;
 
     private volatile @Nullable Thread thread;
     private volatile @Nullable Trace trace;
@@ -268,7 +280,8 @@ public final class EagerThreads {
       if (host != null && pool == POOL) {
         return System.nanoTime() - turnStart > NEW_TURN_NANOS;
       }
-      return hostPool != pool || !pool.getQueue().isEmpty();
+      boolean staysOn = urgent && pool == LONG_WORK && System.nanoTime() - turnStart < URGENT_TURN_NANOS;
+      return hostPool != pool || (!staysOn && !pool.getQueue().isEmpty());
     }
 
     private void run(@Nullable Loop loop, @Nullable ThreadPoolExecutor workers) {

@@ -1,5 +1,6 @@
 package turntable.engine.write;
 
+import turntable.net.EagerThreads;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -225,6 +226,9 @@ final class WriteRequest {
 
   private Reply inChunks(List<Batch> first, BatchStream rest) {
     memory.close();
+    if (locking != null) {
+      EagerThreads.hurry();
+    }
     return new ChunkedWrite(run, locking, memory).apply(first, rest);
   }
 
@@ -246,6 +250,10 @@ final class WriteRequest {
       if (merge.orNothing()) {
         throw new AgainException(Reply.Why.NOT_MERGED);
       }
+    }
+    if (locking != null && proposals.size() > 1) {
+      // Every large write to the table is tested against these locks for as long as they are held.
+      EagerThreads.hurry();
     }
     LockedRows rows = new LockedRows(run, locking);
     List<@Nullable Object[]> changed;

@@ -38,6 +38,11 @@ public final class LayeredSnapshot implements Snapshot {
   private final Schema schema;
   private final Contents staged;
 
+  /** Made when first needed, as each row lock on the table may ask. */
+  private volatile @Nullable Staged stagedKeys;
+
+  private record Staged(KeyRange[] runs, MemoryLayer[] inMemory) {}
+
   public LayeredSnapshot(FileStore store, Base base, Schema schema, Contents staged) {
     this.store = store;
     this.base = base;
@@ -68,19 +73,34 @@ public final class LayeredSnapshot implements Snapshot {
   @Override
   public boolean mayHaveStaged(List<Object> key) {
     Object[] values = key.toArray();
-    KeyRange point = new KeyRange(schema.order(), values, true, values, true);
-    for (Layer layer : staged.layers()) {
-      boolean may =
-          switch (LayerReader.requireKey(layer, schema)) {
-            case MemoryLayer memory ->
-                memory.rows() > 0 && memory.find(values, Projection.all(schema)) != null;
-            case Run run -> point.overlaps(run.root());
-          };
-      if (may) {
+    Staged known = stagedKeys;
+    if (known == null) {
+      stagedKeys = known = findStagedKeys();
+    }
+    for (KeyRange run : known.runs()) {
+      if (!run.isBelow(values) && !run.isAbove(values)) {
+        return true;
+      }
+    }
+    for (MemoryLayer memory : known.inMemory()) {
+      if (memory.find(values, Projection.all(schema)) != null) {
         return true;
       }
     }
     return staged.truncated();
+  }
+
+  private Staged findStagedKeys() {
+    List<KeyRange> runs = new ArrayList<>();
+    List<MemoryLayer> inMemory = new ArrayList<>();
+    for (Layer layer : staged.layers()) {
+      switch (LayerReader.requireKey(layer, schema)) {
+        case Run run -> runs.add(KeyRange.of(schema.order(), run.root()));
+        case MemoryLayer memory when memory.rows() > 0 -> inMemory.add(memory);
+        case MemoryLayer _ -> {}
+      }
+    }
+    return new Staged(runs.toArray(KeyRange[]::new), inMemory.toArray(MemoryLayer[]::new));
   }
 
   @Override
