@@ -280,7 +280,8 @@ public final class EagerThreads {
       if (host != null && pool == POOL) {
         return System.nanoTime() - turnStart > NEW_TURN_NANOS;
       }
-      boolean staysOn = urgent && pool == LONG_WORK && System.nanoTime() - turnStart < URGENT_TURN_NANOS;
+      boolean staysOn =
+          urgent && pool == LONG_WORK && System.nanoTime() - turnStart < URGENT_TURN_NANOS;
       return hostPool != pool || (!staysOn && !pool.getQueue().isEmpty());
     }
 

@@ -1,6 +1,5 @@
 package turntable.engine.write;
 
-import turntable.net.EagerThreads;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -39,6 +38,7 @@ import turntable.engineapi.Values;
 import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.BatchStream;
 import turntable.kernel.vector.Batches;
+import turntable.net.EagerThreads;
 import turntable.sql.SqlException;
 import turntable.table.Change;
 

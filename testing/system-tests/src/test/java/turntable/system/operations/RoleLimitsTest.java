@@ -170,7 +170,8 @@ class RoleLimitsTest {
             "took request",
             "to write at position",
             "1 rows staged",
-            "committed at position");
+            "committed at position")
+        .doesNotContain("to seal");
     assertThat(log.toString(UTF_8))
         .contains("the client gets error 23505")
         .doesNotContain("hush-hush", "unseen");

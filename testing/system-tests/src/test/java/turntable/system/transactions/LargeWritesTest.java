@@ -3,12 +3,19 @@ package turntable.system.transactions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import turntable.net.Deadline;
 import turntable.system.EmbeddedCluster;
 
 /** Writes too large for the ways that short ones take. */
@@ -306,6 +313,55 @@ class LargeWritesTest extends TwoClients {
       assertThat(reader.run("UPDATE t SET v = 2 WHERE id > 2")).isEqualTo(rows - 2 + " rows");
       assertThat(reader.run("UPDATE t SET v = 2 WHERE id = 2")).isEqualTo("error 40001");
     }
+  }
+
+  @Test
+  void largeWritesOfTheSameRowsLoseNoUpdateThroughFlips() throws Exception {
+    other.must("CREATE TABLE t (id int PRIMARY KEY, u text, v int)", BATCH.formatted(1, 20_000));
+    Deadline end = Deadline.after(Duration.ofSeconds(Integer.getInteger("large.seconds", 3)));
+    List<Future<Long>> added = new ArrayList<>();
+    try (ExecutorService threads = Executors.newCachedThreadPool()) {
+      for (int seed = 0; seed < 8; seed++) {
+        Random random = new Random(seed);
+        added.add(threads.submit(() -> addToRanges(random, end)));
+      }
+      for (int flips = 0; !end.passed(); flips++) {
+        other.must(
+            "ALTER TABLE t SET ENGINE " + (flips % 2 == 0 ? "b" : "a"), "SELECT pg_sleep(0.3)");
+      }
+    }
+    long sum = added.stream().mapToLong(Future::resultNow).sum();
+    assertThat(sum).isPositive();
+    assertThat(one.must("SELECT sum(v) FROM t")).isEqualTo(String.valueOf(sum));
+  }
+
+  /** Returns how much its committed transactions added in all. */
+  private long addToRanges(Random random, Deadline end) throws SQLException {
+    long added = 0;
+    try (Client client = new Client(EmbeddedCluster.shared().connect("proxy-1"), schema)) {
+      while (!end.passed()) {
+        StringBuilder writes = new StringBuilder("BEGIN; ");
+        long rows = 0;
+        for (int part = 0; part < 2; part++) {
+          int size = List.of(1, 20, 1_200, 2_500).get(random.nextInt(4));
+          int first = part * 10_000 + random.nextInt(1, 10_000 - size);
+          String write =
+              random.nextBoolean()
+                  ? BATCH + " ON CONFLICT (id) DO UPDATE SET v = t.v + 1; "
+                  : "UPDATE t SET v = v + 1 WHERE id BETWEEN %d AND %d; ";
+          writes.append(write.formatted(first, first + size - 1));
+          rows += size;
+        }
+        String outcome = client.run(writes + "COMMIT");
+        if (outcome.startsWith("error")) {
+          assertThat(outcome).isIn("error 40P01", "error 40001");
+          client.must("ROLLBACK");
+        } else {
+          added += rows;
+        }
+      }
+    }
+    return added;
   }
 
   @Test

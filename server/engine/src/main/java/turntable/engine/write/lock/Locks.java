@@ -56,6 +56,9 @@ public final class Locks {
     final CompletableFuture<Void> gone = new CompletableFuture<>();
     volatile boolean granted;
 
+    /** The first version of the claims that has it. */
+    long listedAt;
+
     /**
      * The keys that may be in its way: those locked when it was announced, and those that others
      * were let through to since. Any other locker has seen the claim.
@@ -191,10 +194,13 @@ public final class Locks {
       boolean patient,
       boolean inTurn,
       Waiting waiting) {
-    Set<Claim> apart = claims.isEmpty() ? null : new HashSet<>();
+    long apartThrough = 0;
     while (true) {
       long version = claimsVersion;
-      Claim claim = key == null ? null : claimOver(key, mode, holder, apart);
+      Claim claim = key == null ? null : claimOver(key, mode, holder, apartThrough);
+      if (claim == null) {
+        apartThrough = version;
+      }
       // One who holds keys passes a claim that is still waiting, as it may be waiting for them.
       if (claim != null && (claim.granted || !holder.holdsKeys)) {
         if (claim.granted && !patient && !claim.holder.leaving) {
@@ -283,21 +289,24 @@ public final class Locks {
     }
   }
 
-  /** {@code apart} collects the claims that are not in the way, which spares testing them again. */
-  private @Nullable Claim claimOver(
-      RowKey key, LockMode mode, Holder holder, @Nullable Set<Claim> apart) {
+  /**
+   * A granted claim goes first, since one that is waiting may overlap it. Those that were listed by
+   * the version {@code apartThrough} are known not to be in the way.
+   */
+  private @Nullable Claim claimOver(RowKey key, LockMode mode, Holder holder, long apartThrough) {
+    Claim waiting = null;
     for (Claim claim : claims) {
-      if (claim.holder == holder || (apart != null && apart.contains(claim))) {
-        continue;
-      }
-      if (claim.region.covers(key) && claim.region.modeAt(key).blocks(mode)) {
-        return claim;
-      }
-      if (apart != null) {
-        apart.add(claim);
+      if (claim.holder != holder
+          && claim.listedAt > apartThrough
+          && claim.region.covers(key)
+          && claim.region.modeAt(key).blocks(mode)) {
+        if (claim.granted) {
+          return claim;
+        }
+        waiting = claim;
       }
     }
-    return null;
+    return waiting;
   }
 
   /**
@@ -351,7 +360,7 @@ public final class Locks {
               claim.suspects.add(key);
             }
           });
-          setClaims(Stream.concat(claims.stream(), Stream.of(claim)).toList());
+          list(claim);
           return null;
         }
       }
@@ -409,6 +418,11 @@ public final class Locks {
       }
     }
     return null;
+  }
+
+  private synchronized void list(Claim claim) {
+    claim.listedAt = claimsVersion + 1;
+    setClaims(Stream.concat(claims.stream(), Stream.of(claim)).toList());
   }
 
   private synchronized void setClaims(List<Claim> changed) {
@@ -476,7 +490,7 @@ public final class Locks {
       }
     }
     holder.holdsKeys = true;
-    setClaims(Stream.concat(claims.stream(), Stream.of(traded)).toList());
+    list(traded);
     withdraw(claim ->
         claim != traded && claim.holder == holder && claim.step >= first && claim.step <= last);
     holder.forgetKept(first, last);

@@ -98,6 +98,9 @@ class LocksTest {
     for (boolean wantsRow : List.of(true, false)) {
       Holder trader = holder();
       tryLock(trader, ROW, LockMode.CHANGE, 1);
+      // One who holds keys passes a claim that is waiting, but must not pass the traded one.
+      Holder bystander = holder();
+      bystander.holdsKeys = true;
       AtomicBoolean traded = new AtomicBoolean();
       Waiting meanwhile =
           new Waiting() {
@@ -110,6 +113,7 @@ class LocksTest {
             public void giveWay() {
               if (!traded.getAndSet(true)) {
                 locks.trade(trader, 1, 1, new Region(true, "traded"), Map.of(), null);
+                assertThat(tryLock(bystander, ROW, LockMode.CHANGE, 2)).isFalse();
               }
             }
           };
