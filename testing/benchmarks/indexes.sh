@@ -74,9 +74,11 @@ inserts() {
     run 64 $((2 * seconds)) "INSERT INTO $table $values" >/dev/null
   done
   for clients in 1 64; do
-    awk -v clients=$clients -v plain="$(run $clients $((2 * seconds)) "INSERT INTO plain $values")" \
-      -v indexed="$(run $clients $((2 * seconds)) "INSERT INTO indexed $values")" \
-      'BEGIN { printf "inserts by %d: %d/s, indexed %d/s, %.2fx\n", clients, plain, indexed, plain / indexed }'
+    # The two take turns, so that a machine's drift falls on both.
+    for _ in $(seq $((5 * seconds))); do
+      echo "$(run $clients 1 "INSERT INTO plain $values") $(run $clients 1 "INSERT INTO indexed $values")"
+    done | awk -v clients=$clients '{ plain += $1; indexed += $2 }
+      END { printf "inserts by %d: %d/s, indexed %d/s, %.2fx\n", clients, plain / NR, indexed / NR, plain / indexed }'
   done
 }
 
@@ -97,11 +99,14 @@ bulk() {
 }
 
 build() {
-  local writers builder flips=0 engines=(b a) shown='' from
+  local engine writers builder flips=0 engines=(b a) shown='' from
   create growing
   sql -c "INSERT INTO growing $(payments "$rows")"
-  run 8 $((4 * seconds)) "INSERT INTO growing VALUES (:new, :c, md5(:new::text), 'paid', 1, now());
-    UPDATE growing SET amount = amount + 1 WHERE id = :i" >/dev/null
+  for engine in "${engines[@]}"; do
+    sql -c "ALTER TABLE growing SET ENGINE $engine"
+    run 8 $((5 * seconds)) "INSERT INTO growing VALUES (:new, :c, md5(:new::text), 'paid', 1, now());
+      UPDATE growing SET amount = amount + 1 WHERE id = :i" >/dev/null
+  done
   rm -f "$WORK"/waits.*
   pgbench -n -M prepared -c 8 -R 250 -T 3600 --max-tries 10 --random-seed=$RANDOM -l --log-prefix "$WORK/waits" \
     -f "$WORK/script.sql" >"$WORK/pgbench.log" 2>&1 &
