@@ -53,3 +53,13 @@ CREATE INDEX ON books.payouts (currency) WHERE stage = 'due';
 INSERT INTO books.payouts VALUES ('paid', 'USD', 'due'), ('held', DEFAULT, NULL);
 CREATE MATERIALIZED VIEW books.staged AS SELECT stage, count(*) FROM books.payouts GROUP BY 1;
 CREATE UNIQUE INDEX ON books.staged (stage);
+CREATE TABLE books.lines (
+  id serial,
+  booked date,
+  amount numeric(8,2) DEFAULT 1 CHECK (amount > 0),
+  PRIMARY KEY (id, booked)
+) PARTITION BY RANGE (booked);
+CREATE TABLE books.a_half PARTITION OF books.lines FOR VALUES FROM ('2025-01-01') TO ('2025-07-01');
+CREATE TABLE books.other_lines PARTITION OF books.lines DEFAULT;
+CREATE INDEX ON books.lines (amount);
+INSERT INTO books.lines (booked) VALUES ('2025-02-01'), ('2026-01-01');

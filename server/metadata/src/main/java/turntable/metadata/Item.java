@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Definition;
+import turntable.sql.schema.Partition;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.schema.StoredObject.Rel;
 import turntable.sql.type.SqlType;
@@ -58,7 +59,9 @@ public final class Item {
 
   /** The kind as messages name it. */
   public String noun() {
-    return isMaterialized() ? "materialized view" : kind().name().toLowerCase(Locale.ROOT);
+    return isMaterialized()
+        ? "materialized view"
+        : partition() != null ? "table" : kind().name().toLowerCase(Locale.ROOT);
   }
 
   /** A relation's schema. */
@@ -83,6 +86,14 @@ public final class Item {
   /** The query of a view, materialized or not; else null. */
   public Definition.@Nullable View view() {
     return object instanceof Rel rel ? rel.view() : null;
+  }
+
+  public @Nullable Partition partition() {
+    return view() instanceof Definition.View view ? view.partition() : null;
+  }
+
+  public Partition.@Nullable Key partitioning() {
+    return object instanceof Rel rel ? rel.partitioning() : null;
   }
 
   public boolean isMaterialized() {

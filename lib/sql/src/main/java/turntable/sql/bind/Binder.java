@@ -145,6 +145,15 @@ public final class Binder {
         scope -> scope.binding().read(FromBinder.viewQuery(view, scope.binding())));
   }
 
+  /** Whether rows can be written through a view. */
+  public static boolean isUpdatable(Relation view, Namespace namespace) {
+    try {
+      return new WriteTarget(view, null, new Binding(namespace, List.of())).isView();
+    } catch (SqlException _) {
+      return false;
+    }
+  }
+
   /** The name of a select list's item that has no alias. */
   public static String label(Expression item) {
     return SelectList.label(item);

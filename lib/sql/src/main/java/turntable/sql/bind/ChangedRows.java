@@ -98,14 +98,17 @@ final class ChangedRows {
     Scope scope =
         Scope.root(binding).with(List.of(Range.of(target.relation().name(), row))).in(Clause.CHECK);
     List<Expr.When> broken =
-        target.table().checks().stream()
-            .sorted(
-                Comparator.comparing((Definition.Check check) -> !check.isConstraint())
-                    .thenComparing(Definition.Check::name, Texts::compare))
-            .map(check ->
-                new Expr.When(
-                    new Expr.Not(scope.condition(Parser.parseExpression(check.expression()))),
-                    new Expr.Constant(check.name(), SqlType.TEXT)))
+        Stream.concat(
+                target.leavesPartition(row).stream(),
+                target.table().checks().stream()
+                    .sorted(
+                        Comparator.comparing((Definition.Check check) -> !check.isConstraint())
+                            .thenComparing(Definition.Check::name, Texts::compare))
+                    .map(check ->
+                        new Expr.When(
+                            new Expr.Not(
+                                scope.condition(Parser.parseExpression(check.expression()))),
+                            new Expr.Constant(check.name(), SqlType.TEXT))))
             .toList();
     Plan named =
         binding.project(

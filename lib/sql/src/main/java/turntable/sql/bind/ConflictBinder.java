@@ -17,7 +17,6 @@ import turntable.sql.plan.Program;
 import turntable.sql.plan.Source;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Definition;
-import turntable.sql.syntax.FromItem;
 import turntable.sql.syntax.Modification;
 
 /** ON CONFLICT: which key it watches, and what it does to the row that is in the way. */
@@ -50,11 +49,7 @@ final class ConflictBinder {
             binding.slots().add(target.relation(), Slots.keyless(Source.Role.CONFLICTS, all)), all);
 
     Scope level = tables.scope().nested();
-    Range excluded =
-        Range.aliased(
-            new FromItem.Alias(
-                "excluded", target.columns().stream().map(Definition.TableColumn::name).toList()),
-            Field.of(proposed));
+    Range excluded = Range.ofFields("excluded", target.fields(proposed));
     Scope scope = level.with(List.of(target.range(old.columns(), level), excluded));
     scope.block().addInputs(target.relation().name(), all);
     List<Field> changes =
@@ -89,6 +84,9 @@ final class ConflictBinder {
                   + "\" for table \""
                   + target.relation().name()
                   + "\" does not exist");
+    }
+    if (target.isView() && (!clause.expressions().isEmpty() || clause.predicate() != null)) {
+      throw SqlException.unsupported("ON CONFLICT on an expression through a view");
     }
     if (clause.columns().isEmpty() && clause.expressions().isEmpty()) {
       return null;

@@ -51,7 +51,10 @@ final class InsertBinder {
     binding.slots().dependOn(table);
     target.need(Access.Privilege.INSERT);
     List<Integer> indexes =
-        indexes(target, names.stream().map(name -> new ColumnTarget(name, 0)).toList());
+        indexes(
+            target,
+            names.stream().map(name -> new ColumnTarget(name, 0)).toList(),
+            Integer.MAX_VALUE);
     // The rows come as their domains' base types, to be checked here.
     List<Column> columns =
         indexes.stream()
@@ -213,7 +216,7 @@ final class InsertBinder {
 
   /** The table's columns that rows of this width go into. */
   private static List<Integer> indexes(WriteTarget target, NewRows rows, int width) {
-    List<Integer> indexes = indexes(target, rows.columns());
+    List<Integer> indexes = indexes(target, rows.columns(), width);
     if (width > indexes.size()) {
       throw new SqlException(
           SqlState.SYNTAX_ERROR, "INSERT has more expressions than target columns");
@@ -226,9 +229,13 @@ final class InsertBinder {
     return indexes.subList(0, width);
   }
 
-  private static List<Integer> indexes(WriteTarget target, List<ColumnTarget> named) {
+  private static List<Integer> indexes(WriteTarget target, List<ColumnTarget> named, int width) {
     if (named.isEmpty()) {
-      return IntStream.range(0, target.columns().size()).boxed().toList();
+      List<Integer> first = target.firstPlaces(width);
+      if (target.isView() && Set.copyOf(first).size() < first.size()) {
+        throw new SqlException(SqlState.SYNTAX_ERROR, "multiple assignments to same column");
+      }
+      return first;
     }
     Set<Integer> indexes = new LinkedHashSet<>();
     for (ColumnTarget column : named) {

@@ -43,6 +43,9 @@ final class MergeBinder {
     CommonTables tables = new CommonTables(merge.with(), root);
     Scope level = tables.scope().nested();
     WriteTarget target = WriteTarget.named(merge.target(), binding);
+    if (target.isView()) {
+      throw SqlException.unsupported("MERGE into a view");
+    }
     WriteTarget.OldRow old = target.newOldRow();
     Rows stored = target.scan(old, level);
     Rows source = new FromBinder(level).list(List.of(merge.source()));

@@ -58,6 +58,13 @@ final class Slots {
               ? namespace.find(schema, name.name())
               : findForView(schema, name.name());
       if (relation != null && !(relation.definition() instanceof Definition.Type)) {
+        if (name.only()
+            && (relation.definition() instanceof Definition.Table table
+                ? table.isPartitioned()
+                : relation.definition() instanceof Definition.View view
+                    && view.partition() != null)) {
+          throw SqlException.unsupported("ONLY with a partitioned table or a partition");
+        }
         dependOn(relation);
         return relation;
       }
@@ -159,16 +166,16 @@ final class Slots {
   }
 
   /** Binds a view's query under its own search path and its owner's privileges. */
-  Plan insideView(Relation view, Supplier<Plan> query) {
+  <T> T insideView(Relation view, Supplier<T> query) {
     if (openViews.stream().anyMatch(open -> open.id() == view.id())) {
       throw new SqlException(
           SqlState.INVALID_OBJECT_DEFINITION,
           "infinite recursion detected in rules for relation \"" + view.name() + '"');
     }
     openViews.addLast(view);
-    Plan plan = query.get();
+    T bound = query.get();
     openViews.removeLast();
-    return plan;
+    return bound;
   }
 
   /** The one slot that all reads of a relation share. */

@@ -2,10 +2,13 @@ package turntable.sql.bind;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
@@ -13,6 +16,7 @@ import turntable.sql.SqlState;
 import turntable.sql.parse.Parser;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
+import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Program;
 import turntable.sql.plan.Source;
@@ -44,12 +48,66 @@ final class WriteTarget {
   private final int slot;
   private final Map<Integer, Expression> defaults = new HashMap<>();
 
-  WriteTarget(Relation relation, FromItem.@Nullable Alias alias, Binding binding) {
-    this.relation = relation;
+  /** Null if the statement names the table itself. */
+  private final @Nullable ViewRows through;
+
+  /** The columns that the statement can name, each with its place in the table or else -1. */
+  private final Map<String, Integer> places = new LinkedHashMap<>();
+
+  WriteTarget(Relation named, FromItem.@Nullable Alias alias, Binding binding) {
+    this.through =
+        named.definition() instanceof Definition.View ? new ViewRows(named, binding) : null;
+    this.relation = through == null ? named : through.table();
     this.alias = alias;
     this.table = definition(relation);
     this.binding = binding;
     this.slot = binding.slots().add(relation, Slots.stored(Source.Role.TARGET, table));
+    if (through == null) {
+      table.columns().forEach(column -> places.put(column.name(), places.size()));
+    } else {
+      List<Column> row = binding.columns(table.columns());
+      through
+          .over(row)
+          .fields()
+          .forEach(field -> places.put(field.name(), Exprs.references(row).indexOf(field.value())));
+    }
+  }
+
+  /** Whether the statement names a view that is no partition. */
+  boolean isView() {
+    return through != null && !through.equals(through.partition());
+  }
+
+  /** The places of the first columns, as an INSERT without a list of them fills them. */
+  List<Integer> firstPlaces(int count) {
+    return places.keySet().stream()
+        .limit(count)
+        .map(name -> indexOf(new Modification.ColumnTarget(name, 0)))
+        .toList();
+  }
+
+  /** A row of the table as the statement sees it. */
+  List<Field> fields(List<Column> row) {
+    return through != null
+        ? through.over(row).fields()
+        : IntStream.range(0, row.size())
+            .mapToObj(i -> new Field(columns().get(i).name(), new Expr.Reference(row.get(i))))
+            .toList();
+  }
+
+  /** The test that a written row belongs to the partition that is written, if one is. */
+  Optional<Expr.When> leavesPartition(List<Column> row) {
+    return Optional.ofNullable(through)
+        .map(ViewRows::partition)
+        .map(partition ->
+            new Expr.When(
+                new Expr.Not(Exprs.and(partition.over(row).conditions())),
+                new Expr.Constant(
+                    Definition.Check.OF_PARTITION
+                        + "new row for relation \""
+                        + partition.view().name()
+                        + "\" violates partition constraint",
+                    SqlType.TEXT)));
   }
 
   static WriteTarget named(FromItem.Named name, Binding binding) {
@@ -61,7 +119,7 @@ final class WriteTarget {
       case Definition.Table table -> table;
       case Definition.View _ ->
           throw SqlException.unsupported(
-              "writing or locking rows through view \"" + relation.name() + '"');
+              "locking rows, together with others, through view \"" + relation.name() + '"');
       case Definition.Sequence _, Definition.Type _ ->
           throw new SqlException(
               SqlState.WRONG_OBJECT_TYPE, "cannot change sequence \"" + relation.name() + '"');
@@ -89,14 +147,22 @@ final class WriteTarget {
   }
 
   void need(Privilege privilege) {
-    binding.slots().need(relation, privilege);
+    if (through == null) {
+      binding.slots().need(relation, privilege);
+    } else {
+      through.need(privilege);
+    }
   }
 
   int indexOf(Modification.ColumnTarget target) {
-    for (int i = 0; i < columns().size(); i++) {
-      if (columns().get(i).name().equals(target.name())) {
-        return i;
-      }
+    Integer place = places.get(target.name());
+    if (place != null && place < 0) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "cannot change column \"" + target.name() + "\", which the view computes");
+    }
+    if (place != null) {
+      return place;
     }
     throw new SqlException(
             SqlState.UNDEFINED_COLUMN,
@@ -120,8 +186,13 @@ final class WriteTarget {
   }
 
   Rows scan(OldRow row, FromItem.@Nullable Alias name, Scope scope) {
+    Plan rows = Slots.scan(slot, row.all());
+    List<Expr> conditions = through == null ? List.of() : through.over(row.columns()).conditions();
     return FromBinder.rows(
-        Slots.scan(slot, row.all()), range(row.columns(), name, scope), false, scope);
+        conditions.isEmpty() ? rows : new Plan.Filter(rows, Exprs.and(conditions)),
+        range(row.columns(), name, scope),
+        false,
+        scope);
   }
 
   Range range(List<Column> columns, Scope scope) {
@@ -130,12 +201,18 @@ final class WriteTarget {
 
   /** Reading the target's columns takes the SELECT privilege, which a blind write does not. */
   private Range range(List<Column> columns, FromItem.@Nullable Alias name, Scope scope) {
-    return FromBinder.storedRange(relation, name, columns, scope.block())
+    return (through == null
+            ? FromBinder.storedRange(relation, name, columns, scope.block())
+            : Range.ofRelation(through.view(), name, fields(columns)))
         .whenRead(() -> need(Privilege.SELECT));
   }
 
   Expr defaultOf(int index) {
-    TableColumn column = columns().get(index);
+    // A partition has defaults of its own.
+    TableColumn column =
+        through != null && through.partition() instanceof ViewRows partition
+            ? ((Definition.View) partition.view().definition()).columns().get(index)
+            : columns().get(index);
     String text = column.effectiveDefault();
     if (column.generated()) {
       return Coercions.nullOf(column.type());

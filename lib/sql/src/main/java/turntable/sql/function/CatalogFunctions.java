@@ -1,7 +1,6 @@
 package turntable.sql.function;
 
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +29,7 @@ final class CatalogFunctions {
   private static final List<String> OF_ABSENT_OBJECTS =
       List.of(
           "pg_get_triggerdef(oid; bool): text",
-          "pg_get_partkeydef or pg_get_statisticsobjdef or pg_get_statisticsobjdef_columns or pg_get_partition_constraintdef(oid): text",
+          "pg_get_statisticsobjdef or pg_get_statisticsobjdef_columns(oid): text",
           "pg_get_functiondef or pg_get_function_result or pg_get_function_arguments or pg_get_function_sqlbody or pg_get_function_identity_arguments(oid): text",
           "shobj_description(oid, name): text");
 
@@ -38,7 +37,13 @@ final class CatalogFunctions {
 
   static void register(Registry r) {
     OF_ABSENT_OBJECTS.forEach(signature -> r.add(signature, _ -> null));
-    r.table("pg_partition_ancestors(regclass): regclass", _ -> Collections.emptyIterator());
+    r.put(
+        "pg_partition_ancestors(regclass): regclass",
+        new Registry.Table(
+            List.of("relid"),
+            List.of(),
+            true,
+            a -> a.environment().service(ObjectNames.class).ancestors(a.int8(0)).iterator()));
     r.nullAware(
         "format_type(oid, int4): text",
         a -> a.isNull(0) ? null : formatType(a.int8(0), (Long) a.nullable(1), a.environment()));

@@ -25,6 +25,8 @@ public enum SessionFunction {
   ROLE_NAME("pg_get_userbyid(oid): name"),
   DEFAULT_ACCESS("acldefault(char, oid): text[]"),
   TYPE_IS_VISIBLE("pg_type_is_visible(oid): bool"),
+  PARTITION_KEY("pg_get_partkeydef(oid): text"),
+  PARTITION_CONDITION("pg_get_partition_constraintdef(oid): text"),
   TABLE_IS_VISIBLE("pg_table_is_visible(oid): bool"),
   EXPRESSION("pg_get_expr(text, oid; bool): text"),
   CONSTRAINT_DEFINITION("pg_get_constraintdef(oid; bool): text"),

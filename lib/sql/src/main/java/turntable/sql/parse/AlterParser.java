@@ -62,6 +62,21 @@ final class AlterParser {
     if (in.accept("set", "schema")) {
       return new Alter(kind, name, ifExists, List.of(new SetSchema(in.name())));
     }
+    if (in.accept("attach", "partition")) {
+      return new Alter(
+          kind,
+          name,
+          ifExists,
+          List.of(
+              new SchemaChange.Attach(
+                  in.qualifiedName(),
+                  kind == ObjectKind.INDEX ? null : PartitionParser.bound(in))));
+    }
+    if (kind == ObjectKind.TABLE && in.accept("detach", "partition")) {
+      QualifiedName partition = in.qualifiedName();
+      in.refuse("DETACH PARTITION CONCURRENTLY", "concurrently", "finalize");
+      return new Alter(kind, name, ifExists, List.of(new SchemaChange.Detach(partition)));
+    }
     if (kind == ObjectKind.SEQUENCE && !in.at("owner") && !in.at("set")) {
       return new Alter(kind, name, ifExists, sequence(in));
     }

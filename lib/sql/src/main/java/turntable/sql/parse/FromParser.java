@@ -138,10 +138,12 @@ final class FromParser {
     return new FunctionRows(calls, ordinality, alias(in), List.of());
   }
 
-  /** A table's name. ONLY and a star change nothing, as no table has children. */
+  /** A table's name. */
   static QualifiedName relation(Tokens in) {
     if (in.accept("only")) {
-      return in.at("(") ? in.parenthesized(Tokens::qualifiedName) : in.qualifiedName();
+      QualifiedName name =
+          in.at("(") ? in.parenthesized(Tokens::qualifiedName) : in.qualifiedName();
+      return new QualifiedName(name.schema(), name.name(), name.position(), true);
     }
     QualifiedName name = in.qualifiedName();
     in.accept("*");

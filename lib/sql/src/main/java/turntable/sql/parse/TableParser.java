@@ -53,7 +53,15 @@ final class TableParser {
   static SchemaChange createTable(Tokens in, boolean temporary) {
     boolean ifNotExists = SchemaParser.ifNotExists(in);
     QualifiedName name = in.qualifiedName();
-    in.refuse("a typed or partitioned table", "of", "partition");
+    in.refuse("a typed table", "of");
+    if (in.accept("partition", "of")) {
+      QualifiedName parent = in.qualifiedName();
+      in.refuse("a constraint or a default in PARTITION OF", "(");
+      SchemaChange.PartitionBound bound = PartitionParser.bound(in);
+      SchemaChange.PartitionBy by = PartitionParser.partitionBy(in);
+      return new SchemaChange.CreatePartition(
+          header(in, name, temporary, ifNotExists), parent, bound, by);
+    }
     if (!in.at("(") || (in.peek(1).isName() && (in.peek(2).is(",") || in.peek(2).is(")")))) {
       List<String> names = in.columnNames();
       TableHeader header = header(in, name, temporary, ifNotExists);
@@ -78,13 +86,15 @@ final class TableParser {
       }
     }
     in.expect(")");
-    return new CreateTable(header(in, name, temporary, ifNotExists), columns, constraints, likes);
+    SchemaChange.PartitionBy by = PartitionParser.partitionBy(in);
+    return new CreateTable(
+        header(in, name, temporary, ifNotExists), columns, constraints, likes, by);
   }
 
   private static TableHeader header(
       Tokens in, QualifiedName name, boolean temporary, boolean ifNotExists) {
     in.refuse("table inheritance", "inherits");
-    in.refuse("a partitioned table", "partition");
+
     if (!in.accept("using", "heap")) {
       in.refuse("a table access method", "using");
     }

@@ -40,6 +40,10 @@ public sealed interface Definition {
       return new Table(columns, primaryKey, uniqueKeys, checks, nextColumnId, others);
     }
 
+    public boolean isPartitioned() {
+      return checks.stream().anyMatch(check -> check.name().equals(Check.HAS_PARTITION));
+    }
+
     public boolean isIndexed() {
       return !indexes.isEmpty() || !uniqueKeys.isEmpty();
     }
@@ -59,13 +63,24 @@ public sealed interface Definition {
    *
    * @param dependencies each relation that it reads. The query sees no other relation and no later
    *     column, so its names and stars keep their meaning. Empty for a built-in view.
+   * @param partition set if it is a partition, whose query picks its rows from the partitioned
+   *     table
    */
   record View(
       String query,
       List<String> searchPath,
       List<TableColumn> columns,
-      List<Dependency> dependencies)
-      implements Definition {}
+      List<Dependency> dependencies,
+      @Since(3) @Nullable Partition partition)
+      implements Definition {
+    public View(
+        String query,
+        List<String> searchPath,
+        List<TableColumn> columns,
+        List<Dependency> dependencies) {
+      this(query, searchPath, columns, dependencies, null);
+    }
+  }
 
   /**
    * A relation as a view's text knows it, whatever has been added or renamed since.
@@ -240,8 +255,15 @@ public sealed interface Definition {
      */
     public static final String OF_INDEXES = "";
 
+    /** Starts the name of a check on a row's partition. The rest is the error's message. */
+    public static final String OF_PARTITION = "\0";
+
+    /** The name of the check that each partitioned table has. */
+    public static final String HAS_PARTITION =
+        OF_PARTITION + "no partition of the table was found for the row";
+
     public boolean isConstraint() {
-      return !name.equals(OF_INDEXES);
+      return !name.equals(OF_INDEXES) && !name.startsWith(OF_PARTITION);
     }
   }
 }

@@ -27,6 +27,7 @@ public sealed interface StoredObject {
    *     the marks of row security
    * @param typeIds the enums and domains that its columns and texts use, at any depth
    * @param source the query of a materialized view, which is otherwise a table
+   * @param partitioning set for a table or a partition that is divided
    */
   record Rel(
       Definition definition,
@@ -34,7 +35,8 @@ public sealed interface StoredObject {
       Map<Integer, String> comments,
       List<String> options,
       @Since(3) List<Long> typeIds,
-      @Since(3) Definition.@Nullable View source)
+      @Since(3) Definition.@Nullable View source,
+      @Since(3) Partition.@Nullable Key partitioning)
       implements StoredObject {
     // No storage parameter looks like these, as each has an equals sign.
     public static final String ROW_SECURITY = "row security";
@@ -45,7 +47,7 @@ public sealed interface StoredObject {
 
     public Rel(
         Definition definition, Access access, Map<Integer, String> comments, List<String> options) {
-      this(definition, access, comments, options, List.of(), null);
+      this(definition, access, comments, options, List.of(), null, null);
     }
 
     public boolean mergesIncrements() {
@@ -57,11 +59,11 @@ public sealed interface StoredObject {
     }
 
     public Rel with(Definition changed) {
-      return new Rel(changed, access, comments, options, typeIds, source);
+      return new Rel(changed, access, comments, options, typeIds, source, partitioning);
     }
 
     public Rel with(Access changed) {
-      return new Rel(definition, changed, comments, options, typeIds, source);
+      return new Rel(definition, changed, comments, options, typeIds, source, partitioning);
     }
 
     /** The query of a view, materialized or not. */
@@ -82,7 +84,8 @@ public sealed interface StoredObject {
               options,
               typeIds,
               new Definition.View(
-                  changed.query(), changed.searchPath(), List.of(), changed.dependencies()));
+                  changed.query(), changed.searchPath(), List.of(), changed.dependencies()),
+              null);
     }
 
     /** Sets or clears one of the marks. */
@@ -94,16 +97,20 @@ public sealed interface StoredObject {
               .toList());
     }
 
+    public Rel withPartitioning(Partition.@Nullable Key changed) {
+      return new Rel(definition, access, comments, options, typeIds, source, changed);
+    }
+
     public Rel withComments(Map<Integer, String> changed) {
-      return new Rel(definition, access, changed, options, typeIds, source);
+      return new Rel(definition, access, changed, options, typeIds, source, partitioning);
     }
 
     public Rel withOptions(List<String> changed) {
-      return new Rel(definition, access, comments, changed, typeIds, source);
+      return new Rel(definition, access, comments, changed, typeIds, source, partitioning);
     }
 
     public Rel withTypeIds(List<Long> changed) {
-      return new Rel(definition, access, comments, options, changed, source);
+      return new Rel(definition, access, comments, options, changed, source, partitioning);
     }
   }
 

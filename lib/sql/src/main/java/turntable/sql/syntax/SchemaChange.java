@@ -113,8 +113,26 @@ public sealed interface SchemaChange extends Statement {
       TableHeader header,
       List<ColumnDefinition> columns,
       List<Constraint> constraints,
-      List<LikeTable> likes)
+      List<LikeTable> likes,
+      @Nullable PartitionBy partitionBy)
       implements SchemaChange {}
+
+  record PartitionBy(boolean range, List<String> columns) {}
+
+  /** As {@link turntable.sql.schema.Partition}, with MINVALUE and MAXVALUE as names of columns. */
+  record PartitionBound(List<Expression> from, List<Expression> to) {}
+
+  record CreatePartition(
+      TableHeader header,
+      QualifiedName parent,
+      PartitionBound bound,
+      @Nullable PartitionBy partitionBy)
+      implements SchemaChange {}
+
+  /** An index is attached with no bound. */
+  record Attach(QualifiedName partition, @Nullable PartitionBound bound) implements Alteration {}
+
+  record Detach(QualifiedName partition) implements Alteration {}
 
   /** CREATE TABLE AS, or SELECT INTO. */
   record CreateTableAs(

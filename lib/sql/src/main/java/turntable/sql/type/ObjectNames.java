@@ -1,5 +1,6 @@
 package turntable.sql.type;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The names behind regclass and its kin: a service that only a proxy's Environment has. */
@@ -9,4 +10,7 @@ public interface ObjectNames {
 
   /** Throws PostgreSQL's error when nothing has that name. */
   long oidOf(TypeKind kind, String name);
+
+  /** A partition or a partitioned table, and those above it. */
+  List<Long> ancestors(long oid);
 }

@@ -92,7 +92,7 @@ class ParserTest {
         "LISTEN c",
         "DO $$ BEGIN END $$",
         "CREATE TABLE t (a int REFERENCES u MATCH PARTIAL)",
-        "CREATE TABLE t (a int) PARTITION BY RANGE (a)",
+        "CREATE TABLE t (a int) PARTITION BY HASH (a)",
         "CREATE POLICY p ON t USING (true)",
         "COPY t FROM '/tmp/f'",
         "SELECT * FROM t TABLESAMPLE system (1)",

@@ -107,6 +107,9 @@ public final class Constraints {
       checkConditions(run, rows.subList(0, rows.size() / 2), before);
       checkConditions(run, rows.subList(rows.size() / 2, rows.size()), before + rows.size() / 2);
     }
+    if (name.startsWith(Definition.Check.OF_PARTITION)) {
+      throw failingRow(run, SqlState.CHECK_VIOLATION, name.substring(1), rows.getFirst(), before);
+    }
     throw failingRow(
             run,
             SqlState.CHECK_VIOLATION,

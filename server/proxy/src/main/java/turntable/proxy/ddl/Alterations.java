@@ -1,5 +1,7 @@
 package turntable.proxy.ddl;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -9,10 +11,13 @@ import java.util.stream.Stream;
 import turntable.catalog.api.Entry;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
+import turntable.metadata.PartitionTree;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.schema.Access;
+import turntable.sql.schema.Definition;
 import turntable.sql.schema.StoredObject;
+import turntable.sql.syntax.IndexShape;
 import turntable.sql.syntax.SchemaChange;
 import turntable.sql.syntax.SchemaChange.*;
 import turntable.sql.syntax.SchemaChange.AddColumn;
@@ -63,6 +68,11 @@ final class Alterations {
       throw SqlException.unsupported("SET ENGINE together with other changes");
     }
     Item before = named(alter);
+    if (alter.name().only()
+        && before.partitioning() != null
+        && !alter.alterations().stream().allMatch(Alterations::suitsOnly)) {
+      throw SqlException.unsupported("this change to ONLY a partitioned table");
+    }
     if (before.isMaterialized()
         && !alter.alterations().stream().allMatch(MaterializedViews::allows)) {
       Editor.ordinaryTable(before);
@@ -108,6 +118,14 @@ final class Alterations {
     });
   }
 
+  /** The changes that pg_dump makes to a partitioned table and then to each partition. */
+  private static boolean suitsOnly(Alteration alteration) {
+    return alteration instanceof SchemaChange.Attach
+        || alteration instanceof SetDefault
+        || alteration instanceof SetOwner
+        || alteration instanceof AddConstraint(SchemaChange.KeyConstraint _);
+  }
+
   private Item named(Alter alter) {
     Item item = SchemaChanges.named(alter.kind(), alter.name(), false, editor);
     editor.rights().requireOwner(item);
@@ -115,6 +133,9 @@ final class Alterations {
   }
 
   private void apply(Item item, Alteration alteration) {
+    if (item.partition() != null && alterPartition(item, alteration)) {
+      return;
+    }
     if (item.kind() == Entry.Kind.TYPE
         && !(alteration instanceof RenameTo
             || alteration instanceof SetSchema
@@ -158,6 +179,8 @@ final class Alterations {
       }
       case SchemaChange.AddLabel _, SchemaChange.RenameLabel _ ->
           throw new IllegalStateException(item.name() + " is no type");
+      case SchemaChange.Attach attach -> new Partitions(editor).attach(item, attach);
+      case SchemaChange.Detach detach -> new Partitions(editor).detach(item, detach.partition());
       case RenameTo rename -> rename(item, rename.newName());
       case SetSchema set -> move(item, editor.schema(set.schema()));
       case SetOwner set -> setOwner(item, editor.role(set.role()));
@@ -191,6 +214,45 @@ final class Alterations {
         new StoredSequences(editor).setOwningTable(item, owned.column());
       }
     }
+  }
+
+  /** Whether the alteration is one that means something else for a partition, and is now done. */
+  private boolean alterPartition(Item partition, Alteration alteration) {
+    switch (alteration) {
+      case SetEngine _ -> apply(PartitionTree.of(partition, editor.entries()).table(), alteration);
+      case AddConstraint(SchemaChange.KeyConstraint key) ->
+          new PartitionUpkeep(editor)
+              .add(
+                  partition,
+                  key.name(),
+                  key.primary()
+                      ? StoredObject.IndexKind.PRIMARY_KEY
+                      : StoredObject.IndexKind.UNIQUE_CONSTRAINT,
+                  IndexShape.ofColumns(key.columns(), key.included()));
+      case SetDefault set when !Editor.column(partition, set.column()).generated() -> {
+        Definition.TableColumn column = Editor.column(partition, set.column());
+        Definition.TableColumn changed =
+            column.withDefault(
+                set.value() == null ? null : Defaults.text(set.value(), column, editor),
+                Definition.Identity.NONE);
+        editor.replace(
+            partition,
+            partition
+                .rel()
+                .with(
+                    new PartitionUpkeep(editor)
+                        .view(
+                            PartitionTree.of(partition, editor.entries()).parent(partition),
+                            requireNonNull(partition.partition()),
+                            Editor.columns(partition).stream()
+                                .map(each -> each.equals(column) ? changed : each)
+                                .toList())));
+      }
+      default -> {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void requireNoIdentity(Item sequence) {
@@ -242,7 +304,8 @@ final class Alterations {
           .filter(each -> each.kind() != Entry.Kind.TYPE)
           .forEach(relation -> followName(relation, before));
     } else if (item.object() instanceof StoredObject.Index index
-        && index.kind() != StoredObject.IndexKind.PLAIN) {
+        && index.kind() != StoredObject.IndexKind.PLAIN
+        && editor.get(index.tableId()).partition() == null) {
       new Constraints(editor).rename(editor.get(index.tableId()), item.name(), name);
     } else {
       place(item, editor.get(item.parent()), name);
@@ -282,6 +345,9 @@ final class Alterations {
   /** Views and defaults name what they use, so they must learn its new name. */
   private void followName(Item old, Entries before) {
     Item renamed = editor.get(old.id());
+    if (renamed.kind() == Entry.Kind.TABLE && renamed.partitioning() != null) {
+      editor.noteRepartitioned(renamed);
+    }
     new Views(editor).follow(renamed, editor.entries().schemaName(renamed));
     if (old.kind() == Entry.Kind.SEQUENCE) {
       StoredSequences.replaceDefaults(

@@ -1,5 +1,6 @@
 package turntable.proxy.ddl;
 
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -8,6 +9,7 @@ import java.util.stream.Stream;
 import turntable.catalog.api.Entry;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
+import turntable.metadata.PartitionTree;
 import turntable.proxy.spi.SystemCatalog;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -57,6 +59,19 @@ public final class Drops {
 
   /** Does nothing to an entry that has gone already, along with another. */
   public static void dropWithDependents(Item named, Editor editor) {
+    if (named.partition() != null && editor.entries().byId(named.id()) != null) {
+      new Partitions(editor).empty(named);
+    }
+    dropEntries(named, editor);
+  }
+
+  /** Leaves a partition's rows, which have gone already or go with their table. */
+  private static void dropEntries(Item named, Editor editor) {
+    if (named.partitioning() != null && editor.entries().byId(named.id()) != null) {
+      PartitionTree.of(named, editor.entries())
+          .children(named)
+          .forEach(child -> dropEntries(child, editor));
+    }
     if (named.kind() == Entry.Kind.TYPE) {
       new TypeUsers(editor).release(named);
     }
@@ -64,6 +79,7 @@ public final class Drops {
     before
         .dependents(named.id())
         .filter(part -> part.kind() == Entry.Kind.TABLE || part.kind() == Entry.Kind.VIEW)
+        .sorted(Comparator.comparing(part -> part.partition() != null))
         .forEach(part -> dropWithDependents(part, editor));
     Item item = editor.entries().byId(named.id());
     if (item == null) {
@@ -121,6 +137,17 @@ public final class Drops {
 
   /** What stands in the way of a drop without CASCADE. */
   private static List<Item> needing(Item item, Editor editor) {
+    if (item.partitioning() != null) {
+      return Stream.concat(
+              own(item, editor).stream(),
+              PartitionTree.of(item, editor.entries()).children(item).stream()
+                  .flatMap(child -> needing(child, editor).stream()))
+          .toList();
+    }
+    return own(item, editor);
+  }
+
+  private static List<Item> own(Item item, Editor editor) {
     return switch (item.kind()) {
       case SCHEMA ->
           editor
@@ -174,6 +201,16 @@ public final class Drops {
   private static void dropIndex(
       Item item, StoredObject.Index index, boolean cascade, Editor editor) {
     Item table = editor.get(index.tableId());
+    if (table.partition() != null) {
+      PartitionTree tree = PartitionTree.of(table, editor.entries());
+      if (tree.twin(item, tree.parent(table)).isPresent()) {
+        throw new SqlException(
+            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+            "cannot drop index " + item.name() + " because its table's index requires it");
+      }
+      editor.drop(item);
+      return;
+    }
     if (index.kind() != StoredObject.IndexKind.UNIQUE
         && index.kind() != StoredObject.IndexKind.PLAIN) {
       throw new SqlException(

@@ -2,10 +2,12 @@ package turntable.proxy.ddl;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryChange;
@@ -43,6 +45,7 @@ public final class Editor {
           "pg_write_server_files");
 
   private final Workspace workspace;
+  private final Set<Long> repartitioned = new LinkedHashSet<>();
 
   public Editor(Workspace workspace) {
     this.workspace = workspace;
@@ -65,7 +68,7 @@ public final class Editor {
   }
 
   /** Those of a table or a view. */
-  static List<TableColumn> columns(Item table) {
+  public static List<TableColumn> columns(Item table) {
     return table.rel().definition() instanceof Definition.View view
         ? view.columns()
         : table.table().columns();
@@ -127,7 +130,10 @@ public final class Editor {
   }
 
   static Item ofKind(Item item, Entry.Kind kind) {
-    if (item.kind() != kind) {
+    if (item.partition() != null && kind == Entry.Kind.TABLE) {
+      throw SqlException.unsupported("doing this to one partition");
+    }
+    if (item.kind() != kind || item.partition() != null) {
       throw new SqlException(
           SqlState.WRONG_OBJECT_TYPE,
           "\""
@@ -287,6 +293,11 @@ public final class Editor {
    * The staged entry keeps the position of the committed one, which later changes must name too.
    */
   Item replace(Item item, Entry.Name name, StoredObject object) {
+    if (item.kind() == Entry.Kind.TABLE
+        && object instanceof StoredObject.Rel rel
+        && rel.partitioning() != null) {
+      noteRepartitioned(item);
+    }
     if (item.kind() == Entry.Kind.TABLE) {
       workspace.lock(item);
     }
@@ -298,6 +309,15 @@ public final class Editor {
             definedAt));
     Claims.make(get(item.id()), this);
     return get(item.id());
+  }
+
+  void noteRepartitioned(Item table) {
+    repartitioned.add(table.id());
+  }
+
+  /** The partitioned tables that have changed, and still exist. */
+  List<Item> repartitioned() {
+    return repartitioned.stream().flatMap(id -> Stream.ofNullable(entries().byId(id))).toList();
   }
 
   private StoredObject withTypeIds(StoredObject object) {

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -22,6 +23,7 @@ import turntable.sql.schema.KeyRules;
 import turntable.sql.schema.KeyRules.Action;
 import turntable.sql.schema.StoredObject.ForeignKey;
 import turntable.sql.schema.StoredObject.KeyEnd;
+import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.SchemaChange;
 import turntable.sql.syntax.SchemaChange.ForeignKeyConstraint;
 import turntable.sql.type.SqlType;
@@ -379,5 +381,24 @@ final class ForeignKeys {
         .distinct()
         .mapToObj(editor::get)
         .forEach(table -> editor.replace(table, table.object()));
+  }
+
+  /** Gives a table the key that another has, whose rows it took. */
+  void copy(Item key, Item table) {
+    Link link = Link.of(key, editor.entries());
+    Function<List<Definition.TableColumn>, List<String>> names =
+        columns -> columns.stream().map(Definition.TableColumn::name).toList();
+    Item parent = link.parent().table();
+    add(
+        table,
+        new ForeignKeyConstraint(
+            key.name(),
+            names.apply(link.child().columns()),
+            new QualifiedName(editor.entries().schemaName(parent), parent.name(), 0),
+            names.apply(link.parent().columns()),
+            link.key().rules(),
+            link.key().clearedIds().isEmpty() ? List.of() : names.apply(link.cleared()),
+            !link.key().valid()),
+        false);
   }
 }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
+import turntable.metadata.PartitionTree;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.RowExpression;
@@ -84,7 +85,17 @@ public final class Indexes {
 
   /** Null if it exists already. Without {@code check}, the caller answers for the table's rows. */
   @Nullable Item create(CreateIndex create, boolean check) {
-    Item table = Editor.ofKind(editor.relation(create.table()), Entry.Kind.TABLE);
+    Item named = editor.relation(create.table());
+    if (named.partition() != null) {
+      addToPartition(named, create);
+      return null;
+    }
+    Item table = Editor.ofKind(named, Entry.Kind.TABLE);
+    if (table.partitioning() != null && create.concurrently()) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "cannot create index on partitioned table \"" + table.name() + "\" concurrently");
+    }
     editor.rights().requireOwner(table);
     editor.workspace().requireNoCursorOn(table, "CREATE INDEX");
     editor.rights().require(editor.get(table.parent()), Access.Privilege.CREATE);
@@ -115,13 +126,28 @@ public final class Indexes {
         .orElseThrow();
   }
 
+  private void addToPartition(Item partition, CreateIndex create) {
+    editor.rights().requireOwner(partition);
+    IndexMethods.check(create.shape(), create.unique());
+    IndexShape shape =
+        checked(create.shape(), PartitionTree.of(partition, editor.entries()).table());
+    if (create.name() == null
+        || editor.claim(partition.parent(), create.name(), create.ifNotExists())) {
+      new PartitionUpkeep(editor)
+          .add(
+              partition,
+              create.name(),
+              create.unique() ? IndexKind.UNIQUE : IndexKind.PLAIN,
+              shape);
+    }
+  }
+
   /** Adds any index but a unique one of whole columns. */
   void add(Item table, @Nullable String stated, IndexShape shape, boolean unique) {
     add(table, stated, shape, unique, true);
   }
 
-  private void add(
-      Item table, @Nullable String stated, IndexShape shape, boolean unique, boolean check) {
+  void add(Item table, @Nullable String stated, IndexShape shape, boolean unique, boolean check) {
     String name =
         stated != null
             ? stated

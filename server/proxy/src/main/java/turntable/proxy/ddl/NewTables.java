@@ -66,6 +66,9 @@ final class NewTables {
     create.likes().forEach(like -> copyConstraints(like, draft));
     long tableId = finish(draft, header).id();
     sources.forEach((like, source) -> copyIndexesAndComments(like, source, tableId));
+    if (create.partitionBy() != null) {
+      new Partitions(editor).divide(editor.get(tableId), create.partitionBy());
+    }
     for (Constraint constraint : create.constraints()) {
       if (constraint instanceof SchemaChange.ForeignKeyConstraint key) {
         new ForeignKeys(editor).add(editor.get(tableId), key, true);
@@ -158,7 +161,7 @@ final class NewTables {
 
   private void copyColumns(LikeTable like, TableDraft draft) {
     Item source = editor.relation(like.table());
-    if (source.kind() == Entry.Kind.VIEW) {
+    if (source.kind() == Entry.Kind.VIEW && source.partition() == null) {
       editor.rights().require(source, Access.Privilege.SELECT);
       ((Definition.View) source.rel().definition())
           .columns()

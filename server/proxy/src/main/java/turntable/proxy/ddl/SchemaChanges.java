@@ -1,10 +1,12 @@
 package turntable.proxy.ddl;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import turntable.catalog.api.Entry;
+import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.proxy.spi.SystemCatalog;
 import turntable.sql.SqlException;
@@ -22,6 +24,19 @@ public final class SchemaChanges {
 
   /** Returns the command tag. */
   public static String apply(SchemaChange change, Editor editor) {
+    Entries before = editor.entries();
+    String tag = dispatch(change, editor);
+    boolean only =
+        change instanceof Alter alter
+            ? alter.name().only()
+            : change instanceof CreateIndex index && index.table().only();
+    editor
+        .repartitioned()
+        .forEach(table -> new PartitionUpkeep(editor).follow(table, before, only));
+    return tag;
+  }
+
+  private static String dispatch(SchemaChange change, Editor editor) {
     return switch (change) {
       case CreateSchema create -> {
         createSchema(create, editor);
@@ -29,6 +44,10 @@ public final class SchemaChanges {
       }
       case CreateTable create -> {
         new NewTables(editor).create(create);
+        yield "CREATE TABLE";
+      }
+      case SchemaChange.CreatePartition create -> {
+        new Partitions(editor).create(create);
         yield "CREATE TABLE";
       }
       case CreateTableAs create -> new NewTables(editor).createAs(create);
@@ -101,7 +120,7 @@ public final class SchemaChanges {
     if (kind == ObjectKind.MATERIALIZED_VIEW) {
       return MaterializedViews.require(item);
     }
-    if (kind == ObjectKind.TABLE && exactly) {
+    if (kind == ObjectKind.TABLE && exactly && item.partition() == null) {
       return Editor.ordinaryTable(item);
     }
     return kind == ObjectKind.COLUMN || kind == ObjectKind.TABLE
@@ -137,11 +156,24 @@ public final class SchemaChanges {
   }
 
   private static void truncate(Truncate truncate, Editor editor) {
+    List<QualifiedName> whole = new ArrayList<>();
+    for (QualifiedName name : truncate.tables()) {
+      Item item = editor.relation(name);
+      if (name.only() && item.partitioning() != null) {
+        throw new SqlException(
+            SqlState.WRONG_OBJECT_TYPE, "cannot truncate only a partitioned table");
+      }
+      if (item.partition() == null) {
+        whole.add(name);
+        continue;
+      }
+      editor.rights().require(item, Privilege.TRUNCATE);
+      new Partitions(editor).empty(item);
+    }
     List<Item> tables =
         new ForeignKeys(editor)
             .withChildren(
-                truncate.tables().stream().map(editor::table).distinct().toList(),
-                truncate.cascade());
+                whole.stream().map(editor::table).distinct().toList(), truncate.cascade());
     tables.forEach(table -> editor.rights().require(table, Privilege.TRUNCATE));
     for (Item table : tables) {
       editor.workspace().requireNoCursorOn(table, "TRUNCATE");

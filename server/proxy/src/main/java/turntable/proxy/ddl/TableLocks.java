@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Locale;
 import turntable.engineapi.LockMode;
 import turntable.metadata.Item;
+import turntable.metadata.PartitionTree;
 import turntable.sql.schema.Access.Privilege;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.Statement;
@@ -15,12 +16,18 @@ public final class TableLocks {
   public static void lock(Statement.LockTable lock, Editor editor) {
     LockMode mode = LockMode.valueOf(lock.mode().toUpperCase(Locale.ROOT).replace(' ', '_'));
     for (QualifiedName name : lock.tables()) {
-      Item table = editor.table(name);
+      Item named = editor.relation(name);
+      Item table = named.partition() == null ? editor.table(name) : named;
       List<Privilege> enough = privilegesFor(mode);
       if (enough.stream().noneMatch(privilege -> editor.rights().allows(table, privilege))) {
         editor.rights().require(table, enough.getFirst());
       }
-      editor.workspace().lock(table, mode, lock.nowait());
+      editor
+          .workspace()
+          .lock(
+              table.partition() == null ? table : PartitionTree.of(table, editor.entries()).table(),
+              mode,
+              lock.nowait());
     }
   }
 

@@ -180,18 +180,21 @@ final class TypeUsers {
           of(view.query(), Parser::parseStatement),
           view.searchPath(),
           view.columns().stream().map(this::of).toList(),
-          view.dependencies());
+          view.dependencies(),
+          view.partition());
     }
   }
 
   /** Takes the type out of all that use it, as DROP ... CASCADE does. */
   void release(Item type) {
     for (Item user : of(type)) {
-      if (user.kind() != Entry.Kind.TABLE || user.isMaterialized()) {
+      if ((user.kind() != Entry.Kind.TABLE && user.partition() == null) || user.isMaterialized()) {
         Drops.dropWithDependents(user, editor);
       }
     }
-    of(type).forEach(table -> release(type, table.id()));
+    of(type).stream()
+        .filter(user -> user.partition() == null)
+        .forEach(table -> release(type, table.id()));
   }
 
   private void release(Item type, long tableId) {

@@ -33,7 +33,11 @@ final class Views {
   }
 
   static List<Item> over(Item relation, Editor editor) {
-    return editor.entries().dependents(relation.id()).filter(item -> item.view() != null).toList();
+    return editor
+        .entries()
+        .dependents(relation.id())
+        .filter(item -> item.view() != null && item.partition() == null)
+        .toList();
   }
 
   /** A query's results as columns, the first of them under the given names. */
@@ -166,7 +170,7 @@ final class Views {
     }
   }
 
-  private static Definition.Dependency asSeenNow(Relation relation) {
+  static Definition.Dependency asSeenNow(Relation relation) {
     List<TableColumn> columns =
         switch (relation.definition()) {
           case Definition.Table table -> table.columns();

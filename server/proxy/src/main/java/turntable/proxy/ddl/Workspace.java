@@ -75,4 +75,10 @@ public interface Workspace {
    * before}. Returns how many.
    */
   long rewrite(Item table, String query, Relation before);
+
+  /** Inserts the rows of a query over locked tables. */
+  void copy(List<Item> from, Item table, String query);
+
+  /** Deletes rows of a locked table. No right is needed, and nothing follows from it. */
+  void delete(Item table, String condition);
 }

@@ -40,7 +40,7 @@ final class CopyCommands {
     Editor editor =
         new Editor(new SessionWorkspace(session, planning, queries, List.of(), List.of()));
     Item item = editor.relation(copy.table());
-    if (item.kind() != Entry.Kind.TABLE) {
+    if (item.kind() != Entry.Kind.TABLE && item.partition() == null) {
       throw new SqlException(
           SqlState.WRONG_OBJECT_TYPE, "cannot copy to " + item.noun() + " \"" + item.name() + "\"");
     }
@@ -120,7 +120,8 @@ final class CopyCommands {
     Editor editor =
         new Editor(new SessionWorkspace(session, planning, queries, List.of(), List.of()));
     Item item = editor.relation(name);
-    if (item.kind() != Entry.Kind.TABLE) {
+    if ((item.kind() != Entry.Kind.TABLE && item.partition() == null)
+        || item.partitioning() != null) {
       throw new SqlException(
               SqlState.WRONG_OBJECT_TYPE,
               "cannot copy from " + item.noun() + " \"" + item.name() + "\"")
@@ -134,7 +135,7 @@ final class CopyCommands {
   private static List<Definition.TableColumn> columns(Item table, List<String> names) {
     List<Definition.TableColumn> columns =
         names.isEmpty()
-            ? table.table().copiedColumns()
+            ? Editor.columns(table).stream().filter(column -> !column.generated()).toList()
             : names.stream().map(name -> Editor.column(table, name)).toList();
     for (Definition.TableColumn column : columns) {
       if (column.generated()) {

@@ -120,7 +120,10 @@ final class IndexCommand {
         create.concurrently(),
         editor -> {
           Item table = editor.findRelation(create.table());
-          TableHead head = table == null ? null : head(table.id());
+          TableHead head =
+              table == null || table.partitioning() != null || table.partition() != null
+                  ? null
+                  : head(table.id());
           if (head != null && head.rows() >= MIN_ROWS) {
             return Candidate.propose(create, editor);
           }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.EntryChange;
@@ -239,6 +240,19 @@ final class SessionWorkspace implements Workspace {
                   .decode(chunk)
                   .getFirst()[0];
     }
+  }
+
+  @Override
+  public void copy(List<Item> from, Item table, String query) {
+    onNewestRows(Stream.concat(from.stream(), Stream.of(table)).toList(), () -> fill(table, query));
+  }
+
+  @Override
+  public void delete(Item table, String condition) {
+    onNewestRows(
+            List.of(table),
+            () -> runUnchecked("DELETE FROM " + entries.sqlName(table) + " WHERE " + condition))
+        .close();
   }
 
   /** Runs a query whatever the role's rights. */

@@ -31,7 +31,8 @@ record ColumnInfo(RelationInfo relation, TableColumn column) {
 
   /** With a placeholder for each dropped column, as pg_dump needs numbers without gaps. */
   private static Stream<ColumnInfo> withDropped(RelationInfo relation) {
-    if (!relation.isStoredTable()
+    if (relation.item() == null
+        || relation.kind() == 'i'
         || !(relation.definition() instanceof Definition.Table table)
         || table.nextColumnId() == table.columns().size() + 1) {
       return of(relation);

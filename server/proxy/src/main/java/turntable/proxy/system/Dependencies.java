@@ -13,6 +13,7 @@ import turntable.sql.plan.BoundStatement;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Definition.TableColumn;
 import turntable.sql.schema.ObjectIds;
+import turntable.sql.schema.StoredObject;
 import turntable.sql.type.NamedType;
 
 /**
@@ -75,8 +76,31 @@ final class Dependencies {
 
   private static Stream<Row> rows(Seek seek) {
     return Stream.concat(
-        ofRelations(seek),
+        Stream.concat(
+            ofRelations(seek),
+            seek.relations().flatMap(relation -> onParent(relation, seek.directory()))),
         Stream.concat(seek.directory().types(), seek.relations()).flatMap(Dependencies::onTypes));
+  }
+
+  private static Stream<Row> onParent(RelationInfo relation, Directory directory) {
+    long parent = PartitionCatalogs.parent(relation, directory);
+    boolean constraint =
+        relation.index() instanceof StoredObject.Index index
+            && (index.kind() == StoredObject.IndexKind.PRIMARY_KEY
+                || index.kind() == StoredObject.IndexKind.UNIQUE_CONSTRAINT);
+    return parent == 0
+        ? Stream.empty()
+        : (constraint
+                ? Stream.of(ObjectIds.CLASS_CATALOG, CONSTRAINT_CATALOG)
+                : Stream.of(ObjectIds.CLASS_CATALOG))
+            .map(catalog ->
+                new Row(
+                    catalog,
+                    relation.id(),
+                    catalog,
+                    parent,
+                    0,
+                    relation.kind() == 'i' ? 'P' : 'a'));
   }
 
   private static Stream<Row> onTypes(RelationInfo user) {

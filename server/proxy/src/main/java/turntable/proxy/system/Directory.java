@@ -11,6 +11,7 @@ import turntable.catalog.api.Entry;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.Numbers;
+import turntable.metadata.PartitionTree;
 import turntable.metadata.Rights;
 import turntable.proxy.spi.SessionInfo;
 import turntable.proxy.spi.SystemCatalog;
@@ -152,7 +153,7 @@ record Directory(SessionInfo session, Entries entries, Layouts layouts) {
             ? ' '
             : switch (item.kind()) {
               case TABLE -> item.isMaterialized() ? 'm' : 'r';
-              case VIEW -> 'v';
+              case VIEW -> item.partition() == null ? 'v' : 'r';
               case SEQUENCE -> 'S';
               case INDEX -> 'i';
               case SCHEMA, ROLE, SETTING, RECORD, CONSTRAINT, TYPE, DATABASE -> ' ';
@@ -170,8 +171,19 @@ record Directory(SessionInfo session, Entries entries, Layouts layouts) {
         SchemaInfo.of(requireNonNull(entries.byId(item.parent()))),
         item.name(),
         kind,
-        defining.rel().definition(),
+        defining.partition() == null ? defining.rel().definition() : asTable(defining),
         item);
+  }
+
+  /** A partition shows as a table with its own defaults. */
+  private Definition.Table asTable(Item partition) {
+    Definition.Table stored = PartitionTree.of(partition, entries).table().table();
+    return new Definition.Table(
+        requireNonNull(partition.view()).columns(),
+        stored.primaryKey(),
+        stored.uniqueKeys(),
+        stored.checks(),
+        stored.nextColumnId());
   }
 
   boolean isOnSearchPath(RelationInfo relation) {

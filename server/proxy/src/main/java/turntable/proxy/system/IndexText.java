@@ -22,7 +22,7 @@ record IndexText(RelationInfo index, boolean pretty, Directory directory) {
         + (unique ? "UNIQUE " : "")
         + "INDEX "
         + Identifiers.quote(index.name())
-        + " ON "
+        + (PartitionCatalogs.kind(index, directory) == 'I' && !pretty ? " ON ONLY " : " ON ")
         + tableName
         + " "
         + index.shape().text(this::key, this::expression, UnaryOperator.identity());

@@ -16,6 +16,7 @@ import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.Link;
 import turntable.proxy.spi.SessionInfo;
+import turntable.sql.bind.Binder;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Definition;
 import turntable.sql.type.IntervalModifier;
@@ -60,16 +61,16 @@ final class InformationSchema {
                     r.schema().temporary()
                         ? "LOCAL TEMPORARY"
                         : r.kind() == 'r' ? "BASE TABLE" : "VIEW")
-            .with("is_insertable_into", RelationInfo::isStoredTable)
+            .with("is_insertable_into", InformationSchema::isWritable)
             .constant("is_typed", false));
     add.accept(
         "views",
         ofTables(new Contents<>(PER_RELATION, seek -> relations(seek, "v")), r -> r)
             .with("view_definition", (r, directory) -> ViewText.of(r, false, directory))
             .constant("check_option", "NONE")
+            .with("is_updatable is_insertable_into", InformationSchema::isWritable)
             .constant(
-                "is_updatable is_insertable_into is_trigger_updatable is_trigger_deletable is_trigger_insertable_into",
-                false));
+                "is_trigger_updatable is_trigger_deletable is_trigger_insertable_into", false));
     add.accept("columns", columns());
     add.accept("domains", domains());
     add.accept(
@@ -91,6 +92,12 @@ final class InformationSchema {
     registerConstraints(add);
     add.accept("table_privileges", grants());
     add.accept("role_table_grants", grants());
+  }
+
+  private static boolean isWritable(RelationInfo relation, Directory directory) {
+    return relation.item() != null
+        && (relation.kind() == 'r'
+            || Binder.isUpdatable(relation.asRelation(), directory.session().namespace()));
   }
 
   private static boolean isOfIdentity(RelationInfo sequence, Directory directory) {
@@ -294,7 +301,7 @@ final class InformationSchema {
         .with(
             "generation_expression",
             (c, directory) -> c.column().generated() ? c.defaultText(directory) : null)
-        .with("is_updatable", c -> c.relation().isStoredTable());
+        .with("is_updatable", (c, directory) -> isWritable(c.relation(), directory));
   }
 
   private static Contents<TypeInfo> domains() {

@@ -1,5 +1,6 @@
 package turntable.proxy.system;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,11 @@ record RegisteredNames(Directory directory) implements ObjectNames {
         yield oid;
       }
     };
+  }
+
+  @Override
+  public List<Long> ancestors(long oid) {
+    return PartitionCatalogs.ancestors(oid, directory);
   }
 
   private long typeId(TypeName name) {

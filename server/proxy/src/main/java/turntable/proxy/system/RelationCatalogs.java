@@ -8,6 +8,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
+import turntable.metadata.Item;
+import turntable.metadata.PartitionTree;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.ObjectIds;
 import turntable.sql.schema.StoredObject;
@@ -127,22 +129,34 @@ final class RelationCatalogs {
         .with(
             "relam",
             r ->
-                r.kind() == 'r' || r.kind() == 'm'
-                    ? Long.valueOf(HEAP)
-                    : r.kind() == 'i'
-                        ? TypeCatalogs.ACCESS_METHODS.get(r.shape().method())
-                        : Long.valueOf(0))
+                r.item() instanceof Item item && item.partitioning() != null
+                    ? Long.valueOf(0)
+                    : r.kind() == 'r' || r.kind() == 'm'
+                        ? Long.valueOf(HEAP)
+                        : r.kind() == 'i'
+                            ? TypeCatalogs.ACCESS_METHODS.get(r.shape().method())
+                            : Long.valueOf(0))
         .with("reltype", TypeCatalogs::rowType)
         .constant("reltuples", -1.0)
         .with("relispopulated", RelationInfo::isPopulated)
         .with("relhasindex", RelationCatalogs::hasIndex)
         .with("relhastriggers", RelationCatalogs::hasTriggers)
         .with("relpersistence", r -> r.schema().temporary() ? 't' : 'p')
-        .with("relkind", RelationInfo::kind)
+        .with("relkind", PartitionCatalogs::kind)
+        .with("relispartition", (r, directory) -> PartitionCatalogs.parent(r, directory) != 0)
+        .with("relpartbound", PartitionCatalogs::bound)
+        .with(
+            "relhassubclass",
+            (r, directory) ->
+                r.item() instanceof Item item
+                    && item.partitioning() != null
+                    && !PartitionTree.of(item, directory.entries()).children(item).isEmpty())
         .with("relnatts", r -> r.columns().size())
         .with("relchecks", r -> r.checks().size())
         .with("relhasrules", r -> r.kind() == 'v' || r.kind() == 'm')
-        .with("relreplident", r -> r.isStoredTable() ? 'd' : 'n')
+        .with(
+            "relreplident",
+            r -> r.item() != null && (r.kind() == 'r' || r.kind() == 'm') ? 'd' : 'n')
         .with(
             "relacl",
             (r, directory) ->
@@ -179,7 +193,8 @@ final class RelationCatalogs {
                 })
         .with("attgenerated", c -> c.column().generated() ? "s" : "")
         .constant("attstattarget attcacheoff", -1)
-        .constant("attislocal", true);
+        .with("attislocal", c -> !isPartition(c.relation()))
+        .with("attinhcount", c -> isPartition(c.relation()) ? 1 : 0);
   }
 
   private static Contents<RelationInfo> indexes() {
@@ -226,12 +241,31 @@ final class RelationCatalogs {
         .key("connamespace", Seek.Key.SCHEMA_ID, c -> c.table().schema().id())
         .with("conname", ConstraintInfo::name)
         .with("contype", ConstraintInfo::kind)
-        .constant("conislocal", true)
+        .with("conislocal", (c, directory) -> !isInherited(c, directory))
+        .with("coninhcount", (c, directory) -> isInherited(c, directory) ? 1 : 0)
+        .with("conparentid", RelationCatalogs::parentOf)
         .with("connoinherit", c -> c.kind() != 'c')
         .with(
             "conkey",
             (c, directory) -> c.table().domain() == null ? longs(c.columnsUsed(directory)) : null)
         .with("conbin", (c, directory) -> c.kind() == 'c' ? c.condition(false, directory) : null);
+  }
+
+  private static boolean isPartition(RelationInfo relation) {
+    return relation.item() instanceof Item item && item.partition() != null;
+  }
+
+  private static boolean isInherited(ConstraintInfo constraint, Directory directory) {
+    return constraint.kind() == 'c'
+        ? isPartition(constraint.table())
+        : parentOf(constraint, directory) != 0;
+  }
+
+  private static long parentOf(ConstraintInfo constraint, Directory directory) {
+    return constraint.kind() != 'c'
+            && directory.relation(constraint.id()) instanceof RelationInfo index
+        ? PartitionCatalogs.parent(index, directory)
+        : 0;
   }
 
   private static Contents<RelationInfo> ofKind(char kind) {

@@ -62,7 +62,7 @@ record RelationInfo(
 
   /** The query of a view, materialized or not. */
   Definition.@Nullable View view() {
-    return item == null ? null : item.view();
+    return item == null || item.partition() != null ? null : item.view();
   }
 
   /** A view, materialized or not, as its query. */

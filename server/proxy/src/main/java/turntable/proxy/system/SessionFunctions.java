@@ -60,6 +60,8 @@ record SessionFunctions(Directory directory, Catalog catalog, long startTime)
               : TypeInfo.find(a.int8(0), directory) instanceof TypeInfo(_, RelationInfo definer)
                   ? Boolean.valueOf(directory.isOnSearchPath(definer))
                   : null;
+      case PARTITION_KEY -> PartitionCatalogs.key(a.int8(0), directory);
+      case PARTITION_CONDITION -> PartitionCatalogs.condition(a.int8(0), directory);
       case TABLE_IS_VISIBLE ->
           directory.relation(a.int8(0)) instanceof RelationInfo relation
               ? Boolean.valueOf(directory.isOnSearchPath(relation))

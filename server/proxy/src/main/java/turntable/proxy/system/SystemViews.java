@@ -38,6 +38,7 @@ public final class SystemViews implements SystemCatalog {
         .forEach(relation -> serve(relation, Contents.empty()));
     RelationCatalogs.register(into("pg_catalog"));
     TypeCatalogs.register(into("pg_catalog"));
+    PartitionCatalogs.register(into("pg_catalog"));
     ServerCatalogs.register(into("pg_catalog"));
     InformationSchema.register(into("information_schema"));
     ClusterViews cluster = new ClusterViews(catalog, dispatcher);

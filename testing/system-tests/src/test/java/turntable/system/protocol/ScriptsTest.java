@@ -55,7 +55,8 @@ final class ScriptsTest {
         "enums",
         "domains",
         "refreshes",
-        "databases"
+        "databases",
+        "partitions"
       })
   void printsWhatPostgresPrints(String script) {
     String expected = transcript(postgres, script);
@@ -100,6 +101,9 @@ final class ScriptsTest {
             "SELECT * FROM books.a_few, books.all_tags",
             "SELECT conname, pg_get_constraintdef(oid) FROM pg_constraint WHERE contype = 'f' AND connamespace = 'books'::regnamespace ORDER BY 1",
             "SELECT nextval('books.invoice')",
+            "INSERT INTO books.lines (booked) VALUES ('2025-03-01') RETURNING *",
+            "SELECT * FROM books.a_half ORDER BY id",
+            "SELECT inhrelid::regclass::text, inhparent::regclass::text FROM pg_inherits WHERE inhparent::regclass::text LIKE 'books.%' ORDER BY 1",
             "SELECT * FROM books.staged ORDER BY 1",
             "SELECT *, enum_range(stage) FROM books.payouts ORDER BY stage",
             "INSERT INTO books.payouts DEFAULT VALUES RETURNING *",

@@ -1,0 +1,139 @@
+package turntable.sql.bind;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.parse.Parser;
+import turntable.sql.plan.Column;
+import turntable.sql.plan.Expr;
+import turntable.sql.schema.Access;
+import turntable.sql.schema.Definition;
+import turntable.sql.schema.Relation;
+import turntable.sql.syntax.FromItem;
+import turntable.sql.syntax.Query;
+
+/**
+ * A view that only picks rows and computes columns from one table, or from one such view. Its rows
+ * can be written, as each is a row of that table.
+ */
+final class ViewRows {
+  /** The view's columns and its condition, over one row of the table. */
+  record Row(List<Field> fields, List<Expr> conditions) {}
+
+  private final Relation view;
+  private final Query.Select select;
+  private final FromItem.Named from;
+  private final Relation source;
+  private final @Nullable ViewRows inner;
+  private final Binding binding;
+
+  ViewRows(Relation view, Binding binding) {
+    Query query = (Query) Parser.parseStatement(((Definition.View) view.definition()).query());
+    if (!QueryBinder.isBare(query)
+        || !(query.body() instanceof Query.Select plain)
+        || plain.distinct()
+        || !plain.groupBy().isEmpty()
+        || plain.having() != null
+        || plain.from().size() != 1
+        || !(plain.from().getFirst() instanceof FromItem.Named named)) {
+      throw query.order().isEmpty()
+          ? notUpdatable(view)
+          : SqlException.unsupported("writing through a view with ORDER BY");
+    }
+    this.view = view;
+    this.select = plain;
+    this.from = named;
+    this.binding = binding;
+    this.source = binding.slots().insideView(view, () -> binding.slots().find(named.name()));
+    this.inner =
+        source.definition() instanceof Definition.View
+            ? binding.slots().insideView(view, () -> new ViewRows(source, binding))
+            : null;
+  }
+
+  private static SqlException notUpdatable(Relation view) {
+    return new SqlException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "cannot change view \"" + view.name() + '"')
+        .with(
+            'D',
+            "Only a view that selects plainly from one table or view is automatically updatable.");
+  }
+
+  Relation view() {
+    return view;
+  }
+
+  Relation table() {
+    return inner == null ? source : inner.table();
+  }
+
+  /** The partition that is written, whether it is this view or lies under it. */
+  @Nullable ViewRows partition() {
+    return ((Definition.View) view.definition()).partition() != null
+        ? this
+        : inner == null ? null : inner.partition();
+  }
+
+  /** The user needs the privilege on the view, and the view's owner on what it reads. */
+  void need(Access.Privilege privilege) {
+    binding.slots().need(view, privilege);
+    binding
+        .slots()
+        .insideView(
+            view,
+            () -> {
+              if (inner == null) {
+                binding.slots().need(source, privilege);
+              } else {
+                inner.need(privilege);
+              }
+              return source;
+            });
+  }
+
+  Row over(List<Column> row) {
+    return binding.slots().insideView(view, () -> bind(row));
+  }
+
+  private Row bind(List<Column> row) {
+    Row under = inner == null ? new Row(Field.of(row), List.of()) : inner.over(row);
+    List<Definition.TableColumn> columns =
+        source.definition() instanceof Definition.View other
+            ? other.columns()
+            : WriteTarget.definition(source).columns();
+    List<Definition.TableColumn> visible = binding.slots().visible(source, columns);
+    Range range =
+        Range.ofRelation(
+                binding.slots().asWritten(source),
+                binding.slots().withoutDropped(from.alias(), source, visible),
+                named(visible, under.fields()))
+            .withOwn(named(columns, under.fields()));
+    Scope scope = Scope.root(binding).with(List.of(range));
+    scope.block().addInputs(requireNonNull(range.name()), row);
+    List<Field> items =
+        SelectList.bind(select.items(), scope.in(Clause.SELECT)).items().stream()
+            .map(item -> new Field(item.name(), Coercions.typed(binding, item.value())))
+            .toList();
+    if (!scope.block().aggregates.isEmpty()
+        || !scope.block().windows.isEmpty()
+        || !scope.block().setFunctions.isEmpty()) {
+      throw notUpdatable(view);
+    }
+    List<Expr> conditions = new ArrayList<>(under.conditions());
+    if (select.where() != null) {
+      conditions.add(scope.in(Clause.WHERE).condition(select.where()));
+    }
+    return new Row(named(((Definition.View) view.definition()).columns(), items), conditions);
+  }
+
+  private static List<Field> named(List<Definition.TableColumn> columns, List<Field> values) {
+    return IntStream.range(0, columns.size())
+        .mapToObj(i -> new Field(columns.get(i).name(), values.get(i).value()))
+        .toList();
+  }
+}

@@ -1,0 +1,108 @@
+package turntable.metadata;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import turntable.catalog.api.Entry;
+import turntable.sql.schema.Definition;
+import turntable.sql.schema.Partition;
+import turntable.sql.schema.StoredObject;
+
+/** The partitions of one table, at all levels. */
+public record PartitionTree(Entries entries, Item table) {
+  /** {@code member} is a partitioned table or a partition. */
+  public static PartitionTree of(Item member, Entries entries) {
+    return new PartitionTree(
+        entries,
+        requireNonNull(
+            entries.byId(
+                member.partition() == null
+                    ? member.id()
+                    : requireNonNull(member.view()).dependencies().getFirst().id())));
+  }
+
+  /** Each after its parent. */
+  public List<Item> partitions() {
+    return entries
+        .dependents(table.id())
+        .filter(item -> item.partition() != null)
+        .sorted(Comparator.comparingLong(item -> ancestors(item).count()))
+        .toList();
+  }
+
+  public List<Item> children(Item parent) {
+    return entries
+        .dependents(table.id())
+        .filter(
+            item -> item.partition() instanceof Partition bound && bound.parentId() == parent.id())
+        .toList();
+  }
+
+  public Item parent(Item partition) {
+    return requireNonNull(entries.byId(requireNonNull(partition.partition()).parentId()));
+  }
+
+  /** From the member itself up. */
+  public Stream<Item> ancestors(Item member) {
+    return member.partition() == null
+        ? Stream.of(member)
+        : Stream.concat(Stream.of(member), ancestors(parent(member)));
+  }
+
+  public List<Definition.TableColumn> key(Item divided) {
+    return requireNonNull(divided.partitioning()).columnIds().stream()
+        .map(table.table()::column)
+        .toList();
+  }
+
+  /** What the table's rows have that belong to a member. */
+  public String condition(Item member) {
+    return member.partition() == null ? "true" : condition(parent(member), member.partition());
+  }
+
+  public String condition(Item parent, Partition bound) {
+    String own = bound.condition(key(parent), bound.isDefault() ? bounds(parent) : List.of());
+    return parent.partition() == null ? own : condition(parent) + " AND " + own;
+  }
+
+  private List<Partition> bounds(Item parent) {
+    return children(parent).stream().map(child -> requireNonNull(child.partition())).toList();
+  }
+
+  /** What the rows of a member have that some undivided partition takes. */
+  public String taken(Item member) {
+    if (member.partitioning() == null) {
+      return "true";
+    }
+    List<Item> children = children(member);
+    if (children.stream().allMatch(child -> child.partitioning() == null)
+        && bounds(member).stream().anyMatch(Partition::isDefault)) {
+      return "true";
+    }
+    List<Partition> bounds = bounds(member);
+    return Partition.any(
+        children.stream()
+            .map(child ->
+                requireNonNull(child.partition()).condition(key(member), bounds)
+                    + " AND "
+                    + taken(child)));
+  }
+
+  public List<Item> indexes(Item member) {
+    return entries.dependents(member.id()).filter(item -> item.kind() == Entry.Kind.INDEX).toList();
+  }
+
+  /** The index of a member that has the same definition as this one. */
+  public Optional<Item> twin(Item index, Item member) {
+    StoredObject.Index wanted = (StoredObject.Index) index.object();
+    return indexes(member).stream()
+        .filter(item ->
+            item.object() instanceof StoredObject.Index each
+                && each.kind() == wanted.kind()
+                && each.text().equals(wanted.text()))
+        .findFirst();
+  }
+}

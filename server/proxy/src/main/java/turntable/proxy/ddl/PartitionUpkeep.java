@@ -1,0 +1,213 @@
+package turntable.proxy.ddl;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Entry;
+import turntable.metadata.Entries;
+import turntable.metadata.Item;
+import turntable.metadata.PartitionTree;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.schema.Definition;
+import turntable.sql.schema.Partition;
+import turntable.sql.schema.StoredObject;
+import turntable.sql.syntax.IndexShape;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.Types;
+
+/**
+ * Brings partitions in step with their table at the end of a statement: their columns, their
+ * queries, their indexes, and the check that each row has a partition. A partition's index is only
+ * a name for its part of the table's.
+ */
+final class PartitionUpkeep {
+  private final Editor editor;
+
+  PartitionUpkeep(Editor editor) {
+    this.editor = editor;
+  }
+
+  Definition.View view(Item parent, Partition bound, List<Definition.TableColumn> columns) {
+    PartitionTree tree = PartitionTree.of(parent, editor.entries());
+    return new Definition.View(
+        "SELECT * FROM "
+            + editor.entries().sqlName(tree.table())
+            + " WHERE "
+            + tree.condition(parent, bound),
+        List.of("pg_catalog"),
+        columns,
+        List.of(Views.asSeenNow(editor.entries().asRelation(tree.table()))),
+        bound);
+  }
+
+  /** With no name, it gets the one that PostgreSQL would choose. */
+  void mirror(Item index, Item partition, @Nullable String name) {
+    add(partition, name, Indexes.index(index).kind(), Indexes.shape(index));
+  }
+
+  /** Any index but a plain one must be the table's, since only that is enforced. */
+  void add(Item partition, @Nullable String stated, StoredObject.IndexKind kind, IndexShape shape) {
+    boolean primary = kind == StoredObject.IndexKind.PRIMARY_KEY;
+    String name =
+        stated != null
+            ? stated
+            : GeneratedNames.choose(
+                partition.name(),
+                primary ? List.of() : shape.labels(),
+                primary ? "pkey" : kind == StoredObject.IndexKind.UNIQUE_CONSTRAINT ? "key" : "idx",
+                taken -> editor.isTaken(partition.parent(), taken));
+    editor.claim(partition.parent(), name, false);
+    Item made =
+        editor.create(
+            Editor.relationName(partition.parent(), name),
+            Entry.Kind.INDEX,
+            new StoredObject.Index(
+                partition.id(),
+                kind,
+                shape.keys().stream()
+                    .map(key ->
+                        key.column() == null ? 0 : Editor.column(partition, key.column()).id())
+                    .toList(),
+                shape.text()));
+    PartitionTree tree = PartitionTree.of(partition, editor.entries());
+    if (tree.twin(made, tree.table()).isEmpty()) {
+      if (kind != StoredObject.IndexKind.PLAIN || shape.computes()) {
+        throw SqlException.unsupported(
+            "a unique, partial or expression index on a partition that its table lacks");
+      }
+      editor
+          .workspace()
+          .notice(
+              new SqlException(
+                  SqlState.SUCCESSFUL_COMPLETION,
+                  "an index on one partition is recorded, but speeds nothing up"));
+    }
+  }
+
+  /** With {@code only}, new indexes and defaults stay the table's own. */
+  void follow(Item named, Entries before, boolean only) {
+    Item table = editor.get(named.id());
+    Item old = Objects.requireNonNullElse(before.byId(table.id()), table);
+    PartitionTree tree = new PartitionTree(editor.entries(), table);
+    Stream.concat(Stream.of(table), tree.partitions().stream())
+        .filter(member -> member.partitioning() != null)
+        .forEach(member ->
+            requireKey(requireNonNull(member.partitioning()), table.table(), old.table()));
+    boolean reshaped =
+        old.table().columns().stream()
+            .anyMatch(column ->
+                table.table().columns().stream()
+                    .noneMatch(now ->
+                        now.id() == column.id()
+                            && now.name().equals(column.name())
+                            && Types.oid(now.type()) == Types.oid(column.type())
+                            && now.type().typmod() == column.type().typmod()));
+    for (Item partition : tree.partitions()) {
+      if (reshaped && !Views.over(partition, editor).isEmpty()) {
+        throw SqlException.unsupported(
+            "changing a column of a table while a view reads one of its partitions");
+      }
+      List<Definition.TableColumn> columns =
+          table.table().columns().stream()
+              .map(column -> inPartition(column, partition, old, only))
+              .toList();
+      Definition.View view =
+          view(tree.parent(partition), requireNonNull(partition.partition()), columns);
+      if (!view.equals(partition.view())) {
+        editor.replace(partition, partition.rel().with(view));
+      }
+      followIndexes(editor.get(partition.id()), new PartitionTree(before, old), reshaped, only);
+    }
+    Definition.Check check =
+        new Definition.Check(Definition.Check.HAS_PARTITION, tree.taken(table));
+    // Saved even if it is the same, so that no write planned under the old bounds can commit.
+    TableDraft draft = TableDraft.of(editor, editor.get(table.id()));
+    draft.removeConstraint(check.name());
+    draft.addCheck(check);
+    draft.save();
+  }
+
+  private static void requireKey(Partition.Key key, Definition.Table table, Definition.Table old) {
+    for (int id : key.columnIds()) {
+      SqlType type = old.column(id).type();
+      if (table.columns().stream()
+          .noneMatch(now ->
+              now.id() == id
+                  && Types.oid(now.type()) == Types.oid(type)
+                  && now.type().typmod() == type.typmod())) {
+        throw new SqlException(
+            SqlState.INVALID_TABLE_DEFINITION,
+            "cannot drop or alter column \""
+                + old.column(id).name()
+                + "\" because it is part of the partition key");
+      }
+    }
+    for (Definition.Key unique :
+        Stream.concat(Stream.ofNullable(table.primaryKey()), table.uniqueKeys().stream())
+            .toList()) {
+      if (!unique.index().parts().stream()
+          .map(Definition.IndexPart::columnId)
+          .toList()
+          .containsAll(key.columnIds())) {
+        throw new SqlException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "unique constraint on partitioned table must include all partitioning columns");
+      }
+    }
+  }
+
+  private static Definition.TableColumn inPartition(
+      Definition.TableColumn column, Item partition, Item old, boolean only) {
+    Function<Item, Optional<Definition.TableColumn>> same =
+        item -> Editor.columns(item).stream().filter(each -> each.id() == column.id()).findFirst();
+    Definition.TableColumn own = same.apply(partition).orElse(null);
+    boolean unchanged =
+        same.apply(old)
+            .filter(
+                earlier -> Objects.equals(earlier.defaultExpression(), column.defaultExpression()))
+            .isPresent();
+    if (column.generated()) {
+      return column;
+    }
+    return column.withDefault(
+        own != null && !own.generated() && (only || unchanged || column.isIdentity())
+            ? own.defaultExpression()
+            : column.isIdentity() ? null : column.defaultExpression(),
+        Definition.Identity.NONE);
+  }
+
+  private void followIndexes(Item partition, PartitionTree before, boolean reshaped, boolean only) {
+    PartitionTree tree = PartitionTree.of(partition, editor.entries());
+    for (Item index : tree.indexes(partition)) {
+      Item source = before.twin(index, before.table()).orElse(null);
+      Item now = source == null ? null : editor.entries().byId(source.id());
+      if (source == null && reshaped) {
+        throw SqlException.unsupported(
+            "changing a column of a table while one of its partitions has an index of its own");
+      } else if (source != null && now == null) {
+        editor.drop(index);
+      } else if (now != null && !Indexes.index(now).text().equals(Indexes.index(index).text())) {
+        editor.replace(
+            index,
+            new StoredObject.Index(
+                partition.id(),
+                Indexes.index(now).kind(),
+                Indexes.index(now).columnIds(),
+                Indexes.index(now).text()));
+      }
+    }
+    for (Item index : tree.indexes(tree.table())) {
+      if (!only
+          && before.entries().byId(index.id()) == null
+          && PartitionTree.of(partition, editor.entries()).twin(index, partition).isEmpty()) {
+        mirror(index, partition, null);
+      }
+    }
+  }
+}
