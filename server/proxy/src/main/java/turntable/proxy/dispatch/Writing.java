@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.CommitId;
 import turntable.catalog.api.Engine;
@@ -18,6 +20,7 @@ import turntable.engineapi.Futures;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.StagedPart;
+import turntable.net.EagerThreads;
 import turntable.net.RpcException;
 import turntable.net.TimeLimits;
 import turntable.sql.SqlException;
@@ -29,6 +32,8 @@ import turntable.sql.schema.Relation;
 final class Writing {
   /** Their rows ride in the log entry. With more in one table, they are added at once. */
   private static final int MAX_INCREMENTS = 100;
+
+  private static final Duration SLOW_EARLY_WRITE = Duration.ofMillis(10);
 
   private final Links links;
   private final Statement statement;
@@ -175,6 +180,7 @@ final class Writing {
             invocation.draws(), node, id, owner.id(), () -> owner.send(node, id, write, budget));
     ReadPoint meanwhile =
         lone || early == null || early.isConfirmed() ? null : confirmEarly(exchange);
+    CompletableFuture<ReadPoint> duringWait = early == null ? null : readPointIfSlow(exchange);
     Reply reply = await(exchange, id, commitId);
     if (mayCommit && !exchange.reply().isCompletedExceptionally() && !leavesLocks(reply)) {
       owner.forget(node);
@@ -225,6 +231,12 @@ final class Writing {
       case Reply.Failed failed
           when merge != null && merge.orNothing() && !endsAnyAttempt(failed.state()) ->
           throw new NotMergedException();
+      case Reply.Again(Reply.Why why)
+          when why == Reply.Why.OVERTAKEN && confirmsPlan(duringWait) -> {
+        early = null;
+        refresh();
+        scope = new Scope(scope.point(), requireNonNull(duringWait).join(), false, scope.work());
+      }
       case Reply.Again(Reply.Why why) -> {
         prepareToResume(why);
         Scope before = scope;
@@ -243,6 +255,23 @@ final class Writing {
       default -> throw Exchange.errorOf(reply, invocation.cancellation());
     }
     return null;
+  }
+
+  /**
+   * An early write that waits for a row may have to run again. It must not then meet a row that the
+   * holder put in that one's place, so it needs a snapshot from before the holder's commit.
+   */
+  private @Nullable CompletableFuture<ReadPoint> readPointIfSlow(Exchange exchange) {
+    EagerThreads.awaitBriefly(exchange.reply());
+    return Futures.awaitFor(exchange.reply(), SLOW_EARLY_WRITE.toNanos())
+        ? null
+        : links.catalog().readPoint(statement.tableIds(), budget.deadline());
+  }
+
+  private boolean confirmsPlan(@Nullable CompletableFuture<ReadPoint> point) {
+    return point != null
+        && point.state() == Future.State.SUCCESS
+        && point.join().definitionsAt() == scope.point().definitionsAt();
   }
 
   /** Only an attempt that was overtaken is known to have left earlier chunks as they were. */
