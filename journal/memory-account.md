@@ -59,6 +59,7 @@ machines, whose speed varied threefold within the hour, showed these causes.
 | `08007` | A write that had queued for memory was given up at its deadline, and the question whether it had committed got 0.7 s | Such a write tells the proxy that it will not commit by itself. A proxy's own pauses do not count against the question. |
 | A proxy's catalog client blocked for 5.8 s | The JDK had woken a long statement at a contended monitor, and wakes no other waiter until that one has run | It runs at once, among short statements (dced3ff) |
 | Half of a writer's time in claims against key locks | Inserts of 1,001 to 4,096 rows kept a lock for each row, which no account was charged for | They are drafted like larger ones |
+| Inserts with `RETURNING` ran for 7 minutes, and held clean-up back | Each key was tested against hundreds of claims, in an even share of the processor with all long work | A cheaper test, and turns of 10 ms (775952ec). The oldest seen since had run for 3.4 minutes, on a slow machine. |
 | 8 MB/s on each blob node | Deletes kept all their values. The rest is history, which stays for the retention: an hour, so no shorter run can level off. | Deletes keep only their keys: 4.5 MB/s |
 | Twenty heavy queries at once on one core, all spilling | Only memory limited them | At most four may be under half a second old. Short reads' p99 went from 195 to 109 ms in one pair of runs, and no more work got done. |
 
