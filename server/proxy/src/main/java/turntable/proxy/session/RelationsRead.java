@@ -136,7 +136,7 @@ final class RelationsRead {
       return columns.subList(0, kept).equals(then.columns())
           && Objects.equals(then.primaryKey(), now.primaryKey())
           && now.uniqueKeys().containsAll(then.uniqueKeys())
-          && then.checks().equals(now.checks());
+          && SnapshotDefinitions.statedChecks(then).equals(SnapshotDefinitions.statedChecks(now));
     }
     for (int i = 0; i < kept; i++) {
       TableColumn old = then.columns().get(i);

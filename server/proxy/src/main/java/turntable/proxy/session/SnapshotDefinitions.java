@@ -73,7 +73,8 @@ record SnapshotDefinitions(long position, Entries entries) {
         || !then.uniqueKeys().containsAll(now.uniqueKeys())) {
       return false;
     }
-    if (statement.program() instanceof Program.Write && !then.checks().containsAll(now.checks())) {
+    if (statement.program() instanceof Program.Write
+        && !then.checks().containsAll(statedChecks(now))) {
       return false;
     }
     List<TableColumn> kept = then.columns().stream().map(SnapshotDefinitions::stored).toList();
@@ -82,6 +83,13 @@ record SnapshotDefinitions(long position, Entries entries) {
         .noneMatch(column ->
             (now.primaryKey() != null && now.primaryKey().columnIds().contains(column.id()))
                 || statement.uses(table.id(), column.id()));
+  }
+
+  /** Leaves out the one that comes and goes with indexes. */
+  static List<Definition.Check> statedChecks(Definition.Table table) {
+    return table.checks().stream()
+        .filter(check -> !check.name().equals(Definition.Check.OF_INDEXES))
+        .toList();
   }
 
   private static TableColumn stored(TableColumn column) {

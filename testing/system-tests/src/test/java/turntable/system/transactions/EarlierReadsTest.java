@@ -80,6 +80,16 @@ class EarlierReadsTest extends TwoClients {
     assertThat(written.join()).isEqualTo(REFUSED);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"DROP INDEX i", "CREATE INDEX ON t ((v + 1))"})
+  void aWriteMayWaitForAnIndex(String change) {
+    other.must("CREATE INDEX i ON t (v)", "BEGIN", change);
+    CompletableFuture<String> written = one.start("UPDATE t SET v = v + 1 WHERE id = 1");
+    other.awaitLockWaitOf(written);
+    other.must("COMMIT");
+    assertThat(written.join()).isEqualTo("1 rows");
+  }
+
   @Test
   void itsOwnChangesAreSeen() {
     assertThat(one.must("TRUNCATE t", "ALTER TABLE t DROP v", "INSERT INTO t VALUES (5)", READ))

@@ -60,6 +60,12 @@ class SnapshotsTest extends TwoClients {
   }
 
   @Test
+  void aNewIndexRefusesNoWrite() {
+    other.must("CREATE INDEX ON t ((spare + 1))");
+    assertThat(one.run("UPDATE t SET spare = 1")).isEqualTo("2 rows");
+  }
+
+  @Test
   void itsOwnChangeDoesNotHideAnothers() {
     other.must("ALTER TABLE t ALTER amount TYPE bigint");
     one.must("ALTER TABLE t ADD note text");
