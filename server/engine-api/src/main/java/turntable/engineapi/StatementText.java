@@ -18,6 +18,9 @@ public sealed interface StatementText {
 
   record Plain(String text) implements Form {}
 
+  /** One of the {@code WriteSteps} of a statement that has so many parameters of its own. */
+  record Step(String text, int parameters, int index) implements Form {}
+
   /** An insert of supplied rows into the named columns, or into all if none is named. */
   record CopyInto(Relation table, List<String> columns) implements Form {}
 

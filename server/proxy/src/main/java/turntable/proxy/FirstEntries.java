@@ -11,13 +11,17 @@ import turntable.proxy.dispatch.StalePlanException;
 import turntable.proxy.dispatch.Transaction;
 import turntable.proxy.session.Services;
 import turntable.sql.SqlException;
+import turntable.sql.schema.Access;
 import turntable.sql.schema.StoredObject;
 
 /**
- * Gives a new cluster its first administrator and the schema {@code public}. Proxies may race to do
- * it.
+ * Gives a new cluster its first administrator, the schema {@code public} and a second database.
+ * Proxies may race to do it.
  */
 final class FirstEntries {
+  /** Tools connect to this database to create and drop others. */
+  private static final String MAINTENANCE = "postgres";
+
   private FirstEntries() {}
 
   static void ensure(Services services, Deadline deadline) {
@@ -29,24 +33,33 @@ final class FirstEntries {
               true, true, Verifier.of(settings.password()).toText(), -1, List.of(), Map.of());
       StoredObject schema = StoredObject.Schema.standardPublic(roleId);
       Transaction work = services.dispatcher().begin(Transaction.Isolation.READ_COMMITTED);
-      work.stage(
-          new EntryChange.Create(
-              new Entry(
-                  new Entry.Name(Entry.Space.ROLE, 0, settings.administrator()),
-                  roleId,
-                  Entry.Kind.ROLE,
-                  0,
-                  role.toBytes()),
-              Engine.A));
-      work.stage(
-          new EntryChange.Create(
-              new Entry(
-                  new Entry.Name(Entry.Space.SCHEMA, 0, "public"),
-                  services.entryIds().next(deadline),
-                  Entry.Kind.SCHEMA,
-                  0,
-                  schema.toBytes()),
-              Engine.A));
+      create(
+          work,
+          new Entry.Name(Entry.Space.ROLE, 0, settings.administrator()),
+          roleId,
+          Entry.Kind.ROLE,
+          role);
+      create(
+          work,
+          new Entry.Name(Entry.Space.SCHEMA, 0, "public"),
+          services.entryIds().next(deadline),
+          Entry.Kind.SCHEMA,
+          schema);
+      if (!settings.database().equals(MAINTENANCE)) {
+        long databaseId = services.entryIds().next(deadline);
+        create(
+            work,
+            new Entry.Name(Entry.Space.DATABASE, 0, MAINTENANCE),
+            databaseId,
+            Entry.Kind.DATABASE,
+            new StoredObject.Schema(Access.ownedBy(roleId), null));
+        create(
+            work,
+            new Entry.Name(Entry.Space.SCHEMA, databaseId, "public"),
+            services.entryIds().next(deadline),
+            Entry.Kind.SCHEMA,
+            schema);
+      }
       try {
         work.commit();
       } catch (StalePlanException | SqlException lost) {
@@ -55,5 +68,10 @@ final class FirstEntries {
         }
       }
     }
+  }
+
+  private static void create(
+      Transaction work, Entry.Name name, long id, Entry.Kind kind, StoredObject object) {
+    work.stage(new EntryChange.Create(new Entry(name, id, kind, 0, object.toBytes()), Engine.A));
   }
 }

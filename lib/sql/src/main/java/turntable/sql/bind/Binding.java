@@ -25,6 +25,8 @@ import turntable.sql.plan.Program;
 import turntable.sql.plan.WindowCall;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Namespace;
+import turntable.sql.schema.Relation;
+import turntable.sql.syntax.Query;
 import turntable.sql.type.NamedType;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
@@ -39,6 +41,8 @@ final class Binding {
   private final Map<NamedType.Row, List<Column>> rowFields = new HashMap<>();
   private Volatility volatility = Volatility.IMMUTABLE;
   private @Nullable Claim claim;
+  private Query.@Nullable With stepsWith;
+  private Map<Long, Integer> touchedRows = Map.of();
   private @Nullable TimeLiterals timeLiterals;
   private boolean marksRows;
   private boolean wantsMarks;
@@ -98,7 +102,23 @@ final class Binding {
     return claim;
   }
 
-  void allow(Claim subquery) {
+  /** From now on this clause's queries are bound apart from the statement that it stands before. */
+  void startSteps(Query.With with, Map<Long, Integer> touched) {
+    stepsWith = with;
+    touchedRows = touched;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // It is this very clause, and no other of the same text.
+  boolean isOfSteps(Query.@Nullable With with) {
+    return with != null && with == stepsWith;
+  }
+
+  /** As {@link WriteSteps.Step#touches}. */
+  int touchedRows(Relation table) {
+    return touchedRows.getOrDefault(table.id(), -1);
+  }
+
+  void allow(@Nullable Claim subquery) {
     claim = subquery;
   }
 
@@ -181,6 +201,10 @@ final class Binding {
     if (called.compareTo(volatility) > 0) {
       volatility = called;
     }
+  }
+
+  void noteFunctionsOf(Program<Plan> program) {
+    program.queries().forEach(query -> Plans.forEach(query, this::noteFunctionsOf));
   }
 
   private void noteFunctionsOf(Plan node) {
@@ -278,7 +302,7 @@ final class Binding {
               origin.columnId(),
               modifiers.get(results.size())));
     }
-    program.queries().forEach(query -> Plans.forEach(query, this::noteFunctionsOf));
+    noteFunctionsOf(program);
     return new BoundStatement(
         program,
         slots.sources(),

@@ -49,7 +49,7 @@ final class ChangedRows {
    */
   List<Field> bindReturning(
       List<Query.Item> items, List<Range> others, CommonTables tables, Scope scope) {
-    if (items.isEmpty()) {
+    if (items.isEmpty() && binding.touchedRows(target.relation()) < 0) {
       return List.of();
     }
     List<Column> row = binding.storedColumns(slot(), target.columns());
@@ -66,7 +66,11 @@ final class ChangedRows {
             .filter(scope.block()::isInput)
             .toList();
     // Column ids need be unique only within one query, so the extra columns keep theirs.
-    returning = tables.around(binding.project(scanWithExtras(row, needed), fields));
+    returning =
+        tables.around(
+            binding.project(
+                scanWithExtras(row, needed),
+                Stream.concat(fields.stream(), Field.of(target.sharedKey(row)).stream()).toList()));
     return Field.of(needed);
   }
 

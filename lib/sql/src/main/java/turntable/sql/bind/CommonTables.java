@@ -30,7 +30,7 @@ import turntable.sql.type.Types;
 final class CommonTables {
   private final Scope outer;
   private final boolean recursive;
-  private final boolean allowsWrite;
+  private final Writes writes;
   private final Map<String, Table> tables = new HashMap<>();
 
   /** Each comes after those that it reads. */
@@ -43,6 +43,12 @@ final class CommonTables {
 
   private Program.@Nullable Write<Plan> write;
 
+  private enum Writes {
+    NONE,
+    ONE,
+    AS_STEPS
+  }
+
   private static final class Table {
     final Query.CommonTable written;
     final int id;
@@ -52,6 +58,7 @@ final class CommonTables {
 
     @Nullable Plan plan;
     @Nullable Plan seed;
+    Program.@Nullable Write<Plan> step;
 
     Table(Query.CommonTable written, Binding binding) {
       this.written = written;
@@ -61,15 +68,34 @@ final class CommonTables {
   }
 
   CommonTables(Query.@Nullable With with, Scope outer) {
-    this(with, outer, false);
+    this(outer.binding().isOfSteps(with) ? null : with, outer, Writes.NONE);
   }
 
   static CommonTables allowingWrite(Query.@Nullable With with, Scope outer) {
-    return new CommonTables(with, outer, true);
+    return new CommonTables(with, outer, Writes.ONE);
   }
 
-  private CommonTables(Query.@Nullable With with, Scope outer, boolean allowsWrite) {
-    this.allowsWrite = allowsWrite;
+  static CommonTables ofSteps(Query.With with, Scope outer) {
+    return new CommonTables(with, outer, Writes.AS_STEPS);
+  }
+
+  /** Each query and write of the clause. */
+  List<StepBinder.Source> sources() {
+    return defined.stream()
+        .map(table ->
+            new StepBinder.Source(
+                table.id,
+                table.step != null ? table.step : new Program.Read<>(requireNonNull(table.plan))))
+        .toList();
+  }
+
+  /** Has those who read a table get its rows in another way. */
+  void redefine(int id, Plan rows) {
+    defined.stream().filter(table -> table.id == id).forEach(table -> table.plan = rows);
+  }
+
+  private CommonTables(Query.@Nullable With with, Scope outer, Writes writes) {
+    this.writes = writes;
     this.outer = outer;
     this.recursive = with != null && with.recursive();
     List<Query.CommonTable> written = with == null ? List.of() : with.tables();
@@ -114,7 +140,7 @@ final class CommonTables {
                     && union.kind() == Plan.SetKind.UNION ->
                 recursiveUnion(table, query, union);
             case Query query -> QueryBinder.bind(query, scope());
-            case Modification modification -> returned(modification);
+            case Modification modification -> returned(table, modification);
           };
       open.removeLast();
       defined.add(table);
@@ -123,17 +149,24 @@ final class CommonTables {
     return table.plan;
   }
 
-  /** Binds the one write, and gives the rows that it returns. */
-  private Plan returned(Modification modification) {
-    if (!allowsWrite || hasWrite || modification instanceof Modification.Merge) {
+  /** Binds a write, and gives the rows that it returns. */
+  private Plan returned(Table table, Modification modification) {
+    if (writes == Writes.NONE || hasWrite || modification instanceof Modification.Merge) {
       throw SqlException.unsupported(
-          "a write inside WITH, other than one INSERT, UPDATE or DELETE in the outermost SELECT,");
+          "a write inside WITH, other than an INSERT, UPDATE or DELETE at the top level of a statement,");
+    }
+    if (writes == Writes.AS_STEPS) {
+      Claim outerClaim = outer.binding().claim();
+      outer.binding().allow(null);
+      table.step = Binder.write(modification, scope());
+      outer.binding().allow(outerClaim);
+      return StepBinder.visible(table.step, outer.binding());
     }
     hasWrite = true;
     write = Binder.write(modification, scope());
     // The write and the query run apart, so each would compute a shared table for itself.
     if (defined.stream()
-        .anyMatch(table -> outer.binding().isVolatile(requireNonNull(table.plan)))) {
+        .anyMatch(other -> outer.binding().isVolatile(requireNonNull(other.plan)))) {
       throw SqlException.unsupported("a volatile WITH query before a write inside WITH");
     }
 
@@ -145,18 +178,7 @@ final class CommonTables {
     if (write == null) {
       return null;
     }
-    Program.Write<Plan> whole = (Program.Write<Plan>) write.map(this::around);
-    return new Program.Write<>(
-        whole.command(),
-        whole.target(),
-        whole.changes(),
-        whole.onConflict(),
-        whole.violations(),
-        query,
-        whole.saved(),
-        whole.claim(),
-        whole.strength(),
-        true);
+    return ((Program.Write<Plan>) write.map(this::around)).with(write.target(), query, true);
   }
 
   private Plan recursiveUnion(Table table, Query query, Query.Combination union) {
@@ -309,7 +331,7 @@ final class CommonTables {
     return plan;
   }
 
-  private static int uses(Plan plan, int id) {
+  static int uses(Plan plan, int id) {
     List<Plan> scans = new ArrayList<>();
     Plans.forEach(
         plan,

@@ -43,6 +43,9 @@ final class MergeBinder {
     CommonTables tables = new CommonTables(merge.with(), root);
     Scope level = tables.scope().nested();
     WriteTarget target = WriteTarget.named(merge.target(), binding);
+    if (binding.touchedRows(target.relation()) >= 0) {
+      throw SqlException.unsupported("MERGE into a table that the statement also writes");
+    }
     if (target.isView()) {
       throw SqlException.unsupported("MERGE into a view");
     }

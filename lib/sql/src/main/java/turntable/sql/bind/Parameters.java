@@ -49,6 +49,10 @@ final class Parameters {
     return new Expr.Parameter(index, type.plain());
   }
 
+  int count() {
+    return types.size();
+  }
+
   /** Notes a use that calls for no type, as IS NULL does. */
   void useUntyped(int index) {
     usedUntyped = index;

@@ -114,6 +114,20 @@ final class WriteTarget {
     return new WriteTarget(binding.slots().find(name.name()), name.alias(), binding);
   }
 
+  /** The table that a write to this relation changes. */
+  static Relation tableOf(Relation named, Binding binding) {
+    return named.definition() instanceof Definition.View
+        ? new ViewRows(named, binding).table()
+        : named;
+  }
+
+  /** The key of a row, if another write of the statement must know which rows this one wrote. */
+  List<Column> sharedKey(List<Column> row) {
+    return binding.touchedRows(relation) < 0
+        ? List.of()
+        : Slots.primaryKey(table).stream().map(row::get).toList();
+  }
+
   static Definition.Table definition(Relation relation) {
     return switch (relation.definition()) {
       case Definition.Table table -> table;
@@ -187,7 +201,18 @@ final class WriteTarget {
 
   Rows scan(OldRow row, FromItem.@Nullable Alias name, Scope scope) {
     Plan rows = Slots.scan(slot, row.all());
-    List<Expr> conditions = through == null ? List.of() : through.over(row.columns()).conditions();
+    List<Expr> conditions =
+        new ArrayList<>(through == null ? List.of() : through.over(row.columns()).conditions());
+    List<Column> key = sharedKey(row.columns());
+    if (!key.isEmpty()) {
+      conditions.add(
+          new Expr.Not(
+              new Expr.CompareSubquery(
+                  Expr.Comparison.EQUAL,
+                  false,
+                  Exprs.references(key),
+                  WriteSteps.rows(binding.touchedRows(relation), key, binding))));
+    }
     return FromBinder.rows(
         conditions.isEmpty() ? rows : new Plan.Filter(rows, Exprs.and(conditions)),
         range(row.columns(), name, scope),

@@ -31,6 +31,18 @@ public record BoundStatement(
         changed, sources, relations, dependencies, itsParameters, results, volatility, uses);
   }
 
+  public BoundStatement asVolatile() {
+    return new BoundStatement(
+        program,
+        sources,
+        relations,
+        dependencies,
+        parameters,
+        results,
+        ScalarFunction.Volatility.VOLATILE,
+        uses);
+  }
+
   /** Whether what it does can depend on a table's column. A write is taken to use them all. */
   public boolean uses(long tableId, int columnId) {
     if (!(program instanceof Program.Read<Plan> read)) {

@@ -111,7 +111,12 @@ public sealed interface Program<Q> {
       @Nullable Command claim,
       Strength strength,
       boolean enclosed)
-      implements Program<Q> {}
+      implements Program<Q> {
+    public Write<Q> with(int slot, @Nullable Q answer, boolean inQuery) {
+      return new Write<>(
+          command, slot, changes, onConflict, violations, answer, saved, claim, strength, inQuery);
+    }
+  }
 
   /**
    * What to do with an inserted row whose key is taken.

@@ -10,6 +10,7 @@ import turntable.engineapi.witness.Builds;
 import turntable.kernel.Planner;
 import turntable.kernel.Resources;
 import turntable.sql.bind.Binder;
+import turntable.sql.bind.WriteSteps;
 import turntable.sql.parse.Parser;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Plan;
@@ -59,6 +60,14 @@ public record StandInA(Resources resources) implements QueryEngine {
     return switch (text.form()) {
       case StatementText.Plain(String sql) ->
           Binder.bind((Statement.Plannable) Parser.parseStatement(sql), names, text.parameters());
+      case StatementText.Step(String sql, int own, int index) ->
+          WriteSteps.bind(
+                  (Statement.Plannable) Parser.parseStatement(sql),
+                  names,
+                  text.parameters().subList(0, own))
+              .steps()
+              .get(index)
+              .statement();
       case StatementText.CopyInto(Relation table, List<String> columns) ->
           Binder.bindCopy(table, columns, names);
       case StatementText.InsertInto(Relation table, String query) ->

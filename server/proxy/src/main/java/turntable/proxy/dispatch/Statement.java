@@ -63,6 +63,11 @@ public final class Statement {
             .toArray();
   }
 
+  public static Statement step(
+      StatementText.Step step, List<String> searchPath, BoundStatement bound) {
+    return new Statement(step, step.text(), searchPath, bound);
+  }
+
   /** For what Binder.bindCopy made of this table and these columns. */
   public static Statement copyInto(
       Relation table, List<String> columns, List<String> searchPath, BoundStatement bound) {

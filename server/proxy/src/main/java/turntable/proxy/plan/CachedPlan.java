@@ -3,6 +3,7 @@ package turntable.proxy.plan;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.ReadPoint;
@@ -17,6 +18,7 @@ import turntable.proxy.dispatch.Statement;
 import turntable.proxy.wire.Replies.Field;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.bind.WriteSteps;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.ConstantErrors;
 import turntable.sql.plan.JoinedRows;
@@ -40,6 +42,12 @@ public final class CachedPlan {
   private final SessionValues sessionValues;
   private final List<Field> fields;
   private final ConstantErrors constantErrors;
+
+  /** A step of a statement with several writes, and the plan that runs it. */
+  public record Step(WriteSteps.Step step, CachedPlan plan) {}
+
+  /** Set before the plan is shared. */
+  private List<Step> steps = List.of();
 
   /** The stamp of the entries that last agreed, which spares most statements the look-ups. */
   private volatile Object agreedWith;
@@ -78,6 +86,7 @@ public final class CachedPlan {
     statement =
         switch (form) {
           case StatementText.Plain plain -> new Statement(plain.text(), names.searchPath(), bound);
+          case StatementText.Step step -> Statement.step(step, names.searchPath(), bound);
           case StatementText.CopyInto copy ->
               Statement.copyInto(copy.table(), copy.columns(), names.searchPath(), bound);
           case StatementText.InsertInto insert ->
@@ -90,7 +99,7 @@ public final class CachedPlan {
           SqlState.WRONG_OBJECT_TYPE, "cannot change materialized view \"" + table.name() + '"');
     }
     requirePopulated(bound, names.entries());
-    if (table != null && table.rel().mergesIncrements()) {
+    if (table != null && table.rel().mergesIncrements() && !(form instanceof StatementText.Step)) {
       statement.mergeIfIncrement();
     }
     this.constantErrors = constantErrors;
@@ -109,6 +118,28 @@ public final class CachedPlan {
                     column.columnId(),
                     false))
             .toList();
+  }
+
+  public static CachedPlan ofSteps(String text, WriteSteps bound, Names names) {
+    BoundStatement whole = bound.whole();
+    // So that it is never taken for a keyed write, and runs early or twice.
+    CachedPlan plan = new CachedPlan(new StatementText.Plain(text), whole.asVolatile(), names);
+    plan.steps =
+        IntStream.range(0, bound.steps().size())
+            .mapToObj(i ->
+                new Step(
+                    bound.steps().get(i),
+                    new CachedPlan(
+                        new StatementText.Step(text, whole.parameters().size(), i),
+                        bound.steps().get(i).statement(),
+                        names)))
+            .toList();
+    return plan;
+  }
+
+  /** Empty unless the statement runs as these, and not as itself. */
+  public List<Step> steps() {
+    return steps;
   }
 
   public Statement statement() {

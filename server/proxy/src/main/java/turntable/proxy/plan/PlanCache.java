@@ -101,6 +101,12 @@ public final class PlanCache {
     return plan;
   }
 
+  /** Caches a plan that shares nothing with others. */
+  public CachedPlan add(Key key, CachedPlan plan) {
+    put(key, plan, TREE_BYTES_PER_CHARACTER * (1 + plan.steps().size()));
+    return plan;
+  }
+
   private void put(Key key, CachedPlan plan, int bytesPerCharacter) {
     plans.put(key, new Weighed(plan, BYTES_PER_PLAN + bytesPerCharacter * key.text().length()));
   }

@@ -1,6 +1,8 @@
 package turntable.proxy.session;
 
 import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import turntable.metadata.Item;
 import turntable.proxy.ddl.Editor;
 import turntable.proxy.ddl.NamedConstraints;
@@ -39,11 +41,39 @@ record ForeignKeyChecks(Session session, Planning planning, Queries queries) {
     if (sides.isEmpty()) {
       return queries.dispatch(confirmed, confirmed.plan().statement(), invocation);
     }
+    return enforced(
+        last,
+        invocation.supplied() == null,
+        enforcer -> enforcer.write(confirmed, invocation, sides));
+  }
+
+  /**
+   * Runs a statement that has several writes. If its plan proves stale, none of them is left
+   * staged.
+   */
+  Result writeSteps(Confirmed confirmed, List<@Nullable Object> arguments, Call call) {
+    Runnable undo =
+        call.last() && session.transaction().untouched()
+            ? () -> {}
+            : session.transaction().undoPoint();
+    try {
+      return enforced(
+          call.last(),
+          true,
+          enforcer ->
+              new StepRunner(session, queries, confirmed, arguments).run(enforcer, call.binary()));
+    } catch (StalePlanException stale) {
+      undo.run();
+      throw stale;
+    }
+  }
+
+  private Result enforced(boolean last, boolean repeatable, Function<KeyEnforcer, Result> writes) {
     TransactionState transaction = session.transaction();
     boolean alone = last && transaction.untouched();
     KeyEnforcer enforcer = new KeyEnforcer(session, planning, queries);
     try {
-      Result result = enforcer.write(confirmed, invocation, sides);
+      Result result = writes.apply(enforcer);
       enforcer.finishStatement();
       if (alone) {
         enforcer.runDeferred(true);
@@ -55,9 +85,7 @@ record ForeignKeyChecks(Session session, Planning planning, Queries queries) {
         throw failure;
       }
       transaction.discardWork();
-      throw invocation.supplied() == null && Transaction.lostLock(failure)
-          ? new StalePlanException()
-          : failure;
+      throw repeatable && Transaction.lostLock(failure) ? new StalePlanException() : failure;
     }
   }
 

@@ -21,6 +21,7 @@ import turntable.proxy.session.Planned.Recipe;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.Binder;
+import turntable.sql.bind.WriteSteps;
 import turntable.sql.parse.Parser;
 import turntable.sql.parse.Shape;
 import turntable.sql.plan.BoundStatement;
@@ -348,10 +349,24 @@ final class Planning {
     }
     EagerThreads.giveWay();
     Names names = session.names(entries, recipe.aliases()).dependingOn(recipe.declared());
+    Statement.Plannable parsed =
+        tree == null && recipe.form() instanceof StatementText.Plain(String text)
+            ? parse(text)
+            : tree;
+    if (parsed != null
+        && recipe.form() instanceof StatementText.Plain(String text)
+        && WriteSteps.areNeeded(parsed)) {
+      CachedPlan steps =
+          CachedPlan.ofSteps(text, WriteSteps.bind(parsed, names, recipe.declared()), names);
+      return key == null ? steps : cache.add(key, steps);
+    }
     BoundStatement bound =
         switch (recipe.form()) {
-          case StatementText.Plain(String text) ->
-              Binder.bind(tree != null ? tree : parse(text), names, recipe.declared());
+          case StatementText.Plain _ ->
+              Binder.bind(requireNonNull(parsed), names, recipe.declared());
+          case StatementText.Step step ->
+              throw new IllegalArgumentException(
+                  "step " + step.index() + " is bound with its statement");
           case StatementText.CopyInto copy -> {
             names.dependOn(copy.table());
             yield Binder.bindCopy(copy.table(), copy.columns(), names);

@@ -158,6 +158,9 @@ final class Queries {
   /** The values of all the plan's parameters. Throws if one of its constants fails with them. */
   List<@Nullable Object> arguments(
       Planned statement, Confirmed confirmed, List<@Nullable Object> parameters) {
+    if (!confirmed.plan().steps().isEmpty()) {
+      throw SqlException.unsupported("explaining a statement with several writes");
+    }
     SessionValues values = confirmed.plan().sessionValues();
     List<@Nullable Object> own = statement.arguments(parameters);
     confirmed.plan().constantErrors().raise(own);
@@ -193,6 +196,13 @@ final class Queries {
     CachedPlan plan = confirmed.plan();
     List<Field> described = statement.fields();
     List<Field> fields = described == null ? null : Call.inFormats(described, call.binary());
+    if (!plan.steps().isEmpty()) {
+      plan.steps().forEach(step -> requireWritable(step.plan()));
+      return written(
+          fields,
+          plan,
+          foreignKeys().writeSteps(confirmed, statement.arguments(call.parameters()), call));
+    }
     List<@Nullable Object> arguments = arguments(statement, confirmed, call.parameters());
     if (runsHere(plan)) {
       Answer answer =
@@ -205,11 +215,14 @@ final class Queries {
     }
     requireWritable(plan);
     Invocation invocation = invocation(arguments, call.binary(), null);
-    String tag = tag(plan.bound().program());
     if (!plan.writes()) {
-      return new Answer(fields, read(confirmed, invocation), sent -> tag + sent);
+      return new Answer(fields, read(confirmed, invocation), sent -> SELECT + sent);
     }
-    Result result = foreignKeys().write(confirmed, invocation, call.last());
+    return written(fields, plan, foreignKeys().write(confirmed, invocation, call.last()));
+  }
+
+  private static Answer written(@Nullable List<Field> fields, CachedPlan plan, Result result) {
+    String tag = tag(plan.bound().program());
     return new Answer(
         fields, RowSource.of(result), sent -> tag + (tag.equals(SELECT) ? sent : result.count()));
   }

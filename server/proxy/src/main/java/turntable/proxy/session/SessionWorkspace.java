@@ -35,6 +35,7 @@ import turntable.sql.memory.WorkMemory;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
+import turntable.sql.schema.StoredObject;
 import turntable.sql.syntax.Query;
 import turntable.sql.type.Environment;
 import turntable.sql.type.SqlType;
@@ -215,6 +216,9 @@ final class SessionWorkspace implements Workspace {
 
   @Override
   public boolean anyRow(Item table, String query) {
+    if (table.rel().options().contains(StoredObject.Rel.UNPOPULATED)) {
+      return false;
+    }
     return onNewestRows(
         List.of(table),
         () -> {

@@ -56,7 +56,8 @@ final class ScriptsTest {
         "domains",
         "refreshes",
         "databases",
-        "partitions"
+        "partitions",
+        "chained_writes"
       })
   void printsWhatPostgresPrints(String script) {
     String expected = transcript(postgres, script);

@@ -1,0 +1,146 @@
+package turntable.sql.bind;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import turntable.sql.plan.BoundStatement;
+import turntable.sql.plan.Column;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Plans;
+import turntable.sql.plan.Program;
+import turntable.sql.schema.Relation;
+import turntable.sql.syntax.Modification;
+import turntable.sql.syntax.Query;
+import turntable.sql.syntax.Statement;
+
+/**
+ * Binds the parts of a statement that has several writes, and puts them in the order that
+ * PostgreSQL runs them in.
+ */
+final class StepBinder {
+  /**
+   * What a step computes, before the WITH queries are put around it. {@code id} is -1 for the main
+   * one.
+   */
+  record Source(int id, Program<Plan> program) {}
+
+  private final Binding binding;
+  private final CommonTables tables;
+  private final Source main;
+  private final List<Source> common;
+  private final int firstHidden;
+  private final Map<Long, Integer> touched = new HashMap<>();
+  private final List<WriteSteps.Part> parts = new ArrayList<>();
+  private final Set<Integer> seen = new HashSet<>();
+
+  StepBinder(Statement.Plannable statement, Query.With with, Scope root) {
+    binding = root.binding();
+    firstHidden = binding.parameters().count();
+    Set<Long> written = new HashSet<>();
+    Stream.concat(with.tables().stream().map(Query.CommonTable::query), Stream.of(statement))
+        .forEach(part -> {
+          Relation target =
+              part instanceof Modification write
+                  ? WriteTarget.tableOf(binding.slots().find(write.target().name()), binding)
+                  : null;
+          if (target != null
+              && !written.add(target.id())
+              && WriteTarget.definition(target).primaryKey() != null) {
+            touched.putIfAbsent(target.id(), firstHidden + touched.size());
+          }
+        });
+    binding.startSteps(with, touched);
+    tables = CommonTables.ofSteps(with, root);
+    common = tables.sources();
+    if (statement instanceof Query query && !query.locking().isEmpty()) {
+      throw Claim.unsupported();
+    }
+    main =
+        new Source(
+            -1,
+            statement instanceof Modification write
+                ? Binder.write(write, tables.scope())
+                : new Program.Read<>(QueryBinder.bind((Query) statement, tables.scope())));
+  }
+
+  int hiddenParameters() {
+    return touched.size() + common.size();
+  }
+
+  /** What the main part needs comes before it, and the writes that nothing reads come after. */
+  List<WriteSteps.Part> parts() {
+    add(main);
+    common.reversed().stream()
+        .filter(source -> source.program() instanceof Program.Write)
+        .forEach(this::add);
+    return parts;
+  }
+
+  private void add(Source source) {
+    if (!seen.add(source.id())) {
+      return;
+    }
+    common.stream().filter(other -> reads(source, other)).forEach(this::add);
+    // A query that several parts read is computed once, so that they agree on its rows.
+    if (source.id() >= 0
+        && source.program() instanceof Program.Read
+        && Stream.concat(common.stream(), Stream.of(main))
+                .filter(other -> reads(other, source))
+                .count()
+            < 2) {
+      return;
+    }
+    Program<Plan> program = source.program().map(tables::around);
+    Relation target =
+        program instanceof Program.Write<Plan> write
+            ? binding.slots().relations().get(write.target())
+            : null;
+    int touches = target == null ? -1 : touched.getOrDefault(target.id(), -1);
+    List<Column> output = visible(program, binding).output();
+    int feeds = source.id() < 0 ? -1 : firstHidden + touched.size() + common.indexOf(source);
+    parts.add(new WriteSteps.Part(program, feeds, touches, output.size()));
+    if (feeds >= 0) {
+      tables.redefine(source.id(), WriteSteps.rows(feeds, output, binding));
+    }
+  }
+
+  private static boolean reads(Source reader, Source other) {
+    return reader.program().queries().stream()
+        .anyMatch(query -> CommonTables.uses(query, other.id()) > 0);
+  }
+
+  /** A part's rows, without the keys that it returns only for the sake of later parts. */
+  static Plan visible(Program<Plan> program, Binding binding) {
+    if (!(program instanceof Program.Write<Plan> write)) {
+      return program.queries().getFirst();
+    }
+    Plan rows = Objects.requireNonNullElse(write.returning(), FromBinder.ONE_ROW);
+    Relation target = binding.slots().relations().get(write.target());
+    int keys =
+        binding.touchedRows(target) < 0
+            ? 0
+            : Slots.primaryKey(WriteTarget.definition(target)).size();
+    return new Plan.Project(
+        rows, Plans.passOn(rows.output().subList(0, rows.output().size() - keys)));
+  }
+
+  /** It is the main write, or else some write with the main query as its result. */
+  BoundStatement whole(List<WriteSteps.Part> all) {
+    Program<Plan> program =
+        all.stream().filter(part -> part.feeds() < 0).findFirst().orElseThrow().program();
+    Program.Write<Plan> write =
+        Stream.concat(Stream.of(program), all.stream().map(WriteSteps.Part::program))
+            .flatMap(
+                each -> each instanceof Program.Write<Plan> it ? Stream.of(it) : Stream.empty())
+            .findFirst()
+            .orElseThrow();
+    all.forEach(part -> binding.noteFunctionsOf(part.program()));
+    return binding.write(
+        write.with(write.target(), visible(program, binding), program instanceof Program.Read));
+  }
+}

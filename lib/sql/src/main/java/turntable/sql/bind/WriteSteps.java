@@ -1,0 +1,198 @@
+package turntable.sql.bind;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.SqlException;
+import turntable.sql.function.Functions;
+import turntable.sql.plan.BoundStatement;
+import turntable.sql.plan.Column;
+import turntable.sql.plan.Expr;
+import turntable.sql.plan.Exprs;
+import turntable.sql.plan.Folding;
+import turntable.sql.plan.OuterJoins;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Plans;
+import turntable.sql.plan.Program;
+import turntable.sql.plan.Source;
+import turntable.sql.schema.Namespace;
+import turntable.sql.syntax.Modification;
+import turntable.sql.syntax.Query;
+import turntable.sql.syntax.Statement;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeKind;
+
+/**
+ * A statement with several writes, as steps that each write one table or only read. They run in
+ * order at one read point. The rows that a step returns reach the later ones as a parameter, which
+ * follows the statement's own.
+ *
+ * @param whole the statement as its client sees it. It has every step's tables, but cannot be run.
+ */
+public record WriteSteps(BoundStatement whole, List<Step> steps) {
+  /**
+   * @param feeds the parameter that takes its rows, or -1 for the step whose rows are the client's
+   * @param touches for a table that several steps write, the parameter that gathers the keys of the
+   *     rows written, which later steps leave alone; else -1. The keys are its last columns.
+   * @param width how many of its columns come before those keys
+   */
+  public record Step(BoundStatement statement, int feeds, int touches, int width) {}
+
+  /** A step before its slots are numbered afresh. */
+  record Part(Program<Plan> program, int feeds, int touches, int width) {}
+
+  static final SqlType ROWS = SqlType.of(TypeKind.RECORD).asArray();
+
+  /** One write in the WITH of a query needs no steps. */
+  public static boolean areNeeded(Statement.Plannable statement) {
+    Query.With with = with(statement);
+    return with != null
+        && with.tables().stream().filter(table -> table.query() instanceof Modification).count()
+            > (statement instanceof Query ? 1 : 0);
+  }
+
+  private static Query.@Nullable With with(Statement.Plannable statement) {
+    return statement instanceof Modification write ? write.with() : ((Query) statement).with();
+  }
+
+  public static WriteSteps bind(
+      Statement.Plannable statement, Namespace namespace, List<SqlType> declared) {
+    List<Part> parts = new ArrayList<>();
+    int[] hidden = {0};
+    BoundStatement whole =
+        Binding.run(
+            namespace,
+            declared,
+            root -> {
+              StepBinder binder = new StepBinder(statement, requireNonNull(with(statement)), root);
+              parts.clear();
+              parts.addAll(binder.parts());
+              hidden[0] = binder.hiddenParameters();
+              return binder.whole(parts);
+            });
+    List<SqlType> parameters =
+        Stream.concat(whole.parameters().stream(), Collections.nCopies(hidden[0], ROWS).stream())
+            .toList();
+    List<Step> steps =
+        parts.stream()
+            .map(part ->
+                new Step(
+                    alone(part.program(), whole, parameters),
+                    part.feeds(),
+                    part.touches(),
+                    part.width()))
+            .toList();
+    requireOneSnapshot(steps);
+    return new WriteSteps(whole, steps);
+  }
+
+  /** The rows of a parameter, under these columns' names and types. */
+  static Plan rows(int parameter, List<Column> shape, Binding binding) {
+    if (shape.stream().anyMatch(column -> column.type().kind() == TypeKind.RECORD)) {
+      throw SqlException.unsupported("a whole row that passes between the writes of one statement");
+    }
+    Column row = binding.column("row", ROWS.element());
+    Plan scan =
+        new Plan.FunctionScan(
+            Functions.table("unnest", List.of(ROWS)),
+            List.of(new Expr.Parameter(parameter, ROWS)),
+            false,
+            List.of(row));
+    return binding.project(
+        scan,
+        IntStream.range(0, shape.size())
+            .mapToObj(i ->
+                new Field(
+                    shape.get(i).name(),
+                    binding.call(
+                        Functions.field(shape.get(i).type()),
+                        List.of(new Expr.Reference(row), Coercions.int4(i)))))
+            .toList());
+  }
+
+  /** The program with just the slots that it uses. */
+  private static BoundStatement alone(
+      Program<Plan> bound, BoundStatement whole, List<SqlType> parameters) {
+    List<Integer> slots = new ArrayList<>();
+    if (bound instanceof Program.Write<Plan> write) {
+      slots.add(write.target());
+    }
+    Program<Plan> program =
+        bound.map(query -> renumbered(OuterJoins.reduce(Folding.prune(query)), slots));
+    Plan answer =
+        program instanceof Program.Write<Plan> write
+            ? Objects.requireNonNullElse(write.returning(), FromBinder.ONE_ROW)
+            : program.queries().getFirst();
+    return new BoundStatement(
+        program instanceof Program.Write<Plan> write
+            ? write.with(0, write.returning(), false)
+            : program,
+        slots.stream().map(whole.sources()::get).toList(),
+        slots.stream().map(whole.relations()::get).toList(),
+        whole.dependencies(),
+        parameters,
+        answer.output().stream()
+            .map(column ->
+                new BoundStatement.ResultColumn(
+                    column.name(), column.type(), -1, 0, column.type().typmod()))
+            .toList(),
+        whole.volatility(),
+        whole.uses());
+  }
+
+  private static Plan renumbered(Plan plan, List<Integer> slots) {
+    if (plan instanceof Plan.Scan(int slot, var fields, var output)) {
+      if (!slots.contains(slot)) {
+        slots.add(slot);
+      }
+      return new Plan.Scan(slots.indexOf(slot), fields, output);
+    }
+    return Plans.mapExpressions(
+        Plans.mapChildren(plan, child -> renumbered(child, slots)),
+        expr -> renumbered(expr, slots));
+  }
+
+  private static Expr renumbered(Expr expr, List<Integer> slots) {
+    return Exprs.mapSubquery(
+        Exprs.mapChildren(expr, child -> renumbered(child, slots)),
+        query -> renumbered(query, slots));
+  }
+
+  /**
+   * In PostgreSQL no part of a statement sees another's changes, whereas a step would see earlier
+   * ones.
+   */
+  private static void requireOneSnapshot(List<Step> steps) {
+    Set<Long> written = new HashSet<>();
+    for (Step step : steps) {
+      BoundStatement statement = step.statement();
+      Program.Write<Plan> write = statement.program() instanceof Program.Write<Plan> it ? it : null;
+      for (int slot = 0; slot < statement.sources().size(); slot++) {
+        boolean blind =
+            write != null
+                && statement.sources().get(slot).role() != Source.Role.TABLE
+                && write.onConflict() == null
+                && write.claim() == null
+                && write.command() != Program.Command.MERGE
+                && (write.command() == Program.Command.INSERT || step.touches() >= 0);
+        if (!blind && written.contains(statement.relations().get(slot).id())) {
+          throw SqlException.unsupported(
+              "reading table \""
+                  + statement.relations().get(slot).name()
+                  + "\" after another part of the statement has written it");
+        }
+      }
+      if (write != null) {
+        written.add(statement.relations().getFirst().id());
+      }
+    }
+  }
+}

@@ -1,0 +1,37 @@
+CREATE TYPE side AS ENUM ('debit', 'credit');
+CREATE TABLE accounts (id int PRIMARY KEY, balance numeric(10,2) CHECK (balance >= 0), tags text[]);
+CREATE TABLE transfers (id serial PRIMARY KEY, note text);
+CREATE TABLE lines (transfer int REFERENCES transfers, side side, amount numeric(10,2));
+CREATE TABLE archive (LIKE lines);
+INSERT INTO accounts VALUES (1, 100, '{a}'), (2, 50, NULL), (3, 0, '{}');
+WITH t AS (INSERT INTO transfers (note) VALUES ('first') RETURNING id) INSERT INTO lines SELECT id, s, 5 FROM t, unnest(enum_range(NULL::side)) s RETURNING *;
+-- The child is written first, and checked at the end.
+WITH t AS (INSERT INTO transfers VALUES (9, current_user = 'nobody')) INSERT INTO lines VALUES (9, 'debit', 1);
+WITH t AS (INSERT INTO transfers VALUES (10)) INSERT INTO lines VALUES (11, 'debit', 1);
+WITH gone AS (DELETE FROM lines WHERE side = 'debit' RETURNING *) INSERT INTO archive SELECT * FROM gone;
+WITH debit AS (UPDATE accounts SET balance = balance - 30 WHERE id = 1 RETURNING *), credit AS (UPDATE accounts SET balance = balance + 30 WHERE id = 2 RETURNING *) SELECT * FROM debit UNION ALL SELECT * FROM credit ORDER BY 1;
+WITH credit AS (UPDATE accounts SET balance = balance + 99 WHERE id = 2) UPDATE accounts SET balance = balance - 99 WHERE id = 1;
+WITH credit AS (UPDATE accounts SET balance = balance - 99 WHERE id = 2) UPDATE accounts SET balance = balance + 99 WHERE id = 1;
+-- A row is changed once, by the part that comes to it first.
+WITH late AS (UPDATE accounts SET balance = balance + 1) UPDATE accounts SET balance = balance + 10 WHERE id = 1 RETURNING balance;
+WITH early AS (INSERT INTO accounts VALUES (4, 4) RETURNING id) DELETE FROM accounts WHERE id IN (SELECT id FROM early UNION SELECT 3);
+WITH upd AS (UPDATE accounts SET balance = 7 WHERE id = 5 RETURNING id) INSERT INTO accounts SELECT 5, 7 WHERE NOT EXISTS (TABLE upd);
+WITH old AS (DELETE FROM accounts WHERE id = 5) INSERT INTO accounts VALUES (5, 8);
+WITH drawn AS (SELECT nextval('transfers_id_seq') AS id), t AS (INSERT INTO transfers SELECT id FROM drawn RETURNING id), l AS (INSERT INTO lines SELECT id FROM drawn RETURNING transfer) SELECT * FROM drawn, t, l;
+WITH RECURSIVE kept AS (INSERT INTO archive SELECT * FROM gone RETURNING transfer), gone AS (DELETE FROM lines WHERE side = 'credit' RETURNING *) SELECT * FROM kept;
+WITH silent AS (DELETE FROM archive) INSERT INTO lines SELECT * FROM silent;
+PREPARE move AS WITH a AS (UPDATE accounts SET balance = balance - $1 WHERE id = $2 RETURNING id) INSERT INTO archive SELECT id, $3, $1 FROM a RETURNING *;
+BEGIN;
+EXECUTE move(1.5, 1, 'debit');
+SAVEPOINT s;
+WITH a AS (DELETE FROM archive RETURNING transfer) INSERT INTO accounts SELECT 1 / (transfer - transfer) FROM a;
+ROLLBACK TO s;
+EXECUTE move(1.5, 99, 'debit');
+COMMIT;
+BEGIN READ ONLY;
+EXECUTE move(1, 1, 'debit');
+ROLLBACK;
+SELECT * FROM accounts ORDER BY id;
+SELECT * FROM transfers ORDER BY id;
+SELECT * FROM lines ORDER BY 1, 2;
+SELECT * FROM archive ORDER BY 1, 2, 3;
