@@ -30,6 +30,10 @@ public final class EagerThreads {
   private static final long LONG_TURN_NANOS = 2_000_000;
   private static final long URGENT_TURN_NANOS = 10_000_000;
   private static final long NEW_TURN_NANOS = 100_000;
+
+  /** Longer than a request takes on a full machine, where timers would add to the load. */
+  private static final int BRIEF_TICKS = 4;
+
   private static final ThreadMXBean CLOCKS = ManagementFactory.getThreadMXBean();
 
   /** Nodes that share a machine are told their part of it. */
@@ -123,7 +127,7 @@ public final class EagerThreads {
   }
 
   /**
-   * Waits until the future is done, but for no more than about 20 ms, and maybe not at all. Call it
+   * Waits until the future is done, but for no more than about 50 ms, and maybe not at all. Call it
    * before a wait with a time limit, which wakes the JDK's timer thread even if it ends early.
    */
   public static void awaitBriefly(CompletableFuture<?> future) {
@@ -131,8 +135,16 @@ public final class EagerThreads {
     if (home != null && !future.isDone()) {
       CompletableFuture<Boolean> woken = new CompletableFuture<>();
       var _ = future.whenComplete((_, _) -> woken.complete(true));
-      home.afterTick(() -> woken.complete(false));
+      endAfter(BRIEF_TICKS, home, woken);
       woken.join();
+    }
+  }
+
+  private static void endAfter(int ticks, Loop home, CompletableFuture<Boolean> wait) {
+    if (ticks == 0) {
+      wait.complete(false);
+    } else if (!wait.isDone()) {
+      home.afterTick(() -> endAfter(ticks - 1, home, wait));
     }
   }
 
