@@ -27,3 +27,12 @@ A session has one statement at a time, so connections bound the queue.
 Six shared cores, 300 tables, 4,000 connections, one run. Offered 10,500/s and then 21,000/s for 20 s, the cluster served 16,700/s
 during the overload and 17,600/s after it, with no refusal and no statement unserved. The machine was shared and the generator ran
 late, so the waits say nothing, and the time to recover is not measured here.
+
+## Places for each thread
+
+With one queue for a proxy, the thread that freed a place ran the next statement, which then had to wake its own thread for every
+message. One thread also searched all the waiters every 10 ms, under the queue's lock. Each network thread now has 48 places and its own queue.
+[High rates](high-rates.md) has the result at full size.
+
+With default settings on 8 cores, pgbench updated one row 18,200 times a second from 200 clients. At half of that from 3,000 clients, the row
+was then blocked for 1.5 s. The backlog drained at 15,000 to 16,000/s, and waits were normal about 3 s after the block, with no refusal.

@@ -29,3 +29,11 @@ were stopped for 270 ms in every 300, work had moved after three seconds.
 The new drills also showed a frozen leader costing 2.0 s with five members. All four followers missed the same heartbeat, stood in the
 same tick and split the vote. They now stand in turn. Each split vote takes a term, which may be why a run on 1,000 machines went
 through five more terms than its one killed leader explained. That run's logs are gone, so this is not proven.
+
+## Load
+
+The call to itself passed two of a node's six network threads, came too late for the first verdict, and said nothing of a busy leader. So
+under load, engines limped. Each heartbeat now queues a task on every thread, and reports the longest wait, or the collector's pauses if
+those were longer. The leader compares a slow heartbeat with that figure at both of its ends.
+
+A thread for heartbeats alone was the other design. It would also hide a node whose statements' threads are stuck.

@@ -29,3 +29,10 @@ an eighth of the cores, later; what the answer may show is still fixed when it a
 
 Lateness is the time from when a statement was due until it was sent, plus, inside a transaction, the time that its thread was ready to
 run and had no processor. Waiting for a free connection is the server's doing and does not count.
+
+## High rates
+
+A thread that sleeps until its statement is due costs a timer, and two or three switches. In an overload the generator also started
+thousands of threads at once, and stood still while their stacks were first touched. Above 5,000/s one thread now starts a virtual one
+for each statement. Transactions still run on platform threads, so they wait for no carrier, and Linux can say how long they waited.
+On 8 full cores the generator went from about 230 µs a statement to 160. A fifth of that is recomputing dashboards.
