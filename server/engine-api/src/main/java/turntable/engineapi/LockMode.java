@@ -31,7 +31,13 @@ public enum LockMode {
   INCREMENT,
 
   /**
-   * On a row whose increment is being committed, and must not meet a barrier. Any number share it.
+   * As INCREMENT, but for one holder at a time. It becomes INCREMENT once that has sent its commit,
+   * and the next holder commits behind it.
+   */
+  TURN,
+  /**
+   * On a row whose increment was sealed at its commit. Any number share it. It keeps barriers off,
+   * and new turns too, which would only be rejected behind this late one.
    */
   SEAL,
   /** On a row that the holder has added to ahead of its commit. It agrees with INCREMENT. */
@@ -62,7 +68,8 @@ public enum LockMode {
       case CHANGE -> range(FOR_SHARE, LOOK);
       case CHANGE_KEY -> range(FOR_KEY_SHARE, LOOK);
       case INCREMENT -> range(FOR_SHARE, CHANGE_KEY) | LOOK.bit();
-      case SEAL -> APPLY.bit();
+      case TURN -> range(FOR_SHARE, CHANGE_KEY) | bits(TURN, LOOK);
+      case SEAL -> bits(TURN, APPLY);
       case APPLY -> range(FOR_SHARE, CHANGE_KEY) | bits(SEAL, APPLY, LOOK);
       case LOOK -> 0;
     };

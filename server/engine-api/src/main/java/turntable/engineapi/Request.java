@@ -104,7 +104,16 @@ public record Request(
    * @param orNothing whether the transaction has other increments waiting in the table, after which
    *     no rows may be staged
    */
-  public record Merge(List<Integer> columns, boolean orNothing) {}
+  public record Merge(List<Integer> columns, boolean orNothing, Sharing sharing) {}
+
+  public enum Sharing {
+    /** The table is set to merge increments. */
+    MERGED,
+    /** It takes the row's lock in turn, and may pass that on before its commit is durable. */
+    IN_TURN,
+    /** The same if the row is locked, and otherwise it is an ordinary write. */
+    IN_TURN_IF_BUSY
+  }
 
   /** Adds a transaction's increments to their rows before it commits, and stages those. */
   public record Settle(

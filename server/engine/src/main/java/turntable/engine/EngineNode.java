@@ -123,6 +123,11 @@ public final class EngineNode implements AutoCloseable {
           return CompletableFuture.supplyAsync(
               () -> silently(transactions::finish).apply(finish), EagerThreads::start);
         });
+    transport.serve(
+        EngineProtocol.PASS_TURNS,
+        owner ->
+            CompletableFuture.supplyAsync(
+                () -> silently(transactions::passTurns).apply(owner), EagerThreads::start));
     transport.serveBlocking(
         EngineProtocol.WARM,
         silently(warm ->

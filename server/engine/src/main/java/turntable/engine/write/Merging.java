@@ -21,8 +21,9 @@ import turntable.engineapi.StagedPart;
 import turntable.table.Row;
 
 /**
- * Writes that only add to a row, in a table that is set to merge them. They share the row's lock,
- * and the catalog adds each amount as it commits.
+ * Writes that only add to a row. The catalog adds each amount as it commits, so none depends on
+ * another's outcome. In a table that is set to merge them they share the row's lock, and elsewhere
+ * they take it in turn.
  */
 final class Merging {
   /** Each row that a transaction adds to rides in its log entry. */
@@ -38,7 +39,7 @@ final class Merging {
     this.merge = merge;
   }
 
-  /** Stages the write as an increment. Null, with nothing locked, if it must be an ordinary one. */
+  /** Stages the write as an increment. Null if it must be an ordinary one. */
   @Nullable StagedPart stage(Proposal proposal) {
     RowKey key =
         proposal.inserts()
@@ -49,10 +50,20 @@ final class Merging {
     if (key == null || read == null || update == null) {
       return null;
     }
-    Increment increment = difference(key, read, update);
-    if (increment == null) {
+    Map<Integer, BigDecimal> amounts = difference(read, update);
+    if (amounts == null) {
       return null;
     }
+    boolean merged = merge.sharing() == Request.Sharing.MERGED;
+    if (!merged && !proposal.inserts()) {
+      // As for an ordinary update, this comes before any wait.
+      Constraints.check(run, List.of(update));
+    }
+    Locks locks = locking.writer().locks();
+    LockMode mode = merged ? LockMode.INCREMENT : LockMode.TURN;
+    locking.acquire(key, mode, true);
+    Increment increment =
+        new Increment(key, amounts, merged ? 0 : locks.nextTurn(locking.holder(), key));
     // In this order, an increment that commits meanwhile is counted twice and not missed.
     Map<Integer, Headroom.Reach> reach = locking.reserve(increment);
     Version base = locking.writer().head().versionWith(key);
@@ -62,24 +73,34 @@ final class Merging {
         || Changes.sizeOf(row.values()) > MAX_ROW_BYTES
         || !hasRoom(update, row, increment, reach)) {
       locking.unreserve();
+      // Sharers that raise their locks would deadlock. A turn keeps its place.
+      if (merged) {
+        locking.keepOnly(Map.of());
+      }
       return null;
     }
-    return locking.keep(
-        new StagedPart(
-            run.stamp(),
-            StagedPart.Kind.INCREMENT,
-            run.epoch(),
-            base.number(),
-            base.position(),
-            new byte[0],
-            increment.toBytes(),
-            0,
-            run.operation(),
-            run.request().call().shape(),
-            null),
-        Map.of(key, LockMode.INCREMENT),
-        false,
-        false);
+    StagedPart kept =
+        locking.keep(
+            new StagedPart(
+                run.stamp(),
+                StagedPart.Kind.INCREMENT,
+                run.epoch(),
+                base.number(),
+                base.position(),
+                new byte[0],
+                increment.toBytes(),
+                0,
+                run.operation(),
+                run.request().call().shape(),
+                null),
+            Map.of(key, mode),
+            false,
+            false);
+    // Its answer tells only that the row is there.
+    long foundAt = locks.noteFound(key, row.id(), base.position());
+    return run.request().early() == null
+        ? kept
+        : kept.with(requireNonNull(kept.grant()).afterScanAt(foundAt));
   }
 
   /** A lone write's own commit is quicker, unless it would have to wait for others' increments. */
@@ -87,7 +108,9 @@ final class Merging {
     Locks locks = locking.writer().locks();
     return run.request().commitId() != null
         ? locks.isIncremented(key)
-        : !locks.keepsIncrementsOff(locking.holder(), key)
+        : (merge.sharing() != Request.Sharing.IN_TURN_IF_BUSY
+                || locks.isBusy(locking.holder(), key))
+            && !locks.keepsIncrementsOff(locking.holder(), key)
             && LockedRows.ownViewAt(key, run.view()) == null;
   }
 
@@ -102,7 +125,7 @@ final class Merging {
   }
 
   /** The engine has done the statement's arithmetic, in its own dialect. */
-  private @Nullable Increment difference(RowKey key, Row old, Proposal update) {
+  private @Nullable Map<Integer, BigDecimal> difference(Row old, Proposal update) {
     Map<Integer, BigDecimal> amounts = new TreeMap<>();
     for (int column : merge.columns()) {
       BigDecimal before = Increment.exact(old.values()[column]);
@@ -112,7 +135,7 @@ final class Merging {
       }
       amounts.put(column, after.subtract(before));
     }
-    return new Increment(key, amounts);
+    return amounts;
   }
 
   /**
@@ -124,7 +147,7 @@ final class Merging {
     for (boolean up : List.of(false, true)) {
       Map<Integer, BigDecimal> amounts = new TreeMap<>(increment.amounts());
       amounts.replaceAll((column, _) -> requireNonNull(reach.get(column)).toward(up));
-      Row end = new Increment(increment.key(), amounts).addedTo(row, row.stamp(), run.layout());
+      Row end = new Increment(increment.key(), amounts, 0).addedTo(row, row.stamp(), run.layout());
       if (end == null) {
         return false;
       }

@@ -22,7 +22,8 @@ import turntable.engineapi.StagedPart;
 
 /**
  * Adds a transaction's increments to their rows ahead of its commit, since it is about to read.
- * Others may go on sharing those rows, but cannot commit until it has ended.
+ * Others may go on sharing those rows, but cannot commit until it has ended. After a turn, it waits
+ * for those that came before.
  */
 record Settling(Services services, Locking locking, Request.Settle request) {
   StagedPart stage() {
@@ -30,8 +31,8 @@ record Settling(Services services, Locking locking, Request.Settle request) {
     List<StagedPart> parts = request.increments();
     List<Increment> sums = Increment.sumsOf(parts, writer.layout());
     Map<RowKey, LockMode> keys = new LinkedHashMap<>();
-    sums.forEach(sum -> keys.put(sum.key(), LockMode.APPLY));
-    keys.keySet().forEach(locking::lockToApply);
+    sums.forEach(sum -> keys.put(sum.key(), sum.turn() == 0 ? LockMode.APPLY : LockMode.CHANGE));
+    keys.forEach((key, mode) -> locking.acquire(key, mode, true));
     voidSeals(
         keys.keySet().stream()
             .filter(key -> writer.locks().isSealedByOthers(locking.holder(), key))
@@ -39,7 +40,7 @@ record Settling(Services services, Locking locking, Request.Settle request) {
 
     Version base = writer.head().version();
     long stamp = services.ids().next();
-    AddedRows added = AddedRows.of(sums, writer.changes().at(base), stamp, writer.layout());
+    AddedRows added = AddedRows.of(sums, writer.changes().at(base), stamp, locking);
     return locking.keep(
         new StagedPart(
             stamp,

@@ -218,6 +218,9 @@ final class TableWriters {
     try {
       Holder holder = transaction.holderIn(writer);
       holder.noteKeptFor(holding.keptNanos());
+      if (holding.passedTurns()) {
+        writer.locks().passTurns(holder);
+      }
       return new Regrant(writer, holder, holding.parts()).grant(Waiting.NEVER, true);
     } catch (AgainException _) {
       // It has just ended here. Unless that was at its own word, it may yet try to commit.

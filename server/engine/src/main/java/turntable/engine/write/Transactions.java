@@ -108,6 +108,13 @@ public final class Transactions {
     }
   }
 
+  public void passTurns(long owner) {
+    OpenTransaction transaction = open.get(owner);
+    if (transaction != null) {
+      transaction.holders().forEach((writer, holder) -> writer.locks().passTurns(holder));
+    }
+  }
+
   /** Says at once, without blocking, that {@link #finish} is about to be called. */
   public void expectFinish(long owner) {
     OpenTransaction transaction = open.get(owner);

@@ -244,7 +244,7 @@ final class WriteRequest {
             new Reply.Written(
                 1,
                 Reply.Rows.NONE,
-                withScan(increment),
+                increment,
                 Sealing.ahead(run, locking, increment, Changes.NONE, new long[0])));
       }
       if (merge.orNothing()) {
@@ -334,10 +334,7 @@ final class WriteRequest {
         held.trade(held.step(), new StagedRegion(held.writer(), change, base), listed, null);
       }
     }
-    return withScan(held.keep(part, listed, effect.beyondRows(), sawNewer));
-  }
-
-  private StagedPart withScan(StagedPart kept) {
+    StagedPart kept = held.keep(part, listed, effect.beyondRows(), sawNewer);
     return scannedAt == 0 ? kept : kept.with(requireNonNull(kept.grant()).afterScanAt(scannedAt));
   }
 

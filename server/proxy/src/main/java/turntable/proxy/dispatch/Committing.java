@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import turntable.catalog.api.Addition;
 import turntable.catalog.api.Commit;
@@ -105,7 +106,15 @@ final class Committing {
     try {
       return links.submit(
           commit.id(),
-          deadline -> links.catalog().commit(commit, traces, additions, deadline),
+          deadline -> {
+            CompletableFuture<Outcome> outcome =
+                links.catalog().commit(commit, traces, additions, deadline);
+            // The next holder is planned under the entries as they are.
+            if (work.hasTurns() && work.changes().isEmpty()) {
+              owner.passTurns();
+            }
+            return outcome;
+          },
           budget);
     } catch (SqlException failure) {
       if (failure.state() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {

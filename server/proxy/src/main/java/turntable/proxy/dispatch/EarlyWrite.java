@@ -20,6 +20,7 @@ public final class EarlyWrite implements Runner {
   private final Sender sender;
   private boolean confirmed;
   private boolean sent;
+  private boolean followed;
   private boolean tookReadPoint;
 
   private EarlyWrite(ReadPoint assumed, Sender sender) {
@@ -50,6 +51,15 @@ public final class EarlyWrite implements Runner {
   /** Says that a read point taken after the statement arrived has shown those entries. */
   public void noteConfirmed() {
     confirmed = true;
+  }
+
+  /** Says that the client has sent more, and need not hear this answer before that has run. */
+  public void noteFollowed() {
+    followed = true;
+  }
+
+  boolean isFollowed() {
+    return followed;
   }
 
   boolean isConfirmed() {

@@ -32,4 +32,7 @@ public interface Runner {
 
   /** Runs a statement whose names agree with {@code point}, which is from {@link #readPoint}. */
   Result run(Statement statement, Invocation invocation, ReadPoint point);
+
+  /** As {@link #prepareFor}, for a statement that may yet go without a read point. */
+  default void prepareEarly(Statement statement, Cancellation cancellation) {}
 }

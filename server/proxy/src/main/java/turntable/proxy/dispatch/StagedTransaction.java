@@ -18,6 +18,8 @@ import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Relation;
+import turntable.sql.syntax.Statement.Isolation;
+import turntable.sql.syntax.Statement.Savepoint;
 
 /**
  * A transaction whose staged parts are held here, so that it outlives any engine node. One thread
@@ -68,7 +70,7 @@ final class StagedTransaction implements Transaction {
 
   @Override
   public Result run(Statement statement, Invocation invocation, ReadPoint point) {
-    if (!tellingOfIncrements(statement).isEmpty()) {
+    if (work.hasTurns() || !tellingOfIncrements(statement).isEmpty()) {
       // It was given its read point before an earlier statement ran.
       throw new StalePlanException();
     }
@@ -107,9 +109,38 @@ final class StagedTransaction implements Transaction {
   @Override
   public boolean prepareFor(@Nullable Statement statement, Cancellation cancellation) {
     List<StagedTable> tables =
-        statement == null ? work.incremented() : tellingOfIncrements(statement);
+        statement == null || work.hasTurns() ? work.incremented() : tellingOfIncrements(statement);
     settle(tables, cancellation);
     return !tables.isEmpty();
+  }
+
+  /**
+   * A write that finds all its rows and tells no more has missed nothing that others are
+   * committing.
+   */
+  @Override
+  public void prepareEarly(Statement statement, Cancellation cancellation) {
+    settle(
+        work.hasTurns() && !statement.onlyCounts()
+            ? work.incremented()
+            : tellingOfIncrements(statement),
+        cancellation);
+  }
+
+  @Override
+  public void awaitTurns(Cancellation cancellation) {
+    settle(work.withTurns(), cancellation);
+  }
+
+  /** Even work that is undone has told its client that the last holders have ended. */
+  private void awaitTurnsIfAble() {
+    if (!over && work.hasTurns()) {
+      try (RetryBudget budget = RetryBudget.resume()) {
+        work.withTurns().forEach(table -> trySettle(table, new Cancellation(), budget));
+      } catch (SqlException | LockLostException _) {
+        // Only a failure can have caused it, and the work is given up in any case.
+      }
+    }
   }
 
   /**
@@ -120,7 +151,8 @@ final class StagedTransaction implements Transaction {
     List<StagedTable> tables = work.incremented();
     boolean apart =
         tables.isEmpty()
-            || statement.increment() != null
+            || statement.merges()
+            || (work.hasTurns() && statement.increment() != null)
             || (statement.readsOnlyItsRows()
                 && tables.stream().noneMatch(table -> table.id() == statement.tableIds()[0]));
     return apart ? List.of() : tables;
@@ -185,13 +217,13 @@ final class StagedTransaction implements Transaction {
       }
       return done.result();
     } catch (NotMergedException _) {
-      rollbackTo(before);
+      undoAfter(before);
       settle(work.incremented(), invocation.cancellation());
       throw new StalePlanException();
     } catch (TooManyLocksException _) {
       return writeUnderTableLock(statement, invocation, point);
     } catch (RuntimeException failure) {
-      rollbackTo(before);
+      undoAfter(before);
       if (failure instanceof SqlException error && tellsOfRows(error) && holdsLocks()) {
         readPoint(new long[0]);
       }
@@ -242,7 +274,7 @@ final class StagedTransaction implements Transaction {
       }
       return write(statement, invocation, point, Request.Mode.ALONE, null);
     } catch (RuntimeException failure) {
-      rollbackTo(before);
+      undoAfter(before);
       throw failure;
     }
   }
@@ -387,6 +419,11 @@ final class StagedTransaction implements Transaction {
 
   @Override
   public void rollbackTo(Savepoint savepoint) {
+    awaitTurnsIfAble();
+    undoAfter(savepoint);
+  }
+
+  private void undoAfter(Savepoint savepoint) {
     work.undoAfter(savepoint.step());
     owner.releaseAfter(savepoint.step());
   }
@@ -407,12 +444,14 @@ final class StagedTransaction implements Transaction {
     } catch (LockLostException lost) {
       throw lost.error();
     } finally {
+      over = true;
       rollback();
     }
   }
 
   @Override
   public void rollback() {
+    awaitTurnsIfAble();
     over = true;
     work.releaseMemory();
     owner.abort();

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +59,7 @@ final class StagedWork {
       MemoryAccount.ofHeap().open("the rows that the transaction has written");
   private long bytes;
   private boolean hadIncrements;
+  private final Set<Long> tookTurns = new HashSet<>(0);
   private @Nullable NamedLocks guard;
   private @Nullable ReadPoint lastWritePoint;
 
@@ -120,6 +122,21 @@ final class StagedWork {
             .filter(StagedTable::hasIncrements)
             .sorted(Comparator.comparingLong(StagedTable::id))
             .toList();
+  }
+
+  void noteTurn(long tableId) {
+    tookTurns.add(tableId);
+  }
+
+  /** Whether it may hold a lock whose last holder has yet to commit. */
+  boolean hasTurns() {
+    return !withTurns().isEmpty();
+  }
+
+  List<StagedTable> withTurns() {
+    return tookTurns.isEmpty()
+        ? List.of()
+        : incremented().stream().filter(table -> tookTurns.contains(table.id())).toList();
   }
 
   boolean watchesLocks() {

@@ -34,6 +34,8 @@ public final class Statement {
   private final EarlyOdds earlyOdds = new EarlyOdds();
   private volatile @Nullable Boolean keyed;
   private volatile @Nullable IncrementShape increment;
+  private volatile boolean shaped;
+  private volatile boolean merges;
   private volatile @Nullable PlanHash planHash;
   private volatile byte @Nullable [] slots;
 
@@ -160,12 +162,29 @@ public final class Statement {
 
   /** For a write to a table that merges increments. Call it before the statement is shared. */
   public void mergeIfIncrement() {
-    increment = isKeyedWrite() ? IncrementShape.of(bound) : null;
+    merges = increment() != null;
   }
 
-  /** Null unless it may be staged as an increment. */
+  /** Whether it may share its row with other increments. */
+  boolean merges() {
+    return merges;
+  }
+
+  /** Null unless it only adds to one row. */
   @Nullable IncrementShape increment() {
+    if (!shaped) {
+      increment = isKeyedWrite() ? IncrementShape.of(bound) : null;
+      shaped = true;
+    }
     return increment;
+  }
+
+  /** Whether it is a keyed write whose answer is only a count. */
+  boolean onlyCounts() {
+    return isKeyedWrite()
+        && bound.program() instanceof Program.Write<Plan> write
+        && write.returning() == null
+        && !write.command().locksOnly();
   }
 
   EarlyOdds earlyOdds() {

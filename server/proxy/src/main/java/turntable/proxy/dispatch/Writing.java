@@ -187,6 +187,12 @@ final class Writing {
     }
     switch (reply) {
       case Reply.Written written -> {
+        if (merge != null
+            && merge.sharing() != Request.Sharing.MERGED
+            && written.staged() != null
+            && written.staged().kind() == StagedPart.Kind.INCREMENT) {
+          requireNonNull(scope.work()).noteTurn(table.id());
+        }
         invocation
             .watched()
             .report(soFar == null ? written.keyReports() : soFar.keyReportsWith(written));
@@ -329,16 +335,33 @@ final class Writing {
         part.basePosition());
   }
 
+  /**
+   * A turn is granted before the last holder's commit is durable. So its answer must be one that
+   * can be held back, or the client might look for that commit and miss it.
+   */
+  private Request.@Nullable Sharing sharing() {
+    StagedWork work = scope.work();
+    if (statement.merges()) {
+      return Request.Sharing.MERGED;
+    }
+    if (work == null || early == null || !early.isFollowed()) {
+      return null;
+    }
+    return work.hasTurns() ? Request.Sharing.IN_TURN : Request.Sharing.IN_TURN_IF_BUSY;
+  }
+
   private Request.@Nullable Merge merge() {
-    IncrementShape shape = statement.increment();
+    Request.Sharing sharing = sharing();
+    IncrementShape shape = sharing == null ? null : statement.increment();
     StagedTable staged = scope.work() == null ? null : scope.work().table(table.id());
     boolean pending = staged != null && staged.hasIncrements();
-    if (shape != null
+    if (sharing != null
+        && shape != null
         && mode == Request.Mode.READ_COMMITTED
         && invocation.watched().watches().isEmpty()
         && shape.suits(invocation.parameters())
         && (staged == null || staged.increments().size() < MAX_INCREMENTS)) {
-      return new Request.Merge(shape.columns(), pending);
+      return new Request.Merge(shape.columns(), pending, sharing);
     }
     if (pending) {
       throw new NotMergedException();

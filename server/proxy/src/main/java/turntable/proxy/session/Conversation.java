@@ -52,6 +52,7 @@ final class Conversation {
     session.settings().report(session.replies()::parameterStatus);
     session.replies().backendKey(session.processId(), session.secret());
     session.ready();
+    session.replies().beforeOverflow(this::awaitTurns);
     try {
       budget.during(() -> memory.during(this::answerMessages));
     } finally {
@@ -84,6 +85,9 @@ final class Conversation {
         }
         awaitRoomForMessages();
         handle(message);
+        if (answeredWithReady) {
+          awaitTurns();
+        }
       } catch (RuntimeException | StackOverflowError | OutOfMemoryError failure) {
         connection.throwIfAborted();
         SqlException error = Errors.forClient(failure);
@@ -107,6 +111,10 @@ final class Conversation {
       }
       idle = answeredWithReady;
     }
+  }
+
+  private void awaitTurns() {
+    session.transaction().awaitTurns(session.cancellationOrNone());
   }
 
   /** Others may be waiting for a transaction's locks, so it never queues. */
@@ -190,7 +198,10 @@ final class Conversation {
       case 'D' -> extended.describe(message);
       case 'E' -> extended.execute(message);
       case 'C' -> extended.close(message);
-      case 'H' -> session.replies().flush();
+      case 'H' -> {
+        awaitTurns();
+        session.replies().flush();
+      }
       case 'S' -> statements.endImplicitTransaction();
       case 'F' -> throw SqlException.unsupported("the function call message");
       // The rest of a COPY that has already failed.

@@ -225,10 +225,13 @@ final class Planning {
       return null;
     }
     Runner runner = transaction.runner(plan.writes(), last);
-    runner.prepareFor(plan.statement(), session.cancellationOrNone());
+    runner.prepareEarly(plan.statement(), session.cancellationOrNone());
     EarlyWrite early = runner.early(plan.statement(), entries.definitionsAt());
     if (early == null || !plan.agreesWith(entries) || !plan.agreesWith(early.assumed())) {
       return null;
+    }
+    if (!last) {
+      early.noteFollowed();
     }
     // A write that returns no rows tells its client too little to need a read point of its own.
     if (plan.fields().isEmpty()

@@ -429,6 +429,14 @@ final class TransactionState {
     }
   }
 
+  /** See {@link Transaction#awaitTurns}. */
+  void awaitTurns(Cancellation cancellation) {
+    Transaction open = work;
+    if (open != null) {
+      open.awaitTurns(cancellation);
+    }
+  }
+
   void stage(EntryChange change) {
     work().stage(change);
     staged.add(change);

@@ -39,9 +39,15 @@ public final class Replies {
   private @Nullable ByteBuf buffer;
 
   private int lengthAt;
+  private Runnable beforeOverflow = () -> {};
 
   Replies(Consumer<ByteBuf> socket) {
     this.socket = socket;
+  }
+
+  /** The action runs before messages are sent for no other reason than that there are many. */
+  public void beforeOverflow(Runnable action) {
+    beforeOverflow = action;
   }
 
   public void authentication(int code, byte[] data) {
@@ -127,6 +133,7 @@ public final class Replies {
   /** Passes on whole messages that were encoded elsewhere. */
   public void encoded(byte[] messages) {
     if (messages.length >= FLUSH_BYTES) {
+      beforeOverflow.run();
       flush();
       socket.accept(Unpooled.wrappedBuffer(messages));
     } else {

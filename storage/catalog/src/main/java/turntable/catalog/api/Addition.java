@@ -10,13 +10,15 @@ import java.util.List;
  * @param key the hash of the row's key, which the part does not list
  * @param amounts none for a barrier, which changes nothing and rejects the additions based before
  *     it
+ * @param follows unless zero, the transaction whose addition must be the last that the row has had
  */
-public record Addition(long tableId, long key, long rowId, List<Amount> amounts) {
+public record Addition(
+    long tableId, long key, long rowId, List<Amount> amounts, long transaction, long follows) {
   /** {@code result} is what the part's own row has in the column with this index. */
   public record Amount(int column, String amount, String result) {}
 
   public static Addition barrier(long tableId, long key) {
-    return new Addition(tableId, key, 0, List.of());
+    return new Addition(tableId, key, 0, List.of(), 0, 0);
   }
 
   public boolean isBarrier() {

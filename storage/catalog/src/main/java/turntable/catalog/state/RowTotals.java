@@ -24,8 +24,8 @@ final class RowTotals {
 
   record Total(int column, long version, String number) {}
 
-  /** {@code version} is that of the last addition. */
-  record Row(RowId id, long version, List<Total> totals) {}
+  /** The version and the transaction are those of the last addition. */
+  record Row(RowId id, long version, long transaction, List<Total> totals) {}
 
   /** The last one added to comes last. */
   private final LinkedHashMap<RowId, Row> rows = new LinkedHashMap<>();
@@ -54,11 +54,19 @@ final class RowTotals {
               : amount.result();
       totals.put(amount.column(), new Total(amount.column(), version, number));
     }
-    put(new Row(id, version, List.copyOf(totals.values())));
+    put(new Row(id, version, addition.transaction(), List.copyOf(totals.values())));
     return newer.stream()
         .map(column ->
             new Corrected.Value(id.id(), column, requireNonNull(totals.get(column)).number()))
         .toList();
+  }
+
+  boolean isInOrder(Addition addition) {
+    if (addition.follows() == 0) {
+      return true;
+    }
+    Row known = rows.get(new RowId(addition.tableId(), addition.rowId()));
+    return known != null && known.transaction() == addition.follows();
   }
 
   void put(Row row) {

@@ -106,6 +106,9 @@ final class TableSet {
               head.id(), part.baseVersion(), ADDING, new long[] {addition.key()})) {
         return Reason.ROWS;
       }
+      if (!totals.isInOrder(addition)) {
+        return Reason.ORDER;
+      }
     }
     if (part.oldestFilePosition() < horizon) {
       return Reason.FILES;

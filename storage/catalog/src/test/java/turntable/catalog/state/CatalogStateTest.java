@@ -130,7 +130,8 @@ class CatalogStateTest {
 
   private Outcome add(TableHead base, long rowId, int column, String amount, String result) {
     return add(
-        base, new Addition(1, 5, rowId, List.of(new Addition.Amount(column, amount, result))));
+        base,
+        new Addition(1, 5, rowId, List.of(new Addition.Amount(column, amount, result)), 0, 0));
   }
 
   private Outcome add(TableHead base, Addition addition) {
@@ -163,6 +164,16 @@ class CatalogStateTest {
     rejected(add(beforeWrite, 9, 0, "1.00", "8.50"), Reason.ROWS);
     committed(add(head(1), 9, 0, "1.00", "1.00"), 5);
     assertThat(lastCorrections()).isEmpty();
+  }
+
+  @Test
+  void anAdditionInTurnAppliesOnlyStraightAfterTheOneThatItFollows() {
+    TableHead base = head(1);
+    List<Addition.Amount> one = List.of(new Addition.Amount(0, "1", "1"));
+    rejected(add(base, new Addition(1, 5, 9, one, 72, 71)), Reason.ORDER);
+    committed(add(base, new Addition(1, 5, 9, one, 71, 0)), 1);
+    rejected(add(base, new Addition(1, 5, 9, one, 73, 72)), Reason.ORDER);
+    committed(add(base, new Addition(1, 5, 9, one, 72, 71)), 2);
   }
 
   @Test

@@ -115,14 +115,19 @@ final class Attempt {
     run("COMMIT");
   }
 
-  /** Sends the rest of the transaction in one piece. */
-  void commitAfter(String statements) {
+  /**
+   * Sends the rest of the transaction in one piece. Each statement has its own allowance for waits.
+   */
+  void commitAfter(List<String> statements) {
     inTransaction = false;
+    long since = micros();
     try {
-      run(statements + "; COMMIT");
+      client.run(String.join(";", statements) + "; COMMIT");
     } catch (Client.Failure e) {
       inTransaction = !e.state.startsWith("08");
       throw e;
+    } finally {
+      slowestMicros = Math.max(slowestMicros, (micros() - since) / (statements.size() + 1));
     }
   }
 

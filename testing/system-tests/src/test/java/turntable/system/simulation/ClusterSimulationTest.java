@@ -82,6 +82,10 @@ class ClusterSimulationTest {
             "read of a swapped table and a view: 1",
             "routes of a swapped table: rebuilt",
             "kept lock and then no catalog: 40001 in time",
+            "answer behind a slow commit: saw 1",
+            "write behind a slow commit: saw 1",
+            "commit behind a slow commit: saw 11",
+            "rollback behind a slow commit: saw 1",
             "lock kept for long: 2");
   }
 

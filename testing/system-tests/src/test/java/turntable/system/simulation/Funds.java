@@ -72,7 +72,7 @@ final class Funds {
     attempt.begin();
     try {
       if (world.oneIn(2)) {
-        commit(attempt, () -> attempt.commitAfter(String.join(";", statements)));
+        commit(attempt, () -> attempt.commitAfter(statements));
         return;
       }
       for (String statement : statements) {

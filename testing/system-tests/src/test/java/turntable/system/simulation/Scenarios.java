@@ -20,6 +20,8 @@ import turntable.net.Address;
 public final class Scenarios {
   private static final Duration JOINING = Duration.ofSeconds(3);
   private static final Duration LONGEST = Duration.ofSeconds(30);
+  private static final String ADD = "UPDATE t SET n = n + $1 WHERE k = 1";
+  private static final String ADD_ELSEWHERE = "UPDATE u SET n = n + $1 WHERE k = 1";
   private static final String INCREMENT = "UPDATE t SET n = n + 1 WHERE k = 1 RETURNING n";
 
   private Scenarios() {}
@@ -35,6 +37,10 @@ public final class Scenarios {
         bed -> readSwappedTable(bed, "rebuilt, pg_namespace WHERE nspname = 'public'"));
     play(arguments, "routes of a swapped table", Scenarios::listSwappedTable);
     play(arguments, "kept lock and then no catalog", Scenarios::loseCatalogAfterKeptLock);
+    play(arguments, "answer behind a slow commit", bed -> followSlowCommit(bed, "SELECT 1"));
+    play(arguments, "write behind a slow commit", bed -> followSlowCommit(bed, ADD_ELSEWHERE));
+    play(arguments, "commit behind a slow commit", bed -> followSlowCommit(bed, "COMMIT"));
+    play(arguments, "rollback behind a slow commit", bed -> followSlowCommit(bed, "ROLLBACK"));
     play(arguments, "lock kept for long", Scenarios::keepLockForLong);
   }
 
@@ -118,6 +124,39 @@ public final class Scenarios {
     long committed = rival.run(INCREMENT).number();
     rival.run("COMMIT");
     return "committed " + committed + ", answered " + answer.join();
+  }
+
+  /**
+   * A transaction in one piece passes a busy row on while its commit is on its way. Whoever has the
+   * row next must not be heard from before another session can see that commit.
+   */
+  private static String followSlowCommit(Testbed bed, String then) {
+    Client first = bed.client(1);
+    Client second = bed.client(2);
+    Client other = bed.client(2);
+    createCounter(other, "t");
+    createCounter(other, "u");
+    first.run(ADD, 0);
+    bed.pause(2_000);
+    for (int i = 0; i < 10; i++) {
+      first.run("BEGIN; " + ADD + "; COMMIT", 0);
+      second.run("BEGIN; " + ADD + "; " + ADD_ELSEWHERE + "; COMMIT", 0);
+    }
+    other.run("BEGIN");
+    other.run(ADD, 0);
+    CompletableFuture<String> slow =
+        bed.meanwhile(() -> first.run("BEGIN; " + ADD + "; COMMIT", 1).count());
+    bed.pause(50);
+    CompletableFuture<String> seen =
+        bed.meanwhile(() -> {
+          second.run("BEGIN; " + ADD + "; " + then, 10);
+          return other.run("SELECT n FROM t").number();
+        });
+    bed.pause(50);
+    bed.delayToAll(bed.proxy(1), Role.CATALOG, 200);
+    other.run("COMMIT");
+    slow.join();
+    return "saw " + seen.join();
   }
 
   private static void swap(Client client) {

@@ -36,6 +36,7 @@ public final class Holder {
   volatile boolean leaving;
   volatile boolean mayRedefine;
   volatile boolean keepsWritersOff;
+  volatile boolean passedTurns;
   boolean ended;
   private long keptBytes;
 

@@ -18,10 +18,15 @@ import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 import turntable.table.Row;
 
-/** What is to be added to one row, by the index of the column. */
-public record Increment(RowKey key, Map<Integer, BigDecimal> amounts) {
+/**
+ * What is to be added to one row, by the index of the column.
+ *
+ * @param turn its place in the order in which the row's increments must commit, or zero if they are
+ *     merged
+ */
+public record Increment(RowKey key, Map<Integer, BigDecimal> amounts, long turn) {
   public byte[] toBytes() {
-    List<@Nullable Object> fields = new ArrayList<>(List.of(key.values()));
+    List<@Nullable Object> fields = new ArrayList<>(List.of(key.values(), turn));
     amounts.forEach((column, amount) -> fields.addAll(List.of((long) column, amount)));
     return Values.encode(fields);
   }
@@ -39,20 +44,21 @@ public record Increment(RowKey key, Map<Integer, BigDecimal> amounts) {
   static Increment of(StagedPart part, Layout layout) {
     List<@Nullable Object> fields = Values.decode(part.expectations());
     Map<Integer, BigDecimal> amounts = new TreeMap<>();
-    for (int i = 1; i < fields.size(); i += 2) {
+    for (int i = 2; i < fields.size(); i += 2) {
       amounts.put(
           ((Long) requireNonNull(fields.get(i))).intValue(),
           (BigDecimal) requireNonNull(fields.get(i + 1)));
     }
     return new Increment(
         layout.key(RowKey.PRIMARY, List.copyOf((List<?>) requireNonNull(fields.getFirst()))),
-        amounts);
+        amounts,
+        (Long) requireNonNull(fields.get(1)));
   }
 
   private Increment plus(Increment other) {
     Map<Integer, BigDecimal> sums = new TreeMap<>(amounts);
     other.amounts.forEach((column, amount) -> sums.merge(column, amount, BigDecimal::add));
-    return new Increment(key, sums);
+    return new Increment(key, sums, turn);
   }
 
   /** The row with the amounts added. Null if a column cannot hold its sum. */

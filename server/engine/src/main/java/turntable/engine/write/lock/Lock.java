@@ -1,8 +1,8 @@
 package turntable.engine.write.lock;
 
-import java.util.ArrayDeque;
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +16,7 @@ import turntable.net.TimeLimits;
  * one for a row does not. The monitor of the table's {@link Locks} guards it.
  */
 final class Lock {
+  private static final int LONG_QUEUE = 16;
   private static final long LEAST_TURN_NANOS = 100_000;
 
   /** One holder's lock in one mode. Holds form a list, as thousands may share a table's lock. */
@@ -56,7 +57,7 @@ final class Lock {
   /** Null for the table. */
   final @Nullable RowKey key;
 
-  private final Deque<Waiter> waiters = new ArrayDeque<>(0);
+  private final List<Waiter> waiters = new ArrayList<>(0);
   private @Nullable Hold first;
 
   // Sets of modes that spare most searches. Each may have more modes than are true.
@@ -92,8 +93,23 @@ final class Lock {
   }
 
   /** How long a newcomer would wait, as far as the queue has been seen to move. */
-  long expectedWaitNanos() {
-    return key == null || isWanted(LockMode.INCREMENT) ? 0 : waiters.size() * turnNanos;
+  long expectedWaitNanos(int step) {
+    return key == null || isWanted(LockMode.INCREMENT) ? 0 : placeFor(step) * turnNanos;
+  }
+
+  /**
+   * A transaction past its first step most likely holds other locks, and a long wait would pass
+   * this queue on to those. So such waiters get every other turn.
+   */
+  private int placeFor(int step) {
+    if (key == null || step <= 1 || waiters.size() < LONG_QUEUE) {
+      return waiters.size();
+    }
+    int last = waiters.size() - 1;
+    while (last >= 0 && waiters.get(last).step() <= 1) {
+      last--;
+    }
+    return Math.min(last + 2, waiters.size());
   }
 
   private void noteTurn() {
@@ -131,6 +147,15 @@ final class Lock {
       }
     }
     return oldest;
+  }
+
+  /** One of the holds of a transaction that has any. */
+  Hold holdOf(Holder holder) {
+    Hold hold = requireNonNull(first);
+    while (hold.holder != holder) {
+      hold = requireNonNull(hold.next);
+    }
+    return hold;
   }
 
   /** The transactions whose holds keep the holder from this mode. */
@@ -233,7 +258,7 @@ final class Lock {
         && ahead(waiter.holder(), waiter.mode(), waiter.inTurn()).isEmpty()) {
       waiters.addFirst(waiter);
     } else {
-      waiters.addLast(waiter);
+      waiters.add(waiter.inTurn() ? waiters.size() : placeFor(waiter.step()), waiter);
     }
     wantedByWaiters |= waiter.mode().bit();
   }

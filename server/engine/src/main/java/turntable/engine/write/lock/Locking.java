@@ -81,9 +81,8 @@ public record Locking(
     writer.locks().trade(holder, firstStep, step, region, listed, part);
   }
 
-  /** Shares the row's lock, and returns how far all its increments could then move it. */
+  /** Returns how far all the increments of a row, which must be locked, could then move it. */
   public Map<Integer, Headroom.Reach> reserve(Increment increment) {
-    acquire(increment.key(), LockMode.INCREMENT, true);
     return writer.locks().reserve(holder, step, increment);
   }
 
@@ -91,8 +90,8 @@ public record Locking(
     writer.locks().unreserve(holder, step);
   }
 
-  public void lockToApply(RowKey key) {
-    acquire(key, LockMode.APPLY, true);
+  public void awaitPredecessors(Increment increment) {
+    writer.locks().awaitPredecessors(holder, increment, waiting);
   }
 
   public void releaseStep() {

@@ -167,7 +167,7 @@ public final class Locks {
       boolean patient,
       Waiting waiting) {
     // Increments take turns, or a busy row would never be free of them.
-    boolean inTurn = key == null || mode == LockMode.INCREMENT;
+    boolean inTurn = key == null || mode == LockMode.INCREMENT || mode == LockMode.TURN;
     return acquire(holder, key, mode, step, patient, inTurn, waiting);
   }
 
@@ -229,7 +229,7 @@ public final class Locks {
                 || !lock.blockers(holder, mode).stream().allMatch(each -> each.leaving))) {
           return false;
         }
-        waiting.requirePatienceFor(lock.expectedWaitNanos());
+        waiting.requirePatienceFor(lock.expectedWaitNanos(step));
         waiter = new Lock.Waiter(holder, mode, step, inTurn, new CompletableFuture<>());
         lock.enqueue(waiter);
         holder.waits.add(waiter.granted());
@@ -529,6 +529,56 @@ public final class Locks {
     return true;
   }
 
+  /** Whether an ordinary write to the key would have to wait for another. */
+  public synchronized boolean isBusy(Holder holder, RowKey key) {
+    Lock lock = keys.get(key);
+    return lock != null && lock.obstacle(holder, LockMode.CHANGE) != null;
+  }
+
+  /** Notes that an increment has found its row, and returns since when it has surely been there. */
+  public synchronized long noteFound(RowKey key, long rowId, long position) {
+    return headroom.noteFound(key, rowId, position);
+  }
+
+  /** For the holder of the key's TURN. */
+  public synchronized long nextTurn(Holder holder, RowKey key) {
+    return headroom.nextTurn(holder, key);
+  }
+
+  /** The transaction that must commit before this increment, or zero. */
+  public synchronized long predecessor(Increment increment) {
+    Holder before = headroom.predecessor(increment);
+    return before == null ? 0 : before.transaction;
+  }
+
+  /** Waits until all those whose turns came before this increment's have ended. */
+  void awaitPredecessors(Holder holder, Increment increment, Waiting waiting) {
+    while (true) {
+      Holder before;
+      CompletableFuture<Void> end;
+      synchronized (this) {
+        before = headroom.predecessor(increment);
+        if (before == null) {
+          return;
+        }
+        end = requireNonNull(keys.get(increment.key())).holdOf(before).gone();
+      }
+      awaitEnd(holder, end, before, waiting);
+    }
+  }
+
+  /** Lets the next holders in, for a transaction that has sent its commit. */
+  public synchronized void passTurns(Holder holder) {
+    holder.passedTurns = true;
+    for (Holder.Use use : List.copyOf(holder.uses)) {
+      if (use.hold().mode == LockMode.TURN) {
+        holder.uses.remove(use);
+        use.hold().lock.grant(holder, LockMode.INCREMENT, use.step());
+        release(use.hold());
+      }
+    }
+  }
+
   /** Whether another may commit an increment of the key without asking here first. */
   public synchronized boolean isSealedByOthers(Holder holder, RowKey key) {
     return headroom.isSealed(key) && headroom.isReservedByOthers(holder, key);
@@ -550,10 +600,8 @@ public final class Locks {
     return headroom.reserve(holder, step, increment);
   }
 
-  /** Takes back a step's increment, and leaves it its lock on the table. */
   synchronized void unreserve(Holder holder, int step) {
     headroom.free(holder, step, step);
-    weaken(holder, step, Map.of());
   }
 
   /** Notes that a step has ended well. {@code withTenure} makes its part. */
@@ -665,6 +713,7 @@ public final class Locks {
                         holder.transaction,
                         holder.caller,
                         holder.keptNanos(),
+                        holder.passedTurns,
                         List.copyOf(holder.kept)))
                 .toList());
     // Otherwise each flip would leave another copy of an open transaction's locks behind.

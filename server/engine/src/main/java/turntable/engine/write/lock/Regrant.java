@@ -53,7 +53,15 @@ public final class Regrant {
     return locks.acquire(holder, null, grant.table(), grant.step(), false, waiting)
         && keysOf(part).entrySet().stream()
             .allMatch(key ->
-                locks.acquire(holder, key.getKey(), key.getValue(), grant.step(), false, waiting))
+                locks.acquire(
+                    holder,
+                    key.getKey(),
+                    key.getValue() == LockMode.TURN && holder.passedTurns
+                        ? LockMode.INCREMENT
+                        : key.getValue(),
+                    grant.step(),
+                    false,
+                    waiting))
         && (part.kind() != StagedPart.Kind.BULK
             || locks.claim(holder, new StagedRegion(writer, part), grant.step(), false, waiting));
   }

@@ -8,9 +8,10 @@ import java.util.ArrayList;
 import java.util.List;
 import turntable.catalog.api.Addition;
 import turntable.engine.run.AgainException;
-import turntable.engine.write.Layout;
+import turntable.engine.write.TableWriter;
 import turntable.engine.write.chain.Version;
 import turntable.engine.write.lock.Increment;
+import turntable.engine.write.lock.Locking;
 import turntable.engineapi.Reply;
 import turntable.table.Row;
 import turntable.table.Snapshot;
@@ -25,11 +26,12 @@ public record AddedRows(List<Row> rows, Expectations found, List<Addition> addit
   static final AddedRows NONE = new AddedRows(List.of(), new Expectations(), List.of());
 
   /** The increments' locks must have been granted before the snapshot was the writer's newest. */
-  public static AddedRows of(List<Increment> sums, Snapshot table, long stamp, Layout layout) {
+  public static AddedRows of(List<Increment> sums, Snapshot table, long stamp, Locking locking) {
+    TableWriter writer = locking.writer();
     AddedRows added = new AddedRows(new ArrayList<>(), new Expectations(), new ArrayList<>());
     for (Increment sum : sums) {
       Row before = sum.key().findIn(table);
-      Row after = before == null ? null : sum.addedTo(before, stamp, layout);
+      Row after = before == null ? null : sum.addedTo(before, stamp, writer.layout());
       // Only a rival's commit can have taken the row away, or left it no room.
       if (before == null || after == null) {
         throw new AgainException(Reply.Why.LOCK_LOST);
@@ -41,9 +43,9 @@ public record AddedRows(List<Row> rows, Expectations found, List<Addition> addit
               table.tableId(),
               sum.key().hash(),
               after.id(),
-              sum.amounts().keySet().stream()
-                  .map(column -> amount(column, before, after))
-                  .toList()));
+              sum.amounts().keySet().stream().map(column -> amount(column, before, after)).toList(),
+              locking.transaction().id(),
+              sum.turn() == 0 ? 0 : writer.locks().predecessor(sum)));
     }
     return added;
   }

@@ -112,7 +112,7 @@ public final class Sealing {
     AddedRows added =
         sums.isEmpty()
             ? AddedRows.NONE
-            : AddedRows.of(sums, writer.changes().at(base), id, writer.layout());
+            : AddedRows.of(sums, writer.changes().at(base), id, locking);
     Change rows = new Change.Rows(added.rows());
     Change change =
         sums.isEmpty()
@@ -134,6 +134,7 @@ public final class Sealing {
     List<Increment> sums = sumsOf(parts, writer);
     if (!sums.isEmpty()) {
       sums.forEach(sum -> locking.acquire(sum.key(), LockMode.SEAL, true));
+      sums.forEach(locking::awaitPredecessors);
       writer.locks().noteSealed(locking.holder(), sums);
       if (writer.locks().tenureOf(locking.holder()) != request.tenure()) {
         throw new AgainException(Reply.Why.TENURE_ENDED);
