@@ -15,4 +15,20 @@ the holder's proxy, and releases it if the transaction is gone or the proxy sile
 that time-out decides no safety. `setval` carries a commit id, because the client resends commands, and a second application
 would repeat the values drawn in between.
 
-These waits are outside the deadlock detector, and so end after 8 seconds.
+## Waiting for a sequence's users
+
+At first an `ALTER` did not wait, so a transaction could see its sequence restart between two draws. And waits for an `ALTER` were outside the
+deadlock detector, and ended after 8 seconds.
+
+| Option | Why not, or why |
+| --- | --- |
+| A lock on a writer for each draw | A round trip for every `nextval` |
+| Record users in the catalog, which sees each draw | Nothing tells it when they end |
+| Count a statement as a user from its start | An insert that waits for a locked table would deadlock with the holder's `TRUNCATE ... RESTART IDENTITY` |
+| Each proxy knows its own users, and the rare `ALTER` asks them all | Chosen. For a statement under way, the proxy asks its engine. |
+
+The `ALTER` first leaves a claim in the catalog, which holds newcomers back. That is only for fairness: the alteration applies only if the
+sequence has not moved since the users were counted. Proxies report these waits to the detector, as only they know all of a session's ids.
+
+**Wrong guess.** A draw on its way to the catalog was first counted as a use. The detector then saw a cycle through the claim, and let one newcomer in
+twenty go ahead. Such a draw now only makes the count unsure, and it is taken again.
