@@ -69,15 +69,16 @@ final class HeapPages {
     }
   }
 
-  /** Makes those of the heap's first {@code bytes} that are neither made nor in use yet. */
+  /** Makes those of the heap's first {@code bytes} that are not made yet. */
   void makeUpTo(long bytes, boolean inParallel) {
     Runtime runtime = Runtime.getRuntime();
     long wanted = Math.min(Math.ceilDiv(bytes, CHUNK), runtime.maxMemory() / CHUNK);
+    boolean serving = chunksMade > 0;
     LongStream chunks = LongStream.range(chunksMade, wanted);
     (inParallel ? chunks.parallel() : chunks)
         .map(chunk -> chunk * CHUNK)
-        // The collector would have to wait for a chunk that it is about to reach.
-        .filter(offset -> offset > runtime.totalMemory() + CHUNK)
+        // Statements would have to wait for a chunk that the collector is about to reach.
+        .filter(offset -> !serving || offset > runtime.totalMemory() + CHUNK)
         .forEach(this::make);
     chunksMade = Math.max(chunksMade, wanted);
   }
