@@ -34,3 +34,16 @@ The queue forms only when a transfer takes over 60 ms, which the stalls above br
 
 The first version also made the pages that a burst had already reached, and the collector waited behind it for up to 4 s. It now skips those.
 A cold node on a full machine can still outrun it, and be silent for a second.
+
+## Time slices
+
+[Short slices](tail.md#waiting-for-a-processor) let a thread that wakes interrupt another, which pays while processors are free. Three
+settings took turns every 3 s on one small machine, for every thread of the nodes and the generator.
+
+| | Served/s when overloaded | The median second's p99 at 88% load |
+| --- | --- | --- |
+| Slices of 0.1 ms | 9,800 | 154 ms |
+| The kernel's slices | 10,800 | 162 ms |
+| **Those, and no interruption on waking** (`SCHED_BATCH`) | 11,300 | 67 ms |
+
+So each process now takes the last while the machine is over 70% busy with short work.

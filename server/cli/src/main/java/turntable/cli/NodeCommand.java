@@ -58,7 +58,7 @@ final class NodeCommand {
       throws IOException {
     // Where processors are short, more switches only add to the work.
     if (Cores.oneToSpare()) {
-      TimeSlices.shorten();
+      TimeSlices.follow();
     }
     ClusterDirectory directory = where.directory();
     try (NodeLock lock = new NodeLock(directory, directory.description().node(name));

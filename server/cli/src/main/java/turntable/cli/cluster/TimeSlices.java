@@ -12,12 +12,17 @@ import java.lang.invoke.MethodHandle;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Asks Linux to let this process's threads take short turns. The kernel often queues a thread that
  * wakes behind one that runs, such as a compiler, and that one's turn would last 3 ms. No thread's
  * share of the processors changes, and kernels before 6.12 ignore the request.
+ *
+ * <p>On a crowded machine each such switch only adds to the work. There the threads take whole
+ * turns, and one that wakes interrupts no other.
  */
 public final class TimeSlices {
   /** The least that the kernel grants. */
@@ -31,18 +36,39 @@ public final class TimeSlices {
   private static final int POLICY_OFFSET = 4;
   private static final int RUNTIME_OFFSET = 24;
   private static final int SCHED_OTHER = 0;
+  private static final int SCHED_BATCH = 3;
+  private static final long USUAL_SLICE = 0;
+  private static final Duration LOOK_EVERY = Duration.ofMillis(500);
 
   private record Calls(long getAttributes, long setAttributes) {}
 
   private TimeSlices() {}
 
-  /** Threads that start later inherit it. */
-  @SuppressWarnings("restricted")
-  public static void shorten() {
+  public static void follow() {
     Calls calls = CALLS.get(System.getProperty("os.name") + " " + System.getProperty("os.arch"));
     if (calls == null) {
       return;
     }
+    set(calls, false);
+    Thread.ofPlatform().name("time-slices").daemon().start(() -> followMachine(calls));
+  }
+
+  private static void followMachine(Calls calls) {
+    boolean crowded = false;
+    for (MachineUse before = MachineUse.now(); ; ) {
+      LockSupport.parkNanos(LOOK_EVERY.toNanos());
+      MachineUse now = MachineUse.now();
+      if (now.since(before).isCrowded(crowded) != crowded) {
+        crowded = !crowded;
+        set(calls, crowded);
+      }
+      before = now;
+    }
+  }
+
+  /** Threads that start later inherit it. */
+  @SuppressWarnings("restricted")
+  private static void set(Calls calls, boolean crowded) {
     Linker linker = Linker.nativeLinker();
     MethodHandle syscall =
         linker.downcallHandle(
@@ -58,8 +84,10 @@ public final class TimeSlices {
             (long)
                 syscall.invokeExact(
                     calls.getAttributes(), id, attributes, (long) SCHED_ATTR_BYTES, 0L);
-        if (failed == 0 && attributes.get(JAVA_INT, POLICY_OFFSET) == SCHED_OTHER) {
-          attributes.set(JAVA_LONG, RUNTIME_OFFSET, SLICE_NANOS);
+        int policy = attributes.get(JAVA_INT, POLICY_OFFSET);
+        if (failed == 0 && (policy == SCHED_OTHER || policy == SCHED_BATCH)) {
+          attributes.set(JAVA_INT, POLICY_OFFSET, crowded ? SCHED_BATCH : SCHED_OTHER);
+          attributes.set(JAVA_LONG, RUNTIME_OFFSET, crowded ? USUAL_SLICE : SLICE_NANOS);
           long _ = (long) syscall.invokeExact(calls.setAttributes(), id, attributes, 0L, 0L);
         }
       }
