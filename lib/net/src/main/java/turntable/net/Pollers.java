@@ -22,8 +22,7 @@ final class Pollers {
   private static final double LEAST_EVENTS_PER_SECOND = 300;
 
   /** A poller that works for more of its time keeps too many requests waiting. */
-  private static final double WORK_PER_POLLER =
-      Double.parseDouble(System.getProperty("tt.work", "0.2"));
+  private static final double WORK_PER_POLLER = 0.2;
 
   /** Polling stops at this much work for each poller that is allowed, and starts well below it. */
   private static final double MOST_WORK = 0.7;
@@ -33,8 +32,6 @@ final class Pollers {
 
   /** The weight of the last look in the averages. */
   private static final double RECENT = 0.1;
-
-  private static final boolean YIELD = !Boolean.getBoolean("tt.spin");
 
   private final int most;
   private final List<Thread> threads = new CopyOnWriteArrayList<>();
@@ -97,7 +94,7 @@ final class Pollers {
         }
       }
       // The kernel often queues a thread that this one woke on this very processor.
-      if (YIELD) Thread.yield();
+      Thread.yield();
     }
   }
 

@@ -13,7 +13,7 @@ public final class Tools {
   public static void main(String[] arguments) {
     HeapGrowth.start();
     // A sender that waited out another thread's turn would count that against the server.
-    if (!Boolean.getBoolean("tt.longSlices")) TimeSlices.follow();
+    TimeSlices.follow();
     Main.run(arguments, DemoCommand.class, BenchCommand.class, FaultsCommand.class);
   }
 }

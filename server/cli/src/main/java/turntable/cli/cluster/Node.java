@@ -99,16 +99,12 @@ public final class Node implements AutoCloseable {
     return Math.clamp((long) wanted, 1, Runtime.getRuntime().availableProcessors());
   }
 
-  /** Each takes a whole core. A second pays only where one statement can hold up the next. */
+  /** Each takes a whole core. A second pays only in a proxy, which a statement passes most often. */
   private int pollers() {
     if (!Boolean.getBoolean("turntable.polling") || !Cores.oneToSpare()) {
       return 0;
     }
-    return self.memberRole() == Member.Role.PROXY
-        ? Integer.getInteger("tt.proxy", 2)
-        : self.memberRole() == Member.Role.CATALOG
-            ? Integer.getInteger("tt.catalog", 1)
-            : Integer.getInteger("tt.engine", 1);
+    return self.memberRole() == Member.Role.PROXY ? 2 : 1;
   }
 
   private <T extends AutoCloseable> T own(T part) {
