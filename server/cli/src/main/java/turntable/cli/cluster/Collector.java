@@ -62,6 +62,9 @@ enum Collector {
             // For compiled code. The JVM would warn that it cannot get them for the heap.
             "-XX:+UseTransparentHugePages",
             "-Xlog:pagesize=error",
+            // Such a node has a core to compile on. At a hundred writes a second, their code would
+            // otherwise stay slow for minutes.
+            "-XX:CompileThresholdScaling=0.1",
             // Under root, its threads would otherwise go before statements.
             "-XX:JavaPriority9_To_OSPriority=0");
       }

@@ -1,5 +1,6 @@
 package turntable.proxy.drift;
 
+import java.util.concurrent.atomic.AtomicLong;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Semaphore;
@@ -29,6 +30,10 @@ final class Rehearsal {
 
   private static final long MAX_MICROS = 50_000;
 
+  /** Repeating every read would double this proxy's messages, and slow its clients' statements. */
+  private static final int READS_PER_REPEAT = 3;
+
+  private final AtomicLong offeredReads = new AtomicLong();
   private final Dispatcher dispatcher;
   private final Meter meter;
   private final Semaphore places = new Semaphore(MAX_AT_ONCE);
@@ -48,6 +53,7 @@ final class Rehearsal {
     Deadline until = askedUntil;
     if (until != null
         && micros < MAX_MICROS
+        && (statement.target() != null || offeredReads.getAndIncrement() % READS_PER_REPEAT == 0)
         && !until.passed()
         && Shadow.repeatable(statement, invocation, point)
         && places.tryAcquire()) {

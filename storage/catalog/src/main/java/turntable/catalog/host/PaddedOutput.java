@@ -1,5 +1,6 @@
 package turntable.catalog.host;
 
+import java.util.concurrent.ThreadLocalRandom;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 
@@ -28,9 +29,11 @@ final class PaddedOutput implements Disk.Output {
     file.write(bytes);
     end += bytes.length;
     if (syncedBefore && end > paddedEnd && bytes.length <= SMALL_BYTES) {
-      file.write(PADDING);
+      // Members' logs are alike, and a commit would wait if a majority padded at once.
+      int length = ThreadLocalRandom.current().nextInt(PADDING.length / 2, PADDING.length);
+      file.write(PADDING, 0, length);
       file.seek(end);
-      paddedEnd = end + PADDING.length;
+      paddedEnd = end + length;
     }
   }
 
