@@ -99,7 +99,9 @@ public final class Node implements AutoCloseable {
     return Math.clamp((long) wanted, 1, Runtime.getRuntime().availableProcessors());
   }
 
-  /** Each takes a whole core. A second pays only in a proxy, which a statement passes most often. */
+  /**
+   * Each takes a whole core. A second pays only in a proxy, which a statement passes most often.
+   */
   private int pollers() {
     if (!Boolean.getBoolean("turntable.polling") || !Cores.oneToSpare()) {
       return 0;

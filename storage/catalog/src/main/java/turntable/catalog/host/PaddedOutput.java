@@ -1,8 +1,8 @@
 package turntable.catalog.host;
 
-import java.util.concurrent.ThreadLocalRandom;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * A file that is kept ahead of its small appends with zeros. A sync then has only to overwrite a
