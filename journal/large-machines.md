@@ -26,8 +26,7 @@ writes were falling behind from 50,000. The two runs had different seeds, and th
 
 A group forms only among one proxy's transactions on the same tables. Ledgerline pairs the busiest table with any other, over 22
 proxies, so nearly every group is of one, and holds the row from its seal to its commit. And its upserts wait for every sharer.
-To go further, the row's writer must sum increments from any proxy without holding the row for a round trip, and an upsert that only
-adds must merge too.
+Groups have since been replaced: [the catalog adds the amounts](merged-increments.md).
 
 For this reason the run on 1,000 machines was not repeated: it would have met the same row at a longer round trip.
 

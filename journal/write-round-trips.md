@@ -28,10 +28,30 @@ of a table in eight seconds takes its read point as before.
 **Sealing.** The seal only compared rows that the transaction had locked all along. Since the catalog checks [the locks](locks.md) themselves,
 the writer can seal as it stages, for up to four small statements a table. A flip in between costs one rejected commit and a seal.
 
-**Not built: passing a lock on once its commit is sent.** It would take the commit out of the time that a row is held, about half. But the
-next holder then builds on a commit that a flip can reject. That commit has to be sealed again ahead of all who followed it, with the lock in
-two hands, and the catalog would need to order commits from different proxies. [Merging increments](merged-increments.md) gains more for
-the rows where it matters, and keeps one rule: whoever adds to a row has it alone until that commit is over.
+**Passing a lock on once its commit is sent.** The commit is two of the six round trips for which a transfer holds its first row. There are three difficulties.
+
+1. *The next holder builds on a commit that a flip can reject.* Not if it only adds to the row, with headroom for either outcome. So only
+   [increments](merged-increments.md) are passed on, and the catalog adds them.
+2. *Commits from two proxies can change places.* A reader would then see the later holder's work without the earlier one's. Each addition names the
+   transaction before it, and is rejected unless that was the row's last. It is then sealed again, and new turns wait until it has caught up.
+3. *An answer is itself news.* In PostgreSQL, once `UPDATE` returns, any session sees the last holder's commit. A client that uses the row as a mutex and reads
+   through another connection would miss it. Having read points wait for such commits would not be enough, since a rejected one commits later.
+
+The third has no cure but to hold the answer back, which gains nothing if the client is waiting for it. So only a transaction that has already sent its next
+statement takes a turn (79e75bfc). `Scenarios` shows the stale read and the swapped commits if those guards are taken out.
+
+Transfers a second on one pair of rows, with 33 clients on machines about 4 ms apart, in runs of 6 seconds:
+
+| | Statement by statement | In one piece |
+| --- | --- | --- |
+| Turns only where the answer can wait, as kept | 49 | 141 and 146 |
+| Turns for all: the same code without `if (!last)` in `Planning.assume` or the wait in `awaitTurns` | 55 and 58 | 134 |
+
+So being exact cost about an eighth here, less than the count of round trips suggests. The second row ran on restarted proxies, which may explain some of that. A transfer sent statement by statement holds its first row for four round trips before its commit even begins, where
+PostgreSQL has two. So passing locks on cannot give such a transfer twice its rate.
+
+**Not built: running a transaction in one step.** The proxy would send all its statements at once. They must still lock in the client's order, or
+deadlock where PostgreSQL does not, so with two writers that saves one hop of the four for which a turn is held.
 
 **Wrong guess.** A test that waited for a write without a read point never saw one. pgJDBC parses each plain statement anew, and the Parse
 took the read point. A keyed write whose Bind has arrived, and whose types are all declared, now skips that too.
