@@ -84,6 +84,12 @@ public final class BenchOptions {
   boolean resultCache;
 
   @Option(
+      names = "--merge-increments",
+      description =
+          "Have the tables merge increments. Those of an earlier run are altered to agree with this one.")
+  boolean mergeIncrements;
+
+  @Option(
       names = "--schema",
       description =
           "The schema that holds the tables: ledgerline, or ledgerline_indexed for that mix. A later run of the same size uses them again.")

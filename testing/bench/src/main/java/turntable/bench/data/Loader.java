@@ -1,9 +1,13 @@
 package turntable.bench.data;
 
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.function.IntConsumer;
 import turntable.client.Endpoint;
 
@@ -14,7 +18,8 @@ public final class Loader {
 
   private Loader() {}
 
-  public static Loaded ensure(Endpoint endpoint, Dataset wanted, IntConsumer tablesDone)
+  public static Loaded ensure(
+      Endpoint endpoint, Dataset wanted, boolean merging, IntConsumer tablesDone)
       throws SQLException {
     try (Connection connection = endpoint.connect();
         Statement statement = connection.createStatement()) {
@@ -49,7 +54,9 @@ public final class Loader {
           wanted.tables(),
           tablesDone,
           (loading, table) -> {
-            Endpoint.executeRetrying(loading, table.createStatement());
+            Endpoint.executeRetrying(
+                loading,
+                table.createStatement() + (merging ? " WITH (merge_increments = on)" : ""));
             for (String index : table.indexStatements()) {
               Endpoint.executeRetrying(loading, index);
             }
@@ -68,5 +75,30 @@ public final class Loader {
       statement.execute("ANALYZE");
       return new Loaded(wanted, false);
     }
+  }
+
+  /** Alters only the tables that differ, so a server without the setting is never asked for it. */
+  public static void setMerging(
+      Endpoint endpoint, String schema, List<LedgerTable> tables, boolean merging)
+      throws SQLException {
+    Set<String> mergingNow = new HashSet<>();
+    try (Connection connection = endpoint.connect();
+        PreparedStatement statement =
+            connection.prepareStatement(
+                "SELECT relname FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace"
+                    + " WHERE nspname = ? AND 'merge_increments=on' = ANY (reloptions)")) {
+      statement.setString(1, schema);
+      try (ResultSet names = statement.executeQuery()) {
+        while (names.next()) {
+          mergingNow.add(names.getString(1));
+        }
+      }
+    }
+    String change = merging ? " SET (merge_increments = on)" : " RESET (merge_increments)";
+    endpoint.forEach(
+        tables.stream().filter(table -> mergingNow.contains(table.name()) != merging).toList(),
+        _ -> {},
+        (altering, table) ->
+            Endpoint.executeRetrying(altering, "ALTER TABLE " + table.qualifiedName() + change));
   }
 }

@@ -1,7 +1,9 @@
 package turntable.bench.work;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.ToDoubleFunction;
 
 /**
  * One generator's part of the load, when several machines make it. Each owns some of the tables and
@@ -26,18 +28,18 @@ public record Share(int number, int of) {
     return new Share(Integer.parseInt(numbers[0]), Integer.parseInt(numbers[1]));
   }
 
-  /** Deals out items of Zipf popularity, each to the share that has the least so far. */
-  <T> List<T> take(List<T> byPopularity) {
-    double[] weights = new double[of];
+  /** Deals out the items, heaviest first, each to the share that has the least so far. */
+  <T> List<T> take(List<T> items, ToDoubleFunction<T> weight) {
+    double[] loads = new double[of];
     List<T> own = new ArrayList<>();
-    for (int rank = 0; rank < byPopularity.size(); rank++) {
+    for (T item : items.stream().sorted(Comparator.comparingDouble(weight).reversed()).toList()) {
       int lightest = 0;
       for (int share = 1; share < of; share++) {
-        lightest = weights[share] < weights[lightest] ? share : lightest;
+        lightest = loads[share] < loads[lightest] ? share : lightest;
       }
-      weights[lightest] += 1.0 / (rank + 1);
+      loads[lightest] += weight.applyAsDouble(item);
       if (lightest == number - 1) {
-        own.add(byPopularity.get(rank));
+        own.add(item);
       }
     }
     return own;

@@ -3,8 +3,10 @@ package turntable.bench.work;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -40,6 +42,8 @@ public final class Workload {
     LONG_JOBS
   }
 
+  private static final int READ_PERCENT = 55;
+  private static final int DASHBOARD_PERCENT = 30;
   private static final int DASHBOARDS_PER_LAYOUT = 24;
   private static final long DASHBOARD_FEWEST_ROWS = 1_000;
   private static final long DASHBOARD_MOST_ROWS = 100_000;
@@ -72,7 +76,10 @@ public final class Workload {
         IntStream.range(0, Layout.COUNT * DASHBOARDS_PER_LAYOUT)
             .mapToObj(i -> Dashboard.Shape.random(random, i % 4 == 0))
             .toList();
-    own = new HashSet<>(share.take(byPopularity));
+    Map<Books, Double> percents = new HashMap<>();
+    Zipf.spread(100 - DASHBOARD_PERCENT, byPopularity, percents);
+    Zipf.spread(DASHBOARD_PERCENT, largeByPopularity, percents);
+    own = new HashSet<>(share.take(byPopularity, books -> percents.getOrDefault(books, 0.0)));
     if (share.of() > 1) {
       random.setSeed(seed + share.number());
     }
@@ -114,13 +121,14 @@ public final class Workload {
   }
 
   private @Nullable Operation ledgerline(int percent) {
-    Books books = popular(percent >= 55 && percent < 85 ? largeByPopularity : byPopularity);
+    boolean dashboard = percent >= READ_PERCENT && percent < READ_PERCENT + DASHBOARD_PERCENT;
+    Books books = popular(dashboard ? largeByPopularity : byPopularity);
     if (!owns(books)) {
       return null;
     }
-    return percent < 55
+    return percent < READ_PERCENT
         ? read(books)
-        : percent < 85 ? dashboard(books) : percent < 97 ? write(books) : catalogQuery(books);
+        : dashboard ? dashboard(books) : percent < 97 ? write(books) : catalogQuery(books);
   }
 
   private Books popular(List<Books> tables) {

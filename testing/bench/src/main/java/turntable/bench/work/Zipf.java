@@ -1,6 +1,9 @@
 package turntable.bench.work;
 
+import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import turntable.bench.data.LedgerTable;
 
 /** Zipf 1.0 over any range, with no table of weights. */
@@ -20,6 +23,14 @@ final class Zipf {
       if (random.nextDouble() * rank * Math.log1p(1.0 / rank) <= Math.log(2)) {
         return rank;
       }
+    }
+  }
+
+  /** Adds to {@code sums} the part of {@code total} that falls to each item. */
+  static <T> void spread(double total, List<T> byRank, Map<T, Double> sums) {
+    double all = IntStream.rangeClosed(1, byRank.size()).mapToDouble(rank -> 1.0 / rank).sum();
+    for (int rank = 1; rank <= byRank.size(); rank++) {
+      sums.merge(byRank.get(rank - 1), total / all / rank, Double::sum);
     }
   }
 
