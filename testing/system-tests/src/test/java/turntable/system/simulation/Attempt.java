@@ -115,19 +115,14 @@ final class Attempt {
     run("COMMIT");
   }
 
-  /**
-   * Sends the rest of the transaction in one piece. Each statement has its own allowance for waits.
-   */
+  /** Sends the rest of the transaction in one piece. */
   void commitAfter(List<String> statements) {
     inTransaction = false;
-    long since = micros();
     try {
-      client.run(String.join(";", statements) + "; COMMIT");
+      run(String.join(";", statements) + "; COMMIT");
     } catch (Client.Failure e) {
       inTransaction = !e.state.startsWith("08");
       throw e;
-    } finally {
-      slowestMicros = Math.max(slowestMicros, (micros() - since) / (statements.size() + 1));
     }
   }
 
