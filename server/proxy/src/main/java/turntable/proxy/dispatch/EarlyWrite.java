@@ -33,7 +33,9 @@ public final class EarlyWrite implements Runner {
       Links links, Statement statement, long definitionsAt, Sender sender) {
     Request.Target target =
         statement.isKeyedWrite() ? links.written().of(statement.tableIds()[0]) : null;
+    // A move records each wave before it flips it, so an older target may well name the old engine.
     return target != null
+            && target.position() >= definitionsAt
             && links.positions().areLikelyNewest(definitionsAt)
             && statement.earlyOdds().worthTrying()
         ? new EarlyWrite(
