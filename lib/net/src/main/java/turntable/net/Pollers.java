@@ -40,6 +40,7 @@ final class Pollers {
   private final LongAdder workedNanos = new LongAdder();
   private volatile SharedLoop[] loops = {};
   private volatile int wanted;
+  private volatile long scannedAt;
 
   /** With {@code most} at zero, nothing ever polls. */
   Pollers(int most) {
@@ -85,6 +86,7 @@ final class Pollers {
         now <= wanted || !polling.compareAndSet(now, now - 1);
         now = polling.get()) {
       long start = System.nanoTime();
+      scannedAt = start;
       for (SharedLoop loop : loops) {
         if (loop.poll()) {
           long end = System.nanoTime();
@@ -119,8 +121,10 @@ final class Pollers {
       }
       int allowed = Math.min(most, loops.length);
       boolean light = work < allowed * (areWanted() ? MOST_WORK : MOST_WORK_TO_START);
+      // A turn that blocks must hold up only its own loop.
+      boolean held = areWanted() && at - scannedAt > LOOK_NANOS;
       want(
-          often && spare && light
+          often && spare && light && !held
               ? Math.clamp((long) Math.ceil(work / WORK_PER_POLLER), 1, allowed)
               : 0);
     }
