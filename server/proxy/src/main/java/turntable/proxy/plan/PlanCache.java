@@ -24,7 +24,7 @@ public final class PlanCache {
    * What a plan costs when its trees are shared: its text twice, its names and its result's
    * columns.
    */
-  private static final int BYTES_PER_PLAN = 1500;
+  private static final int BYTES_PER_PLAN = 3_000;
 
   /** An estimate of what trees cost, with their rewritten form. */
   private static final int TREE_BYTES_PER_CHARACTER = 50;
