@@ -95,7 +95,10 @@ final class HeapPages {
         advise(page, SMALL_PAGE, MADV_POPULATE_WRITE);
       }
       advise(start, CHUNK, MADV_COLLAPSE);
-      advise(start, CHUNK, MADV_POPULATE_WRITE);
+      // A little at a time, since the collector can map nothing during this request.
+      for (long page = start; page < start + CHUNK; page += HUGE_PAGE) {
+        advise(page, HUGE_PAGE, MADV_POPULATE_WRITE);
+      }
       int _ = (int) munmap.invokeExact(reserved, room);
     } catch (Throwable e) {
       throw new IllegalStateException("cannot make the heap's pages", e);
