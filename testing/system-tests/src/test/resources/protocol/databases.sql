@@ -1,5 +1,6 @@
 \set home :DBNAME
 CREATE TABLE only_here (a int);
+CREATE TABLE in_both (id serial);
 CREATE DATABASE second ENCODING 'UTF8' TEMPLATE template0;
 CREATE DATABASE second;
 CREATE DATABASE odd COLOUR red;
@@ -12,6 +13,10 @@ SELECT current_database(), to_regclass('databases.only_here'), to_regnamespace('
 CREATE SCHEMA databases;
 CREATE TYPE databases.kind AS ENUM ('a');
 CREATE TABLE only_here (b text PRIMARY KEY, k kind DEFAULT 'a', id serial);
+CREATE TABLE in_both (id serial);
+ALTER SEQUENCE in_both_id_seq RENAME TO other_seq;
+ALTER SEQUENCE other_seq RENAME TO in_both_id_seq;
+DROP TABLE in_both;
 CREATE TABLE child (b text REFERENCES only_here);
 CREATE VIEW v AS SELECT * FROM only_here;
 CREATE TEMP TABLE passing AS SELECT 1 AS n;
@@ -24,6 +29,7 @@ SELECT pg_try_advisory_lock(1), has_database_privilege('second', 'CONNECT'), pg_
 DROP DATABASE second;
 \connect :home
 SELECT * FROM only_here;
+INSERT INTO in_both DEFAULT VALUES RETURNING id;
 SELECT to_regtype('kind'), (SELECT count(*) FROM pg_class WHERE relname = 'only_here');
 ALTER DATABASE second RENAME TO renamed;
 SELECT datname FROM pg_database WHERE datname IN ('second', 'renamed');

@@ -66,7 +66,18 @@ final class IcebergTypes {
       case TIME -> Types.TimeType.get();
       case TIMESTAMP -> Types.TimestampType.withoutZone();
       case TIMESTAMPTZ -> Types.TimestampType.withZone();
-      case INTERVAL, CHAR, REGCLASS, REGTYPE, REGPROC, REGNAMESPACE, VOID, RECORD, UNKNOWN, ENUM ->
+      case INTERVAL,
+          CHAR,
+          REGCLASS,
+          REGTYPE,
+          REGPROC,
+          REGNAMESPACE,
+          VOID,
+          RECORD,
+          UNKNOWN,
+          ENUM,
+          TIMETZ,
+          INET ->
           throw refusal(column);
     };
   }

@@ -197,6 +197,7 @@ public final class Entries {
   /** The tables with a default that {@link #nextValueOf} made. */
   public List<Item> tablesWithDefault(String expression) {
     return dependents(Item.idOfDefault(expression))
+        .filter(this::isHere)
         .filter(table ->
             table.table().columns().stream()
                 .anyMatch(column -> expression.equals(column.defaultExpression())))

@@ -19,6 +19,7 @@ import turntable.sql.type.SqlType;
  * An entry with its bytes decoded. Each definition of an entry is one instance, so identity tells
  * whether it has changed.
  */
+@SuppressWarnings("BadInstanceof") // A pattern names a value that may be null.
 public final class Item {
   private final Entry entry;
   private final @Nullable StoredObject object;

@@ -12,6 +12,7 @@ import turntable.sql.schema.Partition;
 import turntable.sql.schema.StoredObject;
 
 /** The partitions of one table, at all levels. */
+@SuppressWarnings("BadInstanceof") // A pattern names a value that may be null.
 public record PartitionTree(Entries entries, Item table) {
   /** {@code member} is a partitioned table or a partition. */
   public static PartitionTree of(Item member, Entries entries) {

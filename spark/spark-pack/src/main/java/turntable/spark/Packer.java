@@ -95,8 +95,7 @@ final class Packer {
         out.append(value instanceof Long ? 'i' : value instanceof String ? 't' : 'b');
         switch (value) {
           case Long number -> integer(number);
-          case String text -> text(text);
-          default -> bytes(Types.codec(type).toBinary(value));
+          case String text -> text(text); case byte[] sorted -> bytes(sorted); default -> bytes(Types.codec(type).toBinary(value));
         }
       }
     }

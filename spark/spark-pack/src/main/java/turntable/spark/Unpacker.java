@@ -1,5 +1,6 @@
 package turntable.spark;
 
+import turntable.sql.type.TypeKind;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -82,7 +83,7 @@ final class Unpacker {
           switch (next()) {
             case 'i' -> integer();
             case 't' -> text();
-            default -> Types.codec(type).fromBinary(bytes());
+            default -> type.kind() == TypeKind.INET ? bytes() : Types.codec(type).fromBinary(bytes());
           };
     };
   }

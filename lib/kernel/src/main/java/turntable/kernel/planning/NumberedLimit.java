@@ -99,7 +99,7 @@ final class NumberedLimit {
           && IntStream.range(0, arguments.size())
               .allMatch(i -> same(arguments.get(i), call.arguments().get(i)));
     }
-    return one instanceof Expr.Constant(Long value, _) && other instanceof Expr.Constant constant
+    return (one instanceof Expr.Constant(Long value, _) && other instanceof Expr.Constant constant)
         ? value.equals(constant.value())
         : one.equals(other);
   }

@@ -29,7 +29,8 @@ public enum Form {
           REGTYPE,
           REGPROC,
           REGNAMESPACE,
-          ENUM ->
+          ENUM,
+          TIMETZ ->
           LONGS;
       case FLOAT4, FLOAT8 -> DOUBLES;
       case NUMERIC -> DECIMALS;

@@ -150,7 +150,7 @@ final class CallBinder {
   }
 
   /** Puts named arguments in their places, and fills in defaults. */
-  private static List<Expression> positional(String name, FunctionCall call) {
+  static List<Expression> positional(String name, FunctionCall call) {
     List<Functions.NamedParameter> parameters = Functions.namedParameters(name);
     List<Expression> arguments = new ArrayList<>();
     Map<String, Expression> named = new HashMap<>();

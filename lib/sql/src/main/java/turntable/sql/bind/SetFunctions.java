@@ -37,7 +37,10 @@ final class SetFunctions {
       throw scope.clause().forbids("set-returning functions", SqlState.FEATURE_NOT_SUPPORTED, 0);
     }
     Plan.FunctionScan made =
-        scan(CallBinder.name(call), scope.bind(call.arguments()), scope.binding());
+        scan(
+            CallBinder.name(call),
+            scope.bind(CallBinder.positional(CallBinder.name(call), call)),
+            scope.binding());
 
     List<Plan.FunctionScan> scans = scope.block().setFunctions;
     Plan.FunctionScan scan =
@@ -150,7 +153,7 @@ final class SetFunctions {
     try {
       CallBinder.rejectAggregateSyntax(call);
       String name = CallBinder.name(call);
-      List<Expr> arguments = scope.bind(call.arguments());
+      List<Expr> arguments = scope.bind(CallBinder.positional(CallBinder.name(call), call));
       return name.equals("unnest") && arguments.size() > 1
           ? arguments.stream().<Plan>map(array -> scan(name, List.of(array), binding)).toList()
           : List.of(scan(name, arguments, binding));

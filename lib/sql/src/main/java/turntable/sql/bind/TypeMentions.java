@@ -29,9 +29,8 @@ public final class TypeMentions {
   static String qualify(String text, Function<String, Object> parser, Namespace namespace) {
     Map<Integer, String> edits = new HashMap<>();
     for (Object part : Spelling.parts(parser.apply(text))) {
-      if (part instanceof TypeName name
-          && TypeNames.resolve(name, namespace) instanceof SqlType type
-          && type.named() != null) {
+      if (part instanceof TypeName name && TypeNames.resolve(name, namespace).named() != null) {
+        SqlType type = TypeNames.resolve(name, namespace);
         edits.put(name.name().position(), Types.sqlName(name.array() ? type.element() : type));
       }
     }

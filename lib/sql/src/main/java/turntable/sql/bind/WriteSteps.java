@@ -39,6 +39,8 @@ import turntable.sql.type.TypeKind;
  */
 public record WriteSteps(BoundStatement whole, List<Step> steps) {
   /**
+   * One write or query.
+   *
    * @param feeds the parameter that takes its rows, or -1 for the step whose rows are the client's
    * @param touches for a table that several steps write, the parameter that gathers the keys of the
    *     rows written, which later steps leave alone; else -1. The keys are its last columns.

@@ -33,6 +33,7 @@ import turntable.sql.type.SqlType;
  * The table that a statement writes or locks, and the layout of {@link Program.Write}'s queries for
  * it.
  */
+@SuppressWarnings("BadInstanceof") // A pattern names a value that may be null.
 final class WriteTarget {
   /** A stored row as a write reads it. */
   record OldRow(List<Column> columns, Column rowId, Column stamp) {

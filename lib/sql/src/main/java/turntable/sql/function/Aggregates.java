@@ -76,7 +76,7 @@ final class Aggregates {
   }
 
   private static final String ORDERED_TYPES =
-      "int2 int4 int8 float4 float8 numeric text bpchar date time timestamp timestamptz interval oid anyarray anyenum";
+      "int2 int4 int8 float4 float8 numeric text bpchar date time timestamp timestamptz interval oid anyarray anyenum timetz inet";
 
   private Aggregates() {}
 

@@ -127,6 +127,10 @@ public final class Casts {
   /** What the value of this literal depends on. */
   public static Volatility literalVolatility(String text, SqlType type) {
     Volatility worst = inputVolatility(type);
+    if (type.kind() == TypeKind.TIMETZ) {
+      // Without an offset it takes the zone's for today.
+      return !type.array() && text.matches("(?s).*[-+zZuU].*") ? Volatility.IMMUTABLE : worst;
+    }
     return worst == Volatility.STABLE && !CLOCK_WORDS.matcher(text).find()
         ? outputVolatility(type)
         : worst;
@@ -188,8 +192,9 @@ public final class Casts {
       case TEXT, VARCHAR, BPCHAR -> to == TypeKind.CHAR ? Context.ASSIGNMENT : null;
       case BOOL -> to == TypeKind.INT4 ? Context.EXPLICIT : null;
       case INT4 -> to == TypeKind.BOOL || to == TypeKind.CHAR ? Context.EXPLICIT : null;
-      case TIME -> to == TypeKind.INTERVAL ? Context.IMPLICIT : null;
-      case TIMESTAMP, TIMESTAMPTZ, INTERVAL -> to == TypeKind.TIME ? Context.ASSIGNMENT : null;
+      case TIME -> to == TypeKind.INTERVAL || to == TypeKind.TIMETZ ? Context.IMPLICIT : null;
+      case TIMESTAMPTZ -> to == TypeKind.TIME || to == TypeKind.TIMETZ ? Context.ASSIGNMENT : null;
+      case TIMESTAMP, TIMETZ, INTERVAL -> to == TypeKind.TIME ? Context.ASSIGNMENT : null;
       case JSON -> to == TypeKind.JSONB ? Context.ASSIGNMENT : null;
       case JSONB ->
           to == TypeKind.JSON
@@ -223,6 +228,9 @@ public final class Casts {
   private static Volatility volatility(SqlType from, SqlType to) {
     if (isTextual(from.kind()) || isTextual(to.kind())) {
       return max(outputVolatility(from), inputVolatility(to));
+    }
+    if (from.kind() == TypeKind.TIME && to.kind() == TypeKind.TIMETZ) {
+      return Volatility.STABLE;
     }
     return (from.kind() == TypeKind.TIMESTAMPTZ) != (to.kind() == TypeKind.TIMESTAMPTZ)
         ? Volatility.ZONED

@@ -13,6 +13,7 @@ import turntable.sql.SqlState;
 import turntable.sql.type.DateTimes;
 import turntable.sql.type.Environment;
 import turntable.sql.type.Floats;
+import turntable.sql.type.InetCodec;
 import turntable.sql.type.Integers;
 import turntable.sql.type.Interval;
 import turntable.sql.type.NonFinite;
@@ -23,6 +24,7 @@ import turntable.sql.type.Texts;
 import turntable.sql.type.TypeCodec;
 import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
+import turntable.sql.type.ZonedTimeCodec;
 
 /** What each cast does to a value. {@link Casts} says which ones exist. */
 final class Conversions {
@@ -75,6 +77,9 @@ final class Conversions {
     if (from.equals(SqlType.BOOL) && to.kind() != TypeKind.NAME) {
       return value.toString();
     }
+    if (from.kind() == TypeKind.INET && !from.array() && to.kind() != TypeKind.NAME) {
+      return InetCodec.withMask((byte[]) value);
+    }
     String text = Types.codec(from).toText(value, environment);
     return from.kind() == TypeKind.BPCHAR && !from.array() && to.kind() != TypeKind.BPCHAR
         ? Texts.withoutPadding(text)
@@ -95,6 +100,7 @@ final class Conversions {
       case OID, REGCLASS, REGTYPE, REGPROC, REGNAMESPACE ->
           (value, _) -> toObjectId((Long) value, from);
       case DATE -> (value, environment) -> DateTimes.date(local((Long) value, from, environment));
+      case TIMETZ -> (value, environment) -> toZonedTime((Long) value, from, environment);
       case TIME -> (value, environment) -> toTime(value, from, to, environment);
       case TIMESTAMP ->
           (value, environment) ->
@@ -203,11 +209,26 @@ final class Conversions {
     if (value instanceof Interval interval) {
       return DateTimes.fit(DateTimes.timeOfDay(interval.micros()), to);
     }
+    if (from == TypeKind.TIMETZ) {
+      return DateTimes.fit(ZonedTimeCodec.time((Long) value), to);
+    }
     long moment = local((Long) value, from, environment);
     if (!DateTimes.isFinite(moment)) {
       return null;
     }
     return DateTimes.fit(from == TypeKind.TIME ? moment : DateTimes.timeOfDay(moment), to);
+  }
+
+  private static @Nullable Long toZonedTime(long value, TypeKind from, Environment environment) {
+    if (from == TypeKind.TIME) {
+      return ZonedTimeCodec.today(value, environment);
+    }
+    return DateTimes.isFinite(value)
+        ? Long.valueOf(
+            ZonedTimeCodec.of(
+                DateTimes.timeOfDay(local(value, from, environment)),
+                DateTimes.offsetAt(value, environment.timeZone())))
+        : null;
   }
 
   /** Canonical jsonb shows its kind in its first character. */

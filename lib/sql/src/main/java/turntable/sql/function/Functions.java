@@ -299,6 +299,7 @@ public final class Functions {
           named(null, "year", "month", "mday", "hour", "min", "sec");
       case "jsonb_path_exists",
           "jsonb_path_match",
+          "jsonb_path_query",
           "jsonb_path_query_array",
           "jsonb_path_query_first" ->
           Stream.of(named(null, "target", "path"), named("{}", "vars"), named("false", "silent"))

@@ -12,6 +12,18 @@ final class Library {
           "~~ or !~~ or like_escape or btrim or ltrim or rtrim(bytea, bytea): bytea",
           "overlay(bytea, bytea, int4; int4): bytea",
           "length(bytea, name): int4",
+          "+ or -(timetz, interval): timetz",
+          "+(interval, timetz): timetz",
+          "+(date, timetz): timestamptz",
+          "+(timetz, date): timestamptz",
+          "timezone(text, timetz): timetz",
+          "timezone(interval, timetz): timetz",
+          "extract or date_part(text, timetz): numeric",
+          "overlaps(timetz, timetz, timetz, timetz): bool",
+          "+ or -(inet, int8): inet",
+          "+(int8, inet): inet",
+          "- or & or |(inet, inet): inet",
+          "~(inet): inet",
           "@@(text, text): bool",
           "pg_terminate_backend(int4, int8): bool");
 
@@ -53,6 +65,7 @@ final class Library {
     ElementEdits.register(registry);
     Hashes.register(registry);
     EnumFunctions.register(registry);
+    InetFunctions.register(registry);
     return registry;
   }
 

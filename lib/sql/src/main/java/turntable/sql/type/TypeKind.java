@@ -12,6 +12,7 @@ package turntable.sql.type;
  *       NonFinite} for numeric;
  *   <li>{@code String} for the text types, json and jsonb (in its canonical text); {@code byte[]}
  *       for bytea; {@code UUID}; {@link Interval};
+ *   <li>for timetz and inet, what {@link ZonedTimeCodec} and {@link InetCodec} describe;
  *   <li>an unmodifiable {@code List} for an array, and a {@link RowValue} for a record.
  * </ul>
  */
@@ -45,5 +46,7 @@ public enum TypeKind {
   VOID,
   RECORD,
   UNKNOWN,
-  ENUM
+  ENUM,
+  TIMETZ,
+  INET
 }

@@ -37,13 +37,10 @@ public final class Types {
   private static final Map<String, SqlType> BY_NAME = indexNames();
   private static final Set<String> KNOWN_BUT_MISSING =
       Set.of(
-          "timetz",
-          "time with time zone",
           "money",
           "bit",
           "varbit",
           "bit varying",
-          "inet",
           "cidr",
           "macaddr",
           "macaddr8",
@@ -120,7 +117,7 @@ public final class Types {
   public static boolean isPreferred(SqlType type) {
     return !type.array()
         && switch (type.kind()) {
-          case BOOL, FLOAT8, OID, TEXT, TIMESTAMPTZ, INTERVAL -> true;
+          case BOOL, FLOAT8, OID, TEXT, TIMESTAMPTZ, INTERVAL, INET -> true;
           default -> false;
         };
   }
@@ -201,6 +198,7 @@ public final class Types {
     }
     return switch (type.kind()) {
       case NUMERIC -> numeric(first, modifiers.size() > 1 ? modifiers.get(1) : 0);
+      case TIMETZ -> throw SqlException.unsupported("a precision for time with time zone");
       case VARCHAR, BPCHAR -> {
         String subject =
             "length for type " + (type.kind() == TypeKind.VARCHAR ? "varchar" : "char");
@@ -280,6 +278,8 @@ public final class Types {
       case VOID -> new Facts(2278, 0, 4, 'P', "void");
       case RECORD -> new Facts(2249, 2287, -1, 'P', "record");
       case UNKNOWN -> new Facts(705, 0, -2, 'X', "unknown");
+      case TIMETZ -> new Facts(1266, 1270, 12, 'D', "time with time zone");
+      case INET -> new Facts(869, 1041, -1, 'I', "inet");
       case ENUM -> new Facts(3500, 0, 4, 'E', "anyenum");
     };
   }
@@ -298,6 +298,8 @@ public final class Types {
       case JSON, JSONB -> new JsonCodec(type.kind());
       case OID, REGCLASS, REGTYPE, REGPROC, REGNAMESPACE -> new ObjectIdCodec(type.kind());
       case RECORD -> new RecordCodec();
+      case TIMETZ -> new ZonedTimeCodec();
+      case INET -> new InetCodec();
       case ENUM ->
           new EnumCodec(
               type.named() instanceof NamedType.Enumeration labels

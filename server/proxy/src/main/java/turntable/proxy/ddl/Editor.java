@@ -28,6 +28,7 @@ import turntable.sql.schema.StoredObject;
 import turntable.sql.syntax.QualifiedName;
 
 /** Finds, creates, replaces and drops entries on behalf of a role. */
+@SuppressWarnings("BadInstanceof") // A pattern names a value that may be null.
 public final class Editor {
   private static final Set<String> PREDEFINED_ROLES =
       Set.of(

@@ -26,6 +26,7 @@ import turntable.sql.type.SqlType;
  * Makes, attaches, detaches and empties partitions. A partitioned table is one stored table, and
  * each partition is a view of some of its rows.
  */
+@SuppressWarnings("BadInstanceof") // A pattern names a value that may be null.
 final class Partitions {
   private final Editor editor;
 
@@ -140,10 +141,11 @@ final class Partitions {
     List<Definition.TableColumn> columns =
         stored.stream()
             .map(column ->
-                Editor.column(table, column.name()) instanceof Definition.TableColumn own
-                        && !own.generated()
-                    ? column.withDefault(own.defaultExpression(), Definition.Identity.NONE)
-                    : column)
+                column.generated()
+                    ? column
+                    : column.withDefault(
+                        Editor.column(table, column.name()).defaultExpression(),
+                        Definition.Identity.NONE))
             .toList();
     UnaryOperator<Integer> storedId =
         id -> id == 0 ? 0 : Editor.column(tree.table(), table.table().column(id).name()).id();

@@ -25,6 +25,7 @@ import turntable.sql.type.Types;
  * Keeps the copies of an enum or a domain in step with it, in the tables, views and domains that
  * use it.
  */
+@SuppressWarnings("BadInstanceof") // A pattern names a value that may be null.
 final class TypeUsers {
   private final Editor editor;
 

@@ -20,6 +20,7 @@ import turntable.sql.type.NamedType;
  * pg_depend, with the rules and the extension that its rows name. pg_dump orders its output by
  * these.
  */
+@SuppressWarnings("BadInstanceof") // A pattern names a value that may be null.
 final class Dependencies {
 
   private static final long DEFAULT_CATALOG = 2604;
@@ -105,7 +106,8 @@ final class Dependencies {
 
   private static Stream<Row> onTypes(RelationInfo user) {
     if (user.domain() instanceof NamedType.Domain domain) {
-      return Stream.ofNullable(domain.base().named())
+      return domain.base().declared().stream()
+          .limit(1)
           .map(base ->
               new Row(
                   ObjectIds.TYPE_CATALOG, user.id(), ObjectIds.TYPE_CATALOG, base.oid(), 0, 'n'));

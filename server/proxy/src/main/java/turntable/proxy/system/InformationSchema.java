@@ -408,7 +408,7 @@ final class InformationSchema {
             : type.typmod();
     return switch (type.kind()) {
       case DATE -> 0;
-      case TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> stated < 0 ? 6 : stated;
+      case TIME, TIMETZ, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> stated < 0 ? 6 : stated;
       default -> null;
     };
   }

@@ -18,6 +18,7 @@ import turntable.sql.type.SqlArrays;
 import turntable.sql.type.Types;
 
 /** The tables and views of pg_catalog that describe schemas, relations and their parts. */
+@SuppressWarnings("BadInstanceof") // A pattern names a value that may be null.
 final class RelationCatalogs {
   static final long HEAP = 2;
 

@@ -191,7 +191,7 @@ final class TypeCatalogs {
 
   static char alignment(SqlType type) {
     return switch (type.element().kind()) {
-      case INT8, FLOAT8, TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL, RECORD -> 'd';
+      case INT8, FLOAT8, TIME, TIMETZ, TIMESTAMP, TIMESTAMPTZ, INTERVAL, RECORD -> 'd';
       case INT2 -> type.array() ? 'i' : 's';
       default -> Types.length(type) == -1 || Types.length(type) == Integer.BYTES ? 'i' : 'c';
     };
@@ -200,7 +200,9 @@ final class TypeCatalogs {
   static char storage(SqlType type) {
     return Types.length(type) != -1 || type.isVector()
         ? 'p'
-        : type.unmodified().equals(SqlType.NUMERIC) ? 'm' : 'x';
+        : !type.array() && (type.kind() == TypeKind.NUMERIC || type.kind() == TypeKind.INET)
+            ? 'm'
+            : 'x';
   }
 
   static long collation(SqlType type) {

@@ -2,6 +2,7 @@ package turntable.proxy.system;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +41,7 @@ record TypeInfo(SqlType type, @Nullable RelationInfo definer) {
 
   /** Among the types of schemas. */
   static @Nullable TypeInfo find(long oid, Directory directory) {
-    return Stream.ofNullable(directory.definerOf(oid))
+    return Optional.ofNullable(directory.definerOf(oid)).stream()
         .flatMap(TypeInfo::definedBy)
         .filter(info -> oid(info.type) == oid)
         .findFirst()

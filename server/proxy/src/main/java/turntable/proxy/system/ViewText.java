@@ -25,6 +25,7 @@ import turntable.sql.syntax.Query;
  * A view's query as PostgreSQL shows it. Failing that, it is as it was written, changed only where
  * it would now mean something else to this session. pg_dump relies on that.
  */
+@SuppressWarnings("BadInstanceof") // A pattern names a value that may be null.
 record ViewText(Definition.View view, Directory directory) {
   /** A star of columns, or a join by whatever columns match. */
   private static final Pattern TAKES_ALL_COLUMNS = Pattern.compile("(?i)(?<!\\()\\*|\\bnatural\\b");

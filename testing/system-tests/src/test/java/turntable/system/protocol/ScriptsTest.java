@@ -57,7 +57,8 @@ final class ScriptsTest {
         "refreshes",
         "databases",
         "partitions",
-        "chained_writes"
+        "chained_writes",
+        "addresses"
       })
   void printsWhatPostgresPrints(String script) {
     String expected = transcript(postgres, script);

@@ -17,11 +17,20 @@ record Statement(int session, String sql) implements Step {
     return TABLE.matcher(sql).results().map(match -> match.group(1)).distinct().toList();
   }
 
-  /** The table on which it takes locks, if any. */
+  /** The tables on which it takes locks. */
   List<String> targets() {
     if (!onlyReads()
         && (startsWith("SET CONSTRAINTS") || tables().stream().anyMatch(FAMILY::contains))) {
       return FAMILY;
+    }
+    if (startsWith("WITH")) {
+      return tables().stream()
+          .filter(table ->
+              contains(
+                  "UPDATE " + table + " ",
+                  "INSERT INTO " + table + " ",
+                  "DELETE FROM " + table + " "))
+          .toList();
     }
     return onlyReads() ? List.of() : tables().stream().limit(1).toList();
   }
