@@ -33,7 +33,11 @@ run's place, under the newer layers, so no entry ever has to be judged current.
 
 **The tail.** Its entries are made by readers, from the difference between their version's tree and the last reader's. The first form (668e958)
 kept one growing set for all versions. That was right, since entries only suggest, but a queue left every finished row at the head of the set until
-the next flush. An immutable tree for each version has none.
+the next flush. An immutable tree for each version has none. Unique checks went back to the growing set, in a hash map: making the tree of
+every version was a fifth of a busy writer's samples. A key that has passed through more than four rows still asks the tree.
+
+**Loads** sorted each unique key's values a second time to find duplicates, and took 5.5 times as long with three indexes as with none. The index's
+own sort shows equal neighbours for nothing, so the second sort now runs only to word an error, and the ratio is 2.1 to 2.6.
 
 **A cold look-up on several runs** took up to two requests for each run and one for the page, against a bound of three in all.
 
