@@ -19,6 +19,7 @@ public final class OpenTransaction {
   private final long id;
   private final Address caller;
   private final long since = System.nanoTime();
+  private volatile boolean takenOver;
   private final Map<TableWriter, Holder> holders = new HashMap<>(2);
   private final Map<TableWriter, Seal> seals = new HashMap<>(0);
 
@@ -39,8 +40,13 @@ public final class OpenTransaction {
     return caller;
   }
 
+  /** It began on another node, which may have missed its end. */
+  void noteTakenOver() {
+    takenOver = true;
+  }
+
   boolean olderThan(Duration age) {
-    return System.nanoTime() - since > age.toNanos();
+    return takenOver || System.nanoTime() - since > age.toNanos();
   }
 
   synchronized Map<TableWriter, Holder> holders() {

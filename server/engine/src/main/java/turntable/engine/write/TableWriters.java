@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import turntable.catalog.api.Fleet;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.TableHead;
 import turntable.engine.run.AgainException;
@@ -147,8 +148,10 @@ final class TableWriters {
 
   private boolean isGivenAway(long tableId) {
     GivenAway given = givenAway.get(tableId);
+    Fleet fleet = services.catalog().fleet();
     return given != null
-        && (given.to() == null || services.catalog().fleet().members().contains(given.to()));
+        && (given.to() == null
+            || (fleet.members().contains(given.to()) && !fleet.limps(given.to())));
   }
 
   /** Notes an epoch, and returns the newest that was known before. */
@@ -215,6 +218,7 @@ final class TableWriters {
 
   private boolean regrant(TableWriter writer, EngineProtocol.Holding holding, long now) {
     OpenTransaction transaction = transactions.of(holding.transaction(), holding.caller());
+    transaction.noteTakenOver();
     try {
       Holder holder = transaction.holderIn(writer);
       holder.noteKeptFor(holding.keptNanos());

@@ -47,6 +47,7 @@ final class Exchange {
   private final Nodes.Health health;
   private final long id;
   private final boolean mayCommit;
+  private final boolean limpedAtStart;
   private final long started = System.nanoTime();
   private final CompletableFuture<Reply> reply;
 
@@ -83,6 +84,7 @@ final class Exchange {
         request instanceof Request run
             && run.work() instanceof Request.Write write
             && write.commitId() != null;
+    this.limpedAtStart = links.nodes().limps(node);
     this.health = links.nodes().health(node);
     this.heardAtLastSlice = health.lastHeard();
     this.call =
@@ -247,6 +249,9 @@ final class Exchange {
       giveUp(RpcException.Reason.TIMED_OUT, "does not answer");
     } else if (overdue && stuck) {
       giveUp(RpcException.Reason.HANDLER_FAILED, "is not getting on");
+    } else if (queued && !limpedAtStart && links.nodes().limps(node)) {
+      // It may be cut off from the lock's holder, whom the table's next writer can ask.
+      giveUp(RpcException.Reason.HANDLER_FAILED, "has lost its tables to another node");
     }
   }
 
@@ -320,7 +325,9 @@ final class Exchange {
       return noteDraws(answer);
     } catch (RpcException failure) {
       budget.noteAttempt(workedNanos(progress.queued(), isQueued()), 0, false);
-      if (failure.reason() != RpcException.Reason.HANDLER_FAILED) {
+      if (failure.reason() == RpcException.Reason.TIMED_OUT) {
+        links.nodes().suspectAsSilent(node);
+      } else if (failure.reason() != RpcException.Reason.HANDLER_FAILED) {
         links.nodes().suspect(node);
       }
       if (failure.reason() == RpcException.Reason.DISCONNECTED) {

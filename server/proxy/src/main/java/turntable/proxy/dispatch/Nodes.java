@@ -110,6 +110,10 @@ final class Nodes {
     return catalog.fleet().members().contains(node);
   }
 
+  boolean limps(Member node) {
+    return catalog.fleet().limps(node);
+  }
+
   /**
    * Call it each time that an engine turns out to have no usable node. Once an outage has outlasted
    * a statement's budget, statements fail at once, or their waits would add up behind each other's
@@ -209,6 +213,15 @@ final class Nodes {
     }
   }
 
+  /**
+   * This proxy now uses a stand-in, while others may still reach the node. The leader is told at
+   * once, as the two writers reject each other's commits until it decides.
+   */
+  void suspectAsSilent(Member node) {
+    catalog.setUnreachable(node, true);
+    suspect(node);
+  }
+
   void noteLagging(Member node) {
     if (laggards.add(node)) {
       recheck(node, laggards);
@@ -225,7 +238,7 @@ final class Nodes {
       return;
     }
     if (checksLeft == 0) {
-      suspect(node);
+      suspectAsSilent(node);
     } else {
       CompletableFuture.delayedExecutor(
               TimeLimits.SILENCE.toMillis() / (SILENT_CHECKS + 1), TimeUnit.MILLISECONDS)
