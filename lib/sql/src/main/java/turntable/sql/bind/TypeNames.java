@@ -47,6 +47,9 @@ final class TypeNames {
   private static SqlType find(TypeName name, Namespace namespace) {
     String stated = name.name().schema();
     String word = name.name().name();
+    if (stated == null && Types.isBuiltIn(word) && !namespace.searchPath().contains(CATALOG)) {
+      return builtIn(name);
+    }
     for (String schema : stated == null ? namespace.searchPath() : List.of(stated)) {
       if (schema.equals(CATALOG) && Types.isBuiltIn(word)) {
         return builtIn(name);
