@@ -28,9 +28,6 @@ class DriftTest {
   private static final FaultyEngineB ENGINE_B = new FaultyEngineB();
   private static final AtomicInteger TABLES = new AtomicInteger();
 
-  /** Its replacement does decimal arithmetic on a product that B does not hold as a decimal. */
-  private static final String CANNOT_BE_PLANTED = "update truncates a fee";
-
   private static EmbeddedCluster cluster;
 
   private Sql sql;
@@ -101,7 +98,7 @@ class DriftTest {
   @ValueSource(strings = {"planted-blind.csv", "planted-blind-2.csv"})
   void everyBlindFaultIsCaughtAndNineInTenBeforeAnyClientSeesThem(String list) throws SQLException {
     List<Fault> faults =
-        Fault.read(list).filter(fault -> !fault.name().equals(CANNOT_BE_PLANTED)).toList();
+        Fault.read(list).toList();
     List<Fault> leftToSamples = new ArrayList<>();
     for (Fault fault : faults) {
       table = "payments_" + TABLES.incrementAndGet();

@@ -13,8 +13,11 @@ import java.util.stream.Stream;
  * for the table.
  */
 record Fault(String name, String pattern, String replacement, String statement) {
+  /** Its replacement does decimal arithmetic on a product that B does not hold as a decimal. */
+  private static final String CANNOT_BE_PLANTED = "update truncates a fee";
+
   static Stream<Fault> all() {
-    return Stream.of("planted.csv", "planted-blind.csv").flatMap(Fault::read);
+    return Stream.of("planted.csv", "planted-blind.csv", "planted-blind-2.csv").flatMap(Fault::read);
   }
 
   static Stream<Fault> read(String resource) {
@@ -23,7 +26,8 @@ record Fault(String name, String pattern, String replacement, String statement) 
           .lines()
           .skip(1)
           .map(line -> line.split("; ", 4))
-          .map(fields -> new Fault(fields[0], fields[1].strip(), fields[2].strip(), fields[3]));
+          .map(fields -> new Fault(fields[0], fields[1].strip(), fields[2].strip(), fields[3]))
+          .filter(fault -> !fault.name().equals(CANNOT_BE_PLANTED));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
