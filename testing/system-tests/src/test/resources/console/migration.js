@@ -8,8 +8,9 @@ require("./browser")(async ({ page, site, see, press, picture, signIn }) => {
   await see("clerk is not one");
   await signIn();
   await see(`1 of ${tables} on engine B`);
-  await see(`The first 50 of ${tables + 1}.`, "#needs");
+  await see(`each of ${(tables - 1).toLocaleString("en-US")} tables`, "#needs");
   await page.locator("#plot path.a").waitFor({ state: "attached" });
+  await see(/^10* ms$/, "#plot svg");
 
   const token = await page.locator("[name=token]").first().inputValue();
   const forge = async (form, headers) => (await page.request.post(`${site}/migrate`, { form, headers })).status();
@@ -41,6 +42,9 @@ require("./browser")(async ({ page, site, see, press, picture, signIn }) => {
   await press("Undo");
   await see("it has not moved", "#needs");
 
+  await page.getByLabel("Find a table").fill("other_");
+  await press("Find");
+  await see(`The first 50 of ${tables - 1}.`);
   await page.getByLabel("Find a table").fill("other_17");
   await press("Find");
   await page.getByRole("link", { name: "History" }).first().click();

@@ -20,6 +20,16 @@ public final class ControlProtocol {
   public static final Method<Nothing, Traffic> TRAFFIC =
       Method.of("control.traffic", Nothing.class, Traffic.class);
 
+  public static final Method<Nothing, Needs> NEEDS =
+      Method.of("control.needs", Nothing.class, Needs.class);
+
+  /** These two are for asking often, and may repeat an answer of some seconds ago. */
+  public static final Method<Nothing, Needs> RECENT_NEEDS =
+      Method.of("control.recentNeeds", Nothing.class, Needs.class);
+
+  public static final Method<Nothing, Progress> RECENT_PROGRESS =
+      Method.of("control.recentProgress", Nothing.class, Progress.class);
+
   public static final Method<Nothing, History> HISTORY =
       Method.of("control.history", Nothing.class, History.class);
 
@@ -77,8 +87,15 @@ public final class ControlProtocol {
     }
   }
 
-  /** What is known of the tables that match a pattern. {@code calls} are of the obstacles. */
-  public record Readiness(List<Evidence> tables, List<Obstacle> obstacles, List<Calls> calls) {}
+  /** What is known of the tables that match a pattern. */
+  public record Readiness(List<Evidence> tables, List<Obstacle> obstacles) {}
+
+  /** What needs engine A: one obstacle for each shape, who sends those, and the tables there. */
+  public record Needs(List<Obstacle> shapes, List<Calls> calls, long[] held, long[] notMoved) {}
+
+  public record Progress(List<SchemaProgress> schemas) {}
+
+  public record SchemaProgress(String schema, long tables, long onB) {}
 
   /** The shapes that a table has been sent since {@code sinceMillis}, which is 0 if unknown. */
   public record Evidence(long tableId, long seen, long passed, long sinceMillis) {}

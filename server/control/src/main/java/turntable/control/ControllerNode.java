@@ -17,7 +17,6 @@ import turntable.controlapi.ControlProtocol;
 import turntable.controlapi.ControlProtocol.*;
 import turntable.controlapi.Quarantine;
 import turntable.controlapi.RecordWriter;
-import turntable.controlapi.TablePattern;
 import turntable.net.Deadline;
 import turntable.net.Method;
 import turntable.net.RpcException;
@@ -38,6 +37,7 @@ public final class ControllerNode implements AutoCloseable {
   private final ShapeRegistry registry = new ShapeRegistry();
   private final Usage usage = new Usage();
   private final ShapeArchive archive;
+  private final Reused<Needs> recentNeeds;
   private final StorageChores storage;
   private final List<Thread> chores = new ArrayList<>();
 
@@ -57,7 +57,13 @@ public final class ControllerNode implements AutoCloseable {
           return registry.observe(seen, stage.report(seen.rehearsed()));
         });
     transport.serveBlocking(ControlProtocol.TRAFFIC, _ -> traffic.recent());
-    transport.serveBlocking(ControlProtocol.READINESS, this::readiness);
+    Findings findings = new Findings(entries, usage, this::survey);
+    recentNeeds = new Reused<>(findings::needs, System::nanoTime);
+    Reused<Progress> recentProgress = new Reused<>(findings::progress, System::nanoTime);
+    transport.serveBlocking(ControlProtocol.READINESS, findings::readiness);
+    transport.serveBlocking(ControlProtocol.NEEDS, _ -> findings.needs());
+    transport.serveBlocking(ControlProtocol.RECENT_NEEDS, _ -> recentNeeds.get());
+    transport.serveBlocking(ControlProtocol.RECENT_PROGRESS, _ -> recentProgress.get());
     transport.serveBlocking(ControlProtocol.REMEMBER, this::remember);
     transport.serveBlocking(ControlProtocol.DISMISS, this::dismiss);
     TrafficHistory history = new TrafficHistory();
@@ -153,20 +159,6 @@ public final class ControllerNode implements AutoCloseable {
         });
   }
 
-  private Readiness readiness(String pattern) {
-    entries.refresh();
-    Set<Long> tables = Set.copyOf(entries.tables(new TablePattern(pattern)));
-    Survey survey = survey(tables);
-    return new Readiness(
-        List.copyOf(survey.evidence().values()),
-        survey.obstacles(),
-        survey.obstacles().stream()
-            .map(ControlProtocol.Obstacle::shape)
-            .distinct()
-            .flatMap(shape -> usage.callsOf(shape).stream())
-            .toList());
-  }
-
   private Method.Nothing remember(ControlProtocol.Logged logged) {
     registry.put(logged.shape());
     registry.addUse(logged.shape().key(), logged.tableIds());
@@ -182,6 +174,7 @@ public final class ControllerNode implements AutoCloseable {
       return false;
     }
     usage.dismiss(shape);
+    recentNeeds.forget();
     archive.saveIfChanged();
     return true;
   }

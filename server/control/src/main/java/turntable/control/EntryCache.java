@@ -119,6 +119,10 @@ final class EntryCache {
                 StoredObject.tableDefinition(entry.definition())));
   }
 
+  synchronized Optional<String> schemaOf(long table) {
+    return Optional.ofNullable(objects.get(table)).map(this::schemaOf);
+  }
+
   private String schemaOf(Entry table) {
     return requireNonNull(objects.get(table.name().parent())).name().name();
   }

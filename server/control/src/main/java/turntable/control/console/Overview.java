@@ -34,7 +34,7 @@ record Overview(Views views, SignIns.SignIn user) {
   private Html progress() throws SQLException {
     List<Views.Row> schemas =
         views.rows(
-            "SELECT coalesce(table_schema, 'All schemas') AS name, count(*) FILTER (WHERE engine = 'b') AS moved, count(*) AS total, count(*) OVER () - 1 AS schemas FROM turntable.routes GROUP BY ROLLUP (table_schema) ORDER BY 3 DESC, table_schema NULLS FIRST LIMIT 11");
+            "SELECT coalesce(table_schema, 'All schemas') AS name, coalesce(sum(on_engine_b), 0) AS moved, coalesce(sum(tables), 0) AS total, count(*) OVER () - 1 AS schemas FROM turntable.progress GROUP BY ROLLUP (table_schema) ORDER BY 3 DESC, table_schema NULLS FIRST LIMIT 11");
     return Html.of(
         "%s%s%s",
         Html.join(
@@ -126,6 +126,6 @@ record Overview(Views views, SignIns.SignIn user) {
             },
         "SELECT kind AS \"needed by\", name, reason, role, application, runs, "
             + Views.time("last_seen")
-            + " AS \"last seen, UTC\", shape AS _shape FROM turntable.needs_engine_a ORDER BY kind, reason, name");
+            + " AS \"last seen, UTC\", shape AS _shape FROM turntable.needs_summary ORDER BY kind, reason, name");
   }
 }

@@ -33,6 +33,7 @@ import turntable.sql.SqlState;
  */
 public final class ControlViews {
   private static final double WINDOW_SECONDS = ControlProtocol.TRAFFIC_WINDOW_SECONDS;
+  private static final int TABLES_IN_SUMMARY = 20;
 
   private final SystemViews views;
 
@@ -78,8 +79,24 @@ public final class ControlViews {
         evidence::byTable);
     control.add(
         "needs_engine_a",
-        "kind text, name text, reason text, shape int8, role text, application text, runs int8, last_seen timestamptz",
-        evidence::needsOfEngineA);
+        NeedsOfEngineA.COLUMNS,
+        entries ->
+            new NeedsOfEngineA(
+                    controller.ask(ControlProtocol.NEEDS, Method.NOTHING), entries, Integer.MAX_VALUE)
+                .rows());
+    control.add(
+        "needs_summary",
+        NeedsOfEngineA.COLUMNS,
+        entries ->
+            new NeedsOfEngineA(
+                    controller.ask(ControlProtocol.RECENT_NEEDS, Method.NOTHING), entries, TABLES_IN_SUMMARY)
+                .rows());
+    control.add(
+        "progress",
+        "table_schema text, tables int8, on_engine_b int8",
+        _ ->
+            controller.ask(ControlProtocol.RECENT_PROGRESS, Method.NOTHING).schemas().stream()
+                .map(schema -> row(schema.schema(), schema.tables(), schema.onB())));
     control.add(
         "traffic_history",
         "at timestamptz, engine text, per_second float8, p99_ms float8",
@@ -199,7 +216,7 @@ public final class ControlViews {
   }
 
   /** Leaves out those that have been dropped. */
-  private static Stream<Item> tables(long[] ids, Entries entries) {
+  static Stream<Item> tables(long[] ids, Entries entries) {
     return Arrays.stream(ids).boxed().flatMap(id -> Stream.ofNullable(entries.byId(id)));
   }
 

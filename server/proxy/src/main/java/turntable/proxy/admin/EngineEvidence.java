@@ -2,32 +2,26 @@ package turntable.proxy.admin;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Catalog;
-import turntable.catalog.api.Engine;
 import turntable.catalog.api.TableHead;
 import turntable.controlapi.ControlProtocol;
-import turntable.controlapi.ControlProtocol.Calls;
 import turntable.controlapi.ControlProtocol.Evidence;
 import turntable.controlapi.ControlProtocol.Obstacle;
 import turntable.controlapi.ControlProtocol.Readiness;
 import turntable.metadata.Entries;
-import turntable.metadata.Item;
 import turntable.net.Transport;
-import turntable.proxy.ddl.ClusterSettings;
 import turntable.proxy.dispatch.RetryBudget;
 import turntable.proxy.spi.Procedure;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.type.SqlType;
 
-/** What is known about moving each table to engine B, and what still needs engine A. */
+/** What is known about moving each table to engine B. */
 public final class EngineEvidence {
   private final Catalog catalog;
   private final ControllerClient controller;
@@ -109,76 +103,6 @@ public final class EngineEvidence {
     return evidence.seen() == 0
         ? "unseen"
         : evidence.passed() + obstacles.size() < evidence.seen() ? "partly checked" : "ready";
-  }
-
-  /** Engine A can be turned off when there are none. */
-  Stream<@Nullable Object[]> needsOfEngineA(Entries entries) {
-    List<@Nullable Object[]> rows = new ArrayList<>();
-    if (ClusterSettings.defaultEngine(entries) == Engine.A) {
-      rows.add(
-          ControlViews.row(
-              "setting",
-              "turntable.default_engine",
-              "new tables start on engine A",
-              null,
-              null,
-              null,
-              null,
-              null));
-    }
-    Readiness readiness = survey("*", entries);
-    Map<Long, List<Calls>> calls =
-        readiness.calls().stream().collect(Collectors.groupingBy(Calls::shape));
-    Map<Long, Obstacle> shapes =
-        readiness.obstacles().stream()
-            .collect(Collectors.toMap(Obstacle::shape, each -> each, (first, _) -> first));
-    shapes.forEach((shape, obstacle) -> {
-      List<Calls> own = calls.getOrDefault(shape, List.of());
-      if (own.isEmpty()) {
-        rows.add(
-            ControlViews.row(
-                "statement",
-                obstacle.statement(),
-                obstacle.reason(),
-                shape,
-                null,
-                null,
-                null,
-                null));
-      }
-      own.forEach(each ->
-          rows.add(
-              ControlViews.row(
-                  "statement",
-                  obstacle.statement(),
-                  obstacle.reason(),
-                  shape,
-                  each.caller().role(),
-                  each.caller().application(),
-                  each.count(),
-                  each.lastMillis() * 1_000)));
-    });
-    Set<Long> held =
-        readiness.obstacles().stream()
-            .filter(Obstacle::writes)
-            .map(Obstacle::tableId)
-            .collect(Collectors.toSet());
-    for (TableHead head : heads().values()) {
-      Item table = entries.byId(head.id());
-      if (table != null && head.route().engine() == Engine.A) {
-        rows.add(
-            ControlViews.row(
-                "table",
-                entries.schemaName(table) + "." + table.name(),
-                held.contains(head.id()) ? "a write holds it back" : "it has not moved",
-                null,
-                null,
-                null,
-                null,
-                null));
-      }
-    }
-    return rows.stream();
   }
 
   private Map<Long, TableHead> heads() {

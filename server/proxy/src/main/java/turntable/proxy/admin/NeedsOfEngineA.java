@@ -1,0 +1,73 @@
+package turntable.proxy.admin;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.Engine;
+import turntable.controlapi.ControlProtocol.Calls;
+import turntable.controlapi.ControlProtocol.Needs;
+import turntable.controlapi.ControlProtocol.Obstacle;
+import turntable.metadata.Entries;
+import turntable.proxy.ddl.ClusterSettings;
+
+/**
+ * What needs engine A, as rows. It can be turned off when there are none.
+ *
+ * @param mostNamed more tables than this with one reason are only counted
+ */
+record NeedsOfEngineA(Needs needs, Entries entries, int mostNamed) {
+  static final String COLUMNS =
+      "kind text, name text, reason text, shape int8, role text, application text, runs int8, last_seen timestamptz";
+
+  Stream<@Nullable Object[]> rows() {
+    Map<Long, List<Calls>> calls =
+        needs.calls().stream().collect(Collectors.groupingBy(Calls::shape));
+    return Stream.of(
+            setting(),
+            needs.shapes().stream()
+                .flatMap(shape -> statement(shape, calls.getOrDefault(shape.shape(), List.of()))),
+            tables(needs.held(), "a write holds it back"),
+            tables(needs.notMoved(), "it has not moved"))
+        .flatMap(Function.identity());
+  }
+
+  private Stream<@Nullable Object[]> setting() {
+    return Stream.of("turntable.default_engine")
+        .filter(_ -> ClusterSettings.defaultEngine(entries) == Engine.A)
+        .map(name -> row("setting", name, "new tables start on engine A", null));
+  }
+
+  private static Stream<@Nullable Object[]> statement(Obstacle shape, List<Calls> callers) {
+    return callers.isEmpty()
+        ? Stream.of(shape).map(_ -> row("statement", shape.statement(), shape.reason(), shape.shape()))
+        : callers.stream()
+            .map(calls ->
+                ControlViews.row(
+                    "statement",
+                    shape.statement(),
+                    shape.reason(),
+                    shape.shape(),
+                    calls.caller().role(),
+                    calls.caller().application(),
+                    calls.count(),
+                    calls.lastMillis() * 1_000));
+  }
+
+  private Stream<@Nullable Object[]> tables(long[] ids, String reason) {
+    Stream<String> names =
+        ids.length > mostNamed
+            ? Stream.of(String.format(Locale.ROOT, "each of %,d tables", ids.length))
+            : ControlViews.tables(ids, entries)
+                .map(table -> entries.schemaName(table) + "." + table.name());
+    return names.map(name -> row("table", name, reason, null));
+  }
+
+  private static @Nullable Object[] row(
+      String kind, String name, String reason, @Nullable Long shape) {
+    return ControlViews.row(kind, name, reason, shape, null, null, null, null);
+  }
+}
