@@ -17,6 +17,11 @@ public final class ControlProtocol {
       Method.of("control.observe", Observations.class, Verdicts.class);
   public static final Method<String, Readiness> READINESS =
       Method.of("control.readiness", String.class, Readiness.class);
+
+  /** As READINESS, but it spends some time on shapes that came only once, too. */
+  public static final Method<String, Readiness> DRY_RUN =
+      Method.of("control.dryRun", String.class, Readiness.class);
+
   public static final Method<Nothing, Traffic> TRAFFIC =
       Method.of("control.traffic", Nothing.class, Traffic.class);
 

@@ -29,6 +29,7 @@ import turntable.sql.SqlException;
  */
 public final class ControllerNode implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ControllerNode.class);
+  private static final Duration DRY_RUN_FOR_SINGLES = Duration.ofSeconds(20);
 
   private final Transport transport;
   private final Catalog catalog;
@@ -60,7 +61,10 @@ public final class ControllerNode implements AutoCloseable {
     Findings findings = new Findings(entries, usage, this::survey);
     recentNeeds = new Reused<>(findings::needs, System::nanoTime);
     Reused<Progress> recentProgress = new Reused<>(findings::progress, System::nanoTime);
-    transport.serveBlocking(ControlProtocol.READINESS, findings::readiness);
+    transport.serveBlocking(
+        ControlProtocol.READINESS, pattern -> findings.readiness(pattern, Duration.ZERO));
+    transport.serveBlocking(
+        ControlProtocol.DRY_RUN, pattern -> findings.readiness(pattern, DRY_RUN_FOR_SINGLES));
     transport.serveBlocking(ControlProtocol.NEEDS, _ -> findings.needs());
     transport.serveBlocking(ControlProtocol.RECENT_NEEDS, _ -> recentNeeds.get());
     transport.serveBlocking(ControlProtocol.RECENT_PROGRESS, _ -> recentProgress.get());
@@ -79,7 +83,7 @@ public final class ControllerNode implements AutoCloseable {
             new Warmer(transport, catalog),
             traffic,
             stage,
-            this::survey);
+            tables -> survey(tables, Duration.ZERO));
     every(Duration.ofMillis(100), "migration", migrator::runIfAsked);
     every(Duration.ofMinutes(10), "pruning records", () -> prune(records));
     every(IndexChore.PAUSE, "building indexes", new IndexChore(transport, catalog, entries)::run);
@@ -137,7 +141,7 @@ public final class ControllerNode implements AutoCloseable {
     }
   }
 
-  private Survey survey(Set<Long> tables) {
+  private Survey survey(Set<Long> tables, Duration forSingles) {
     archive.restore();
     return Survey.take(
         tables,
@@ -145,6 +149,7 @@ public final class ControllerNode implements AutoCloseable {
         usage,
         Quarantine.TYPE.readAll(entries.records()).stream()
             .anyMatch(quarantine -> !quarantine.bans().isEmpty()),
+        forSingles,
         shape -> {
           List<Member> proxies = catalog.fleet().withRole(Member.Role.PROXY);
           if (proxies.isEmpty()) {

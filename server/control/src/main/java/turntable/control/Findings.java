@@ -1,30 +1,31 @@
 package turntable.control;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import turntable.catalog.api.Engine;
 import turntable.controlapi.ControlProtocol.*;
 import turntable.controlapi.TablePattern;
 
 /** Answers questions about many tables here, where no client waits behind the work. */
-record Findings(EntryCache entries, Usage usage, Function<Set<Long>, Survey> surveys) {
+record Findings(EntryCache entries, Usage usage, BiFunction<Set<Long>, Duration, Survey> surveys) {
   private List<Long> tables(String pattern) {
     entries.refresh();
     return entries.tables(new TablePattern(pattern));
   }
 
-  Readiness readiness(String pattern) {
-    Survey survey = surveys.apply(Set.copyOf(tables(pattern)));
+  Readiness readiness(String pattern, Duration forSingles) {
+    Survey survey = surveys.apply(Set.copyOf(tables(pattern)), forSingles);
     return new Readiness(List.copyOf(survey.evidence().values()), survey.obstacles());
   }
 
   Needs needs() {
     List<Long> tables = tables("*");
-    Survey survey = surveys.apply(Set.copyOf(tables));
+    Survey survey = surveys.apply(Set.copyOf(tables), Duration.ZERO);
     Map<Long, Obstacle> shapes =
         survey.obstacles().stream()
             .collect(Collectors.toMap(Obstacle::shape, each -> each, (first, _) -> first));

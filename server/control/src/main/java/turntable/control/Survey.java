@@ -14,6 +14,7 @@ import turntable.controlapi.ControlProtocol.Evidence;
 import turntable.controlapi.ControlProtocol.Obstacle;
 import turntable.controlapi.KnownShape;
 import turntable.controlapi.KnownShape.Verdict;
+import turntable.net.Deadline;
 
 /**
  * What is known about some tables once each of their shapes has been checked: which need engine A,
@@ -31,12 +32,15 @@ record Survey(
 
   static final Survey EMPTY = new Survey(0, List.of(), List.of(), Map.of());
 
+  /** Shapes that came only once can be very many, so they are checked only {@code forSingles}. */
   static Survey take(
       Set<Long> tables,
       ShapeRegistry registry,
       Usage usage,
       boolean anyQuarantine,
+      Duration forSingles,
       UnaryOperator<KnownShape> check) {
+    Deadline singlesUntil = Deadline.after(forSingles);
     List<ShapeRegistry.Known> known =
         registry.contents().shapes().stream()
             .filter(each -> !usage.isDismissed(each.shape().key()))
@@ -50,7 +54,9 @@ record Survey(
                 Gatherers.mapConcurrent(
                     CHECKS_AT_ONCE,
                     shape -> {
-                      if (!anyQuarantine && !registry.needsCheck(shape)) {
+                      boolean single =
+                          shape.verdict() == Verdict.UNCHECKED && !singlesUntil.passed();
+                      if (!anyQuarantine && !single && !registry.needsCheck(shape)) {
                         return shape;
                       }
                       KnownShape judged = check.apply(shape);

@@ -36,7 +36,10 @@ record LatencyPlot(double from, double until, int lowestPower, int highestPower)
     double until = readings.getLast().number("at");
     LatencyPlot plot =
         new LatencyPlot(
-            Math.min(readings.getFirst().number("at"), until - LEAST_SECONDS), until, (int) Math.floor(Math.log10(millis.getMin())), (int) Math.floor(Math.log10(millis.getMax())) + 1);
+            Math.min(readings.getFirst().number("at"), until - LEAST_SECONDS),
+            until,
+            (int) Math.floor(Math.log10(millis.getMin())),
+            (int) Math.floor(Math.log10(millis.getMax())) + 1);
     List<Views.Row> moves =
         views.rows(
             "SELECT extract(epoch FROM started_at) AS since, extract(epoch FROM CASE state WHEN 'running' THEN now() ELSE updated_at END) AS until FROM turntable.migrations ORDER BY id DESC LIMIT 20");

@@ -72,7 +72,7 @@ public final class ControlViews {
     control.add(
         "blockers",
         "table_schema text, table_name text, holds_table bool, statement text, reason text",
-        entries -> evidence.blockers("*", entries));
+        evidence::blockers);
     control.add(
         "evidence",
         "table_schema text, table_name text, engine text, verdict text, shapes_seen int8, shapes_passed int8, blockers int8, seen_since timestamptz",
@@ -82,14 +82,18 @@ public final class ControlViews {
         NeedsOfEngineA.COLUMNS,
         entries ->
             new NeedsOfEngineA(
-                    controller.ask(ControlProtocol.NEEDS, Method.NOTHING), entries, Integer.MAX_VALUE)
+                    controller.ask(ControlProtocol.NEEDS, Method.NOTHING),
+                    entries,
+                    Integer.MAX_VALUE)
                 .rows());
     control.add(
         "needs_summary",
         NeedsOfEngineA.COLUMNS,
         entries ->
             new NeedsOfEngineA(
-                    controller.ask(ControlProtocol.RECENT_NEEDS, Method.NOTHING), entries, TABLES_IN_SUMMARY)
+                    controller.ask(ControlProtocol.RECENT_NEEDS, Method.NOTHING),
+                    entries,
+                    TABLES_IN_SUMMARY)
                 .rows());
     control.add(
         "progress",

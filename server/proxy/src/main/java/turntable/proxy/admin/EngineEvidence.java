@@ -38,8 +38,12 @@ public final class EngineEvidence {
             List.of(SqlType.TEXT),
             List.of("table_schema", "table_name", "holds_table", "statement", "reason"),
             List.of(SqlType.TEXT, SqlType.TEXT, SqlType.BOOL, SqlType.TEXT, SqlType.TEXT),
-            (arguments, session) ->
-                blockers(Procedures.text(arguments, 0), session.entries()).toList()),
+            (arguments, session) -> {
+              String pattern = Procedures.text(arguments, 0);
+              MigrationProcedures.requireMatch(pattern, session.entries());
+              return rows(controller.ask(ControlProtocol.DRY_RUN, pattern), session.entries())
+                  .toList();
+            }),
         Procedures.action(
             "dismiss",
             List.of(SqlType.INT8),
@@ -52,14 +56,12 @@ public final class EngineEvidence {
             }));
   }
 
-  /** Checks every known shape of the matching tables first. */
-  private Readiness survey(String pattern, Entries entries) {
-    MigrationProcedures.requireMatch(pattern, entries);
-    return controller.ask(ControlProtocol.READINESS, pattern);
+  Stream<@Nullable Object[]> blockers(Entries entries) {
+    return rows(controller.ask(ControlProtocol.READINESS, "*"), entries);
   }
 
-  Stream<@Nullable Object[]> blockers(String pattern, Entries entries) {
-    return survey(pattern, entries).obstacles().stream()
+  private static Stream<@Nullable Object[]> rows(Readiness readiness, Entries entries) {
+    return readiness.obstacles().stream()
         .flatMap(obstacle ->
             Stream.ofNullable(entries.byId(obstacle.tableId()))
                 .map(table ->
@@ -72,7 +74,7 @@ public final class EngineEvidence {
   }
 
   Stream<@Nullable Object[]> byTable(Entries entries) {
-    Readiness readiness = survey("*", entries);
+    Readiness readiness = controller.ask(ControlProtocol.READINESS, "*");
     Map<Long, Evidence> seen =
         readiness.tables().stream().collect(Collectors.toMap(Evidence::tableId, each -> each));
     Map<Long, List<Obstacle>> obstacles =

@@ -43,7 +43,8 @@ record NeedsOfEngineA(Needs needs, Entries entries, int mostNamed) {
 
   private static Stream<@Nullable Object[]> statement(Obstacle shape, List<Calls> callers) {
     return callers.isEmpty()
-        ? Stream.of(shape).map(_ -> row("statement", shape.statement(), shape.reason(), shape.shape()))
+        ? Stream.of(shape)
+            .map(_ -> row("statement", shape.statement(), shape.reason(), shape.shape()))
         : callers.stream()
             .map(calls ->
                 ControlViews.row(

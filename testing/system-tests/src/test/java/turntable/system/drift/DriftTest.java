@@ -97,8 +97,7 @@ class DriftTest {
   @ParameterizedTest
   @ValueSource(strings = {"planted-blind.csv", "planted-blind-2.csv"})
   void everyBlindFaultIsCaughtAndNineInTenBeforeAnyClientSeesThem(String list) throws SQLException {
-    List<Fault> faults =
-        Fault.read(list).toList();
+    List<Fault> faults = Fault.read(list).toList();
     List<Fault> leftToSamples = new ArrayList<>();
     for (Fault fault : faults) {
       table = "payments_" + TABLES.incrementAndGet();

@@ -17,7 +17,8 @@ record Fault(String name, String pattern, String replacement, String statement) 
   private static final String CANNOT_BE_PLANTED = "update truncates a fee";
 
   static Stream<Fault> all() {
-    return Stream.of("planted.csv", "planted-blind.csv", "planted-blind-2.csv").flatMap(Fault::read);
+    return Stream.of("planted.csv", "planted-blind.csv", "planted-blind-2.csv")
+        .flatMap(Fault::read);
   }
 
   static Stream<Fault> read(String resource) {

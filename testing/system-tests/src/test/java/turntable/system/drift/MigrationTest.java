@@ -228,6 +228,12 @@ class MigrationTest {
             "calls,query\n9,SELECT count(*) FROM other_2\n1,BEGIN\n");
     String before = sql.run("SELECT sum(version) FROM turntable.routes");
 
+    sql.run("DELETE FROM other_4 WHERE id < 0");
+    sql.await(
+        "SELECT verdict FROM turntable.evidence WHERE table_name = 'other_4'",
+        "partly checked",
+        "SELECT 1");
+
     Shell.Result dryRun =
         dryRun("--jsonlog=" + jsonlog, "--csvlog=" + csvlog, "--statements=" + statistics);
     assertThat(dryRun.output())
@@ -235,6 +241,7 @@ class MigrationTest {
             "1 drifted, 2 passed, 1 skipped",
             "public.payments: held back by this write",
             "public.other_1: ready; 1 of 1 statements passed, seen since",
+            "public.other_4: ready; 1 of 1",
             "Held back: 1.");
     assertThat(dryRun.status()).isOne();
     assertThat(sql.run("SELECT sum(version) FROM turntable.routes")).isEqualTo(before);
