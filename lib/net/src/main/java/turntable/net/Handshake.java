@@ -28,6 +28,8 @@ final class Handshake extends ByteToMessageDecoder {
   /** Raise it with each release that changes a message. Version 1 stated none. */
   static final int VERSION = 2;
 
+  static final String OTHER_VERSION = "the peer speaks protocol ";
+
   private static final long NAME = ByteBuffer.wrap("turntabl".getBytes(UTF_8)).getLong();
   private static final int BYTES = 32;
   private static final int TIME_LIMIT_SECONDS = 5;
@@ -88,7 +90,7 @@ final class Handshake extends ByteToMessageDecoder {
     int version = nonce.getLong() == NAME ? nonce.getShort() : 1;
     if (version != VERSION) {
       throw new GeneralSecurityException(
-          "the peer speaks protocol "
+          OTHER_VERSION
               + version
               + " and this node "
               + VERSION

@@ -6,6 +6,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
+import java.security.GeneralSecurityException;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -13,6 +14,8 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import turntable.net.RpcException.Reason;
 
 /**
@@ -20,6 +23,7 @@ import turntable.net.RpcException.Reason;
  * mutable field.
  */
 final class Peer {
+  private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
 
   private static final long IDLE_MINUTES = 30;
 
@@ -56,6 +60,7 @@ final class Peer {
   private boolean proven;
   private boolean sweeping;
   private boolean used;
+  private boolean warned;
   private String trouble = "the connection closed";
 
   Peer(Address address, Loop loop, Dialer dialer) {
@@ -100,6 +105,7 @@ final class Peer {
             new Replies(),
             () -> {
               proven = true;
+              warned = false;
               while (!unsent.isEmpty()) {
                 write(unsent.remove());
               }
@@ -221,6 +227,10 @@ final class Peer {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
       trouble = String.valueOf(cause.getMessage());
+      if (cause.getCause() instanceof GeneralSecurityException refusal && !warned) {
+        warned = true;
+        LOG.warn("refusing {}: {}", address, refusal.getMessage());
+      }
       var _ = context.close();
     }
   }

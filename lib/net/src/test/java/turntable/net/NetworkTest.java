@@ -90,6 +90,22 @@ class NetworkTest {
   }
 
   @Test
+  void onlyANodeOfAnotherReleaseIsAConflict() throws IOException {
+    assertThat(Versions.conflict(client, List.of(server.address()))).isEmpty();
+    try (ServerSocket old = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      Address address = new Address("127.0.0.1", old.getLocalPort());
+      var conflict =
+          CompletableFuture.supplyAsync(
+              () -> Versions.conflict(client, List.of(server.address(), address)));
+      try (Socket accepted = old.accept()) {
+        accepted.getOutputStream().write(new byte[32]);
+        assertThat(conflict.join().orElseThrow())
+            .startsWith(address + ": the peer speaks protocol 1");
+      }
+    }
+  }
+
+  @Test
   void eachFailureHasItsReason() {
     assertFails(echo(client, "not served yet"), Reason.NOT_SENT);
     CompletableFuture<String> arrived = new CompletableFuture<>();

@@ -19,6 +19,7 @@ import turntable.catalog.api.Member.Role;
 import turntable.net.Deadline;
 import turntable.net.Network;
 import turntable.net.Transport;
+import turntable.net.Versions;
 
 /** Starts and stops a cluster's nodes as processes on this machine. */
 public final class LocalCluster {
@@ -96,7 +97,22 @@ public final class LocalCluster {
         started,
         _ -> NodeLock.isReady(directory, node) || patience.passed(),
         Deadline.after(START_WAIT));
-    return NodeLock.isReady(directory, node);
+    if (NodeLock.isReady(directory, node)) {
+      return true;
+    }
+    Optional<String> conflict = versionConflict();
+    if (conflict.isPresent()) {
+      stop(List.of(node));
+      throw new IllegalStateException(
+          node.name() + " cannot join the catalog at " + conflict.get());
+    }
+    return false;
+  }
+
+  private Optional<String> versionConflict() throws IOException {
+    try (Network network = new Network(null, directory.credentials())) {
+      return Versions.conflict(network, description.catalogAddresses());
+    }
   }
 
   /** A node cannot serve without a catalog, nor a new catalog node before it has been added. */
