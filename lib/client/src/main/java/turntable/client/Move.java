@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -15,6 +16,7 @@ import java.util.function.Consumer;
 /** Moves a schema's tables with the SQL that an administrator would use. */
 public final class Move {
   private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final int MAX_LOSSES_IN_A_ROW = 40;
 
   /** One row of turntable.migrations. */
   public record Status(
@@ -28,46 +30,59 @@ public final class Move {
 
   /** Starts a migration and follows it until it is no longer running. */
   public static Status run(
-      Connection connection, String engine, String pattern, Consumer<Status> progress)
+      Endpoint endpoint, String engine, String pattern, Consumer<Status> progress)
       throws SQLException {
-    try (PreparedStatement call = connection.prepareStatement("CALL turntable.migrate(?, ?)")) {
+    try (Connection connection = endpoint.connect();
+        PreparedStatement call = connection.prepareStatement("CALL turntable.migrate(?, ?)")) {
       call.setString(1, engine);
       call.setString(2, pattern);
       call.execute();
     }
-    return follow(connection, progress);
+    return follow(endpoint, progress);
   }
 
-  /** Follows the newest migration. */
-  public static Status follow(Connection connection, Consumer<Status> progress)
-      throws SQLException {
-    try (PreparedStatement query =
-        connection.prepareStatement(
-            "SELECT id, state, moved, total, seconds_left, note FROM turntable.migrations ORDER BY id DESC LIMIT 1")) {
-      while (true) {
-        try (ResultSet row = query.executeQuery()) {
-          if (!row.next()) {
-            throw new IllegalArgumentException("there has been no migration");
-          }
-          Status status =
-              new Status(
-                  row.getLong(1),
-                  row.getString(2),
-                  row.getLong(3),
-                  row.getLong(4),
-                  row.getDouble(5),
-                  row.getString(6));
-          progress.accept(status);
-          if (!status.running()) {
-            return status;
-          }
-        } catch (SQLException e) {
-          if (!Endpoint.isRefusal(e)) {
-            throw e;
+  /** Follows the newest migration, also while proxies restart. */
+  public static Status follow(Endpoint endpoint, Consumer<Status> progress) throws SQLException {
+    for (int losses = 0; ; LockSupport.parkNanos(POLL_NANOS)) {
+      try (Connection connection = endpoint.connect()) {
+        for (; ; LockSupport.parkNanos(POLL_NANOS)) {
+          Optional<Status> status = newest(connection);
+          losses = 0;
+          status.ifPresent(progress);
+          if (status.isPresent() && !status.get().running()) {
+            return status.get();
           }
         }
-        LockSupport.parkNanos(POLL_NANOS);
+      } catch (SQLException e) {
+        if (!Endpoint.isDoubt(e) || ++losses > MAX_LOSSES_IN_A_ROW) {
+          throw e;
+        }
       }
+    }
+  }
+
+  /** Empty if the cluster refused to say just now. */
+  private static Optional<Status> newest(Connection connection) throws SQLException {
+    try (PreparedStatement query =
+            connection.prepareStatement(
+                "SELECT id, state, moved, total, seconds_left, note FROM turntable.migrations ORDER BY id DESC LIMIT 1");
+        ResultSet row = query.executeQuery()) {
+      if (!row.next()) {
+        throw new IllegalArgumentException("there has been no migration");
+      }
+      return Optional.of(
+          new Status(
+              row.getLong(1),
+              row.getString(2),
+              row.getLong(3),
+              row.getLong(4),
+              row.getDouble(5),
+              row.getString(6)));
+    } catch (SQLException e) {
+      if (!Endpoint.isRefusal(e)) {
+        throw e;
+      }
+      return Optional.empty();
     }
   }
 

@@ -65,8 +65,8 @@ final class MigrateCommand implements Callable<Integer> {
     if (action.to == null && (dryRun || !pattern.equals("*"))) {
       throw new IllegalArgumentException("--tables and --dry-run go with --to");
     }
-    try (Connection connection =
-        Endpoint.fromEnvironment(where.directory().environment()).connect()) {
+    Endpoint endpoint = Endpoint.fromEnvironment(where.directory().environment());
+    try (Connection connection = endpoint.connect()) {
       Progress progress = new Progress();
       Consumer<Move.Status> show =
           status -> {
@@ -84,7 +84,7 @@ final class MigrateCommand implements Callable<Integer> {
         String engine = action.to.name().toLowerCase(Locale.ROOT);
         return dryRun
             ? (evidence.report(connection, action.to, pattern) ? 0 : 1)
-            : finish(connection, Move.run(connection, engine, pattern, show));
+            : finish(endpoint, Move.run(endpoint, engine, pattern, show));
       }
       if (action.pause || action.resume || action.undo) {
         Endpoint.executeRetrying(
@@ -93,15 +93,15 @@ final class MigrateCommand implements Callable<Integer> {
                 + (action.pause ? "pause" : action.resume ? "resume" : "undo")
                 + "_migration()");
       }
-      int status = finish(connection, Move.follow(connection, show));
+      int status = finish(endpoint, Move.follow(endpoint, show));
       return action.pause ? 0 : status;
     }
   }
 
-  private static int finish(Connection connection, Move.Status status) throws SQLException {
+  private static int finish(Endpoint endpoint, Move.Status status) throws SQLException {
     long flipped =
         count(
-            connection,
+            endpoint,
             "SELECT count(DISTINCT (table_schema, table_name)) FROM turntable.moves WHERE migration = "
                 + status.id());
     System.out.printf(
@@ -119,8 +119,9 @@ final class MigrateCommand implements Callable<Integer> {
     return status.state().equals("done") && status.moved() == status.total() ? 0 : 1;
   }
 
-  private static long count(Connection connection, String query) throws SQLException {
-    try (Statement statement = connection.createStatement();
+  private static long count(Endpoint endpoint, String query) throws SQLException {
+    try (Connection connection = endpoint.connect();
+        Statement statement = connection.createStatement();
         ResultSet row = statement.executeQuery(query)) {
       row.next();
       return row.getLong(1);

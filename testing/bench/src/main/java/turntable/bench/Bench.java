@@ -205,21 +205,19 @@ public final class Bench {
   private void move(Traffic traffic) throws SQLException {
     String destination = options.move.name().toLowerCase(Locale.ROOT);
     long from = traffic.nowMicros();
-    try (Connection connection = endpoint.connect()) {
-      moveTo(destination, connection, traffic);
-      while (traffic.nowMicros() - from < TimeUnit.SECONDS.toMicros(options.during)) {
-        moveTo(destination.equals("a") ? "b" : "a", connection, traffic);
-        moveTo(destination, connection, traffic);
-      }
+    moveTo(destination, traffic);
+    while (traffic.nowMicros() - from < TimeUnit.SECONDS.toMicros(options.during)) {
+      moveTo(destination.equals("a") ? "b" : "a", traffic);
+      moveTo(destination, traffic);
     }
     periods.add(new Period("During the move", from, traffic.nowMicros()));
   }
 
-  private void moveTo(String engine, Connection connection, Traffic traffic) throws SQLException {
+  private void moveTo(String engine, Traffic traffic) throws SQLException {
     long from = traffic.nowMicros();
     Move.Status end =
         Move.run(
-            connection,
+            endpoint,
             engine,
             options.schema() + ".*",
             status ->

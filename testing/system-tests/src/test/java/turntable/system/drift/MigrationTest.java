@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -19,6 +20,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import turntable.catalog.api.IdSource;
 import turntable.cli.cluster.LocalCluster;
+import turntable.client.Endpoint;
+import turntable.client.Move;
 import turntable.controlapi.DriftReport;
 import turntable.controlapi.RecordWriter;
 import turntable.demo.FaultyEngineB;
@@ -96,6 +99,26 @@ class MigrationTest {
     warming.release(4);
     sql.run("CALL turntable.migrate('b', '*')");
     sql.await("SELECT engine FROM turntable.routes WHERE table_name = 'payments'", "b", "SELECT 1");
+  }
+
+  @Test
+  void isFollowedThroughARestartOfItsProxy() throws SQLException {
+    startAndHoldAfterTheFirstWaves();
+    sql.close();
+    AtomicBoolean restarted = new AtomicBoolean();
+    Move.Status end =
+        Move.follow(
+            Endpoint.fromEnvironment(cluster.environment()),
+            _ -> {
+              if (!restarted.getAndSet(true)) {
+                for (String proxy : List.of("proxy-1", "proxy-2")) {
+                  cluster.stop(proxy);
+                  cluster.start(proxy);
+                }
+                warming.release(1_000);
+              }
+            });
+    assertThat(end.moved()).isEqualTo(TABLES);
   }
 
   @Test
