@@ -53,6 +53,7 @@ SELECT id, c, m, p, many, w, ARRAY[c] FROM t \gdesc
 SELECT id::small, 'ABCD'::currency, NULL::positive FROM t ORDER BY 1;
 SELECT (id - 1)::positive FROM t;
 SELECT NULL::currency;
+UPDATE t SET n = 0 WHERE id > 100;
 SELECT 0::positive FROM t WHERE false;
 SELECT t.c FROM child LEFT JOIN t ON false;
 PREPARE put AS INSERT INTO t (id, m) VALUES ($1, $2);

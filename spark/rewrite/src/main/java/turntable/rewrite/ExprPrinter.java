@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.function.Function;
+import turntable.sql.bind.DomainCast;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.pack.SparkType;
 import turntable.sql.pack.SparkType.Simple;
@@ -187,7 +188,13 @@ record ExprPrinter(Context context, Scope scope) {
 
   /** Whether Spark can work the value out before it reads any row. */
   static boolean isFoldable(Expr expr) {
-    return !Exprs.any(expr, part -> part instanceof Expr.Reference || !isRepeatable(part));
+    return !Exprs.any(
+        expr, part -> part instanceof Expr.Reference || !isRepeatable(part) || checksDomain(part));
+  }
+
+  /** It may fail only if a row needs it, so the pack keeps Spark from folding it. */
+  private static boolean checksDomain(Expr node) {
+    return node instanceof Expr.Call call && call.function().name().equals(DomainCast.NAME);
   }
 
   /** Whether printing this node twice changes nothing but the length. */

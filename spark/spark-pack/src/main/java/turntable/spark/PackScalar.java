@@ -1,5 +1,6 @@
 package turntable.spark;
 
+import turntable.sql.bind.DomainCast;
 import java.io.Serializable;
 import java.util.List;
 import java.util.Objects;
@@ -52,7 +53,8 @@ public final class PackScalar extends Expression implements CodegenFallback, Ser
 
   @Override
   public boolean foldable() {
-    return routine.deterministic() && children.forall(Expression::foldable);
+    // As in PostgreSQL, a constant that breaks its domain fails only if a row needs it.
+return routine.deterministic() && !routine.description().contains(DomainCast.NAME + "(") && children.forall(Expression::foldable);
   }
 
   @Override
