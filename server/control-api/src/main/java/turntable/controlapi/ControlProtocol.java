@@ -18,6 +18,9 @@ public final class ControlProtocol {
   public static final Method<String, Readiness> READINESS =
       Method.of("control.readiness", String.class, Readiness.class);
 
+  public static final Method<long[], Readiness> READINESS_BY_ID =
+      Method.of("control.readinessById", long[].class, Readiness.class);
+
   /** As READINESS, but it spends some time on shapes that came only once, too. */
   public static final Method<String, Readiness> DRY_RUN =
       Method.of("control.dryRun", String.class, Readiness.class);

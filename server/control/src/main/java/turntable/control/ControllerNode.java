@@ -65,6 +65,7 @@ public final class ControllerNode implements AutoCloseable {
         ControlProtocol.READINESS, pattern -> findings.readiness(pattern, Duration.ZERO));
     transport.serveBlocking(
         ControlProtocol.DRY_RUN, pattern -> findings.readiness(pattern, DRY_RUN_FOR_SINGLES));
+    transport.serveBlocking(ControlProtocol.READINESS_BY_ID, findings::readiness);
     transport.serveBlocking(ControlProtocol.NEEDS, _ -> findings.needs());
     transport.serveBlocking(ControlProtocol.RECENT_NEEDS, _ -> recentNeeds.get());
     transport.serveBlocking(ControlProtocol.RECENT_PROGRESS, _ -> recentProgress.get());

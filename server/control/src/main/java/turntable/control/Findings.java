@@ -1,6 +1,7 @@
 package turntable.control;
 
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +20,16 @@ record Findings(EntryCache entries, Usage usage, BiFunction<Set<Long>, Duration,
   }
 
   Readiness readiness(String pattern, Duration forSingles) {
-    Survey survey = surveys.apply(Set.copyOf(tables(pattern)), forSingles);
+    return readiness(tables(pattern), forSingles);
+  }
+
+  Readiness readiness(long[] tables) {
+    entries.refresh();
+    return readiness(Arrays.stream(tables).boxed().toList(), Duration.ZERO);
+  }
+
+  private Readiness readiness(List<Long> tables, Duration forSingles) {
+    Survey survey = surveys.apply(Set.copyOf(tables), forSingles);
     return new Readiness(List.copyOf(survey.evidence().values()), survey.obstacles());
   }
 

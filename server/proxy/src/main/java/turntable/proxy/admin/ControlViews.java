@@ -1,12 +1,16 @@
 package turntable.proxy.admin;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +69,7 @@ public final class ControlViews {
                             : 0.0,
                         migration.note(),
                         migration.updatedMillis() * 1_000)));
-    control.add(
+    control.addByTable(
         "moves",
         "migration int8, table_schema text, table_name text, engine text, moved_at timestamptz, moved_by text, evidence text",
         ControlViews::moves);
@@ -73,7 +77,7 @@ public final class ControlViews {
         "blockers",
         "table_schema text, table_name text, holds_table bool, statement text, reason text",
         evidence::blockers);
-    control.add(
+    control.addByTable(
         "evidence",
         "table_schema text, table_name text, engine text, verdict text, shapes_seen int8, shapes_passed int8, blockers int8, seen_since timestamptz",
         evidence::byTable);
@@ -139,15 +143,22 @@ public final class ControlViews {
 
   private void add(
       String name, String columns, Function<Entries, Stream<@Nullable Object[]>> rows) {
+    addByTable(name, columns, (entries, _) -> rows.apply(entries));
+  }
+
+  private void addByTable(
+      String name,
+      String columns,
+      BiFunction<Entries, Optional<long[]>, Stream<@Nullable Object[]>> rows) {
     views.add(
         name,
         columns,
-        session -> {
+        (session, named) -> {
           if (!session.currentUser().role().administrator()) {
             throw new SqlException(
                 SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for view " + name);
           }
-          return rows.apply(session.entries()).toList();
+          return rows.apply(session.entries(), named).toList();
         });
   }
 
@@ -159,7 +170,9 @@ public final class ControlViews {
     return replaced ? "replaced" : lowerCase(migration.state());
   }
 
-  private static Stream<@Nullable Object[]> moves(Entries entries) {
+  private static Stream<@Nullable Object[]> moves(Entries entries, Optional<long[]> named) {
+    LongPredicate wanted =
+        named.<LongPredicate>map(ids -> new LongOpenHashSet(ids)::contains).orElse(_ -> true);
     Map<Long, String> requesters =
         all(Migration.TYPE, entries)
             .collect(Collectors.toMap(Migration::id, Migration::requestedBy));
@@ -178,7 +191,7 @@ public final class ControlViews {
             all(Flip.TYPE, entries).map(flip -> new Move(null, flip)))
         .sorted(Comparator.comparingLong(move -> move.flip().atMillis()))
         .flatMap(move ->
-            tables(move.flip().tableIds(), entries)
+            tables(Arrays.stream(move.flip().tableIds()).filter(wanted).toArray(), entries)
                 .map(table ->
                     row(
                         move.migration(),

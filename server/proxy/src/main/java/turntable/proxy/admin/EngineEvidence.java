@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ import turntable.controlapi.ControlProtocol.Evidence;
 import turntable.controlapi.ControlProtocol.Obstacle;
 import turntable.controlapi.ControlProtocol.Readiness;
 import turntable.metadata.Entries;
+import turntable.net.Deadline;
 import turntable.net.Transport;
 import turntable.proxy.dispatch.RetryBudget;
 import turntable.proxy.spi.Procedure;
@@ -73,13 +75,16 @@ public final class EngineEvidence {
                         obstacle.reason())));
   }
 
-  Stream<@Nullable Object[]> byTable(Entries entries) {
-    Readiness readiness = controller.ask(ControlProtocol.READINESS, "*");
+  Stream<@Nullable Object[]> byTable(Entries entries, Optional<long[]> named) {
+    Readiness readiness =
+        named
+            .map(tables -> controller.ask(ControlProtocol.READINESS_BY_ID, tables))
+            .orElseGet(() -> controller.ask(ControlProtocol.READINESS, "*"));
     Map<Long, Evidence> seen =
         readiness.tables().stream().collect(Collectors.toMap(Evidence::tableId, each -> each));
     Map<Long, List<Obstacle>> obstacles =
         readiness.obstacles().stream().collect(Collectors.groupingBy(Obstacle::tableId));
-    return heads().values().stream()
+    return heads(named).values().stream()
         .flatMap(head ->
             Stream.ofNullable(entries.byId(head.id()))
                 .map(table -> {
@@ -107,7 +112,12 @@ public final class EngineEvidence {
         : evidence.passed() + obstacles.size() < evidence.seen() ? "partly checked" : "ready";
   }
 
-  private Map<Long, TableHead> heads() {
-    return Transport.await(catalog.allTables(RetryBudget.current().remaining())).tables();
+  private Map<Long, TableHead> heads(Optional<long[]> named) {
+    Deadline deadline = RetryBudget.current().remaining();
+    return Transport.await(
+            named.isPresent()
+                ? catalog.readPoint(named.get(), deadline)
+                : catalog.allTables(deadline))
+        .tables();
   }
 }

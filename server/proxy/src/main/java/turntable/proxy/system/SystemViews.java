@@ -6,9 +6,10 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Catalog;
 import turntable.kernel.DataSource;
@@ -49,19 +50,37 @@ public final class SystemViews implements SystemCatalog {
   /**
    * Adds a view to the turntable schema, before clients connect.
    *
+   * <p>When a query asks for tables by {@code table_name}, {@code rows} is given their ids, and may
+   * leave the others out.
+   *
    * @param columns names and types, as in {@code shape text, seen int8}
    */
   public void add(
-      String name, String columns, Function<SessionInfo, List<@Nullable Object[]>> rows) {
+      String name,
+      String columns,
+      BiFunction<SessionInfo, Optional<long[]>, List<@Nullable Object[]>> rows) {
     RelationInfo relation = requireNonNull(layouts.find(layouts.addView(name, columns)));
     Contents<List<@Nullable Object>> contents =
         new Contents<>(
             Contents.FEW,
-            seek -> rows.apply(seek.directory().session()).stream().map(Arrays::asList));
+            seek ->
+                rows.apply(seek.directory().session(), tablesNamed(seek)).stream()
+                    .map(Arrays::asList));
+    contents.seeking("table_name", Seek.Key.NAME);
     relation
         .columns()
         .forEach(column -> contents.with(column.name(), row -> row.get(column.id() - 1)));
     serve(relation, contents);
+  }
+
+  private static Optional<long[]> tablesNamed(Seek seek) {
+    return seek.isNarrow()
+        ? Optional.of(
+            seek.relations()
+                .filter(RelationInfo::isStoredTable)
+                .mapToLong(RelationInfo::id)
+                .toArray())
+        : Optional.empty();
   }
 
   private BiConsumer<String, Contents<?>> into(String schema) {
