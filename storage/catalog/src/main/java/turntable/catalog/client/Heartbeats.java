@@ -145,6 +145,7 @@ public final class Heartbeats {
             .thenAccept(reply -> {
               if (node != null) {
                 pulse.ended(reply instanceof Reply.Alive);
+                link.leastRoundTripIs(pulse.leastRoundTripNanos());
               }
               if (reply instanceof Reply.Alive alive) {
                 FleetUpdate update = alive.update();

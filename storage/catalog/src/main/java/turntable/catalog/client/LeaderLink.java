@@ -75,7 +75,8 @@ public final class LeaderLink {
   private boolean doubted = true;
   private volatile View view;
   private volatile Deadline watchedUntil;
-  private volatile long slotNanos;
+  private volatile long slotForFleet;
+  private volatile long slotForDistance;
   private volatile boolean closed;
   private volatile boolean logsWays;
   private volatile boolean commandsInOrder = true;
@@ -263,12 +264,16 @@ public final class LeaderLink {
 
   void fleetIs(Fleet fleet) {
     relays.fleetIs(fleet);
-    slotNanos = Pace.slotNanos(fleet);
+    slotForFleet = Pace.slotNanos(fleet);
+  }
+
+  void leastRoundTripIs(long nanos) {
+    slotForDistance = Pace.slotNanos(nanos);
   }
 
   /** What {@link Pace} allows. A relay paces for the nodes behind it. */
   public long slotNanos() {
-    return view.relay() == null ? slotNanos : 0;
+    return view.relay() == null ? Math.max(slotForFleet, slotForDistance) : 0;
   }
 
   synchronized void membersAre(List<Address> members) {

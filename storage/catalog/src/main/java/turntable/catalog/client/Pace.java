@@ -20,6 +20,11 @@ final class Pace {
 
   private static final long LONGEST_SLOT_NANOS = 5_000_000;
 
+  /** Nearer than this, a packet saved is not worth the wait, or the other thread that it wakes. */
+  private static final long FAR_NANOS = 800_000;
+
+  private static final long LONGEST_SLOT_FOR_DISTANCE_NANOS = 1_000_000;
+
   private long paidUntil = Long.MIN_VALUE;
 
   /** Zero for no limit. */
@@ -37,6 +42,13 @@ final class Pace {
             ? Math.max(relays * NANOS_PER_RELAY, SHORTEST_SLOT_NANOS)
             : direct * NANOS_PER_DIRECT_CALLER;
     return slot < SHORTEST_SLOT_NANOS ? 0 : Math.min(slot, LONGEST_SLOT_NANOS);
+  }
+
+  /** Zero for no limit. On a long way, half a slot's wait is small beside the round trip. */
+  static long slotNanos(long roundTripNanos) {
+    return roundTripNanos < FAR_NANOS
+        ? 0
+        : Math.min(roundTripNanos / 2, LONGEST_SLOT_FOR_DISTANCE_NANOS);
   }
 
   /**

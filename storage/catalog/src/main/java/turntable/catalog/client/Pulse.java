@@ -29,6 +29,7 @@ final class Pulse {
   private long pausedBefore;
   private long answers;
   private long quickestOfRun = Long.MAX_VALUE;
+  private long quickest = Long.MAX_VALUE;
 
   private volatile long roundTripNanos;
   private volatile @Nullable LoopQueues queues;
@@ -67,6 +68,7 @@ final class Pulse {
     travel.add(nanos);
     if (answered) {
       quickestOfRun = Math.min(quickestOfRun, nanos);
+      quickest = Math.min(quickest, nanos);
       if (++answers % ANSWERS_PER_RUN == 0) {
         roundTripNanos = quickestOfRun;
         quickestOfRun = Long.MAX_VALUE;
@@ -88,6 +90,11 @@ final class Pulse {
 
   long roundTripNanos() {
     return roundTripNanos;
+  }
+
+  /** The distance alone, which no later load can raise. Zero until it is known. */
+  long leastRoundTripNanos() {
+    return answers < ANSWERS_PER_RUN ? 0 : quickest;
   }
 
   Lag stalls() {

@@ -23,6 +23,9 @@ public final class ReadPoints {
   /** With a second round allowed, a caller seldom waits long for the first to end. */
   private static final int MAX_IN_FLIGHT = 2;
 
+  /** All loops share paced rounds, and it is the pace that should space them. */
+  private static final int MAX_SHARED_IN_FLIGHT = 6;
+
   /** A shorter wait passes while the engine works, and lets more statements share a round. */
   private static final long GAP_NANOS = 1_000_000;
 
@@ -43,15 +46,15 @@ public final class ReadPoints {
     ofAllTables = new Rounds(link);
   }
 
-  private Lane newLane() {
+  private Lane newLane(int maxInFlight) {
     Rounds rounds = new Rounds(link);
-    return new Lane(newBatcher(rounds), rounds);
+    return new Lane(newBatcher(rounds, maxInFlight), rounds);
   }
 
-  private Batcher<long[], ReadPoint> newBatcher(Rounds rounds) {
+  private Batcher<long[], ReadPoint> newBatcher(Rounds rounds, int maxInFlight) {
     return new Batcher<>(
         link,
-        MAX_IN_FLIGHT,
+        maxInFlight,
         new Batcher.Exchange<>() {
           @Override
           public CompletableFuture<Reply> send(List<long[]> batch) {
@@ -82,7 +85,11 @@ public final class ReadPoints {
     // Paced rounds are shared by all loops.
     Loop loop = link.slotNanos() == 0 ? Loop.current() : null;
     Executor sender = loop == null ? AT_ONCE : loop;
-    return lanes.computeIfAbsent(sender, _ -> newLane()).batcher().add(tableIds, deadline, sender);
+    return lanes
+        .computeIfAbsent(
+            sender, each -> newLane(each instanceof Loop ? MAX_IN_FLIGHT : MAX_SHARED_IN_FLIGHT))
+        .batcher()
+        .add(tableIds, deadline, sender);
   }
 
   public CompletableFuture<ReadPoint> ofAll(Deadline deadline) {
