@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.Gatherers;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.Fleet;
@@ -26,6 +27,11 @@ final class Warmer {
   /** Enough for large tables, since giving up leaves the rest of a node's share cold. */
   private static final Duration MAX_WAIT = Duration.ofSeconds(8);
 
+  /** A table takes a node about this much work, beside its round trips. */
+  private static final long WORK_NANOS = 250_000;
+
+  private static final int MOST_REQUESTS_PER_NODE = 8;
+
   private final Transport transport;
   private final Catalog catalog;
 
@@ -34,7 +40,10 @@ final class Warmer {
     this.catalog = catalog;
   }
 
-  /** Each node gets one request at a time, so that warming cannot crowd out its statements. */
+  /**
+   * Each node gets only as many requests at a time as fill the waits of one, so that warming cannot
+   * crowd out its statements.
+   */
   void warm(List<Relation> tables, Engine engine, long position) {
     Fleet fleet = catalog.fleet();
     Map<Member, List<Relation>> shares = new HashMap<>();
@@ -44,8 +53,12 @@ final class Warmer {
         shares.computeIfAbsent(writer, _ -> new ArrayList<>()).add(table);
       }
     }
+    int atOnce = Math.clamp(catalog.roundTripNanos() / WORK_NANOS, 1, MOST_REQUESTS_PER_NODE);
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      shares.forEach((writer, share) -> threads.execute(() -> warm(writer, share, position)));
+      shares.forEach((writer, share) ->
+          share.stream()
+              .gather(Gatherers.windowFixed(Math.ceilDiv(share.size(), atOnce)))
+              .forEach(part -> threads.execute(() -> warm(writer, part, position))));
     }
   }
 
