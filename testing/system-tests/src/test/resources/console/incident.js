@@ -7,10 +7,10 @@ require("./browser")(async ({ page, see, picture, signIn }) => {
     await check().finally(() => signal("SIGCONT", prefix));
   };
   await signIn();
-  await see("0 of 0 on engine B");
+  await see(/^0 of [1-9]\d* on engine B/);
   await whileFrozen("proxy-1", async () => {
     await see("proxy-1 is down.");
-    await see("0 of 0 on engine B");
+    await see(/^0 of [1-9]\d* on engine B/);
   });
   await whileFrozen("controller", () => see("The controller does not answer."));
   await page.locator("#stale").waitFor({ state: "hidden" });

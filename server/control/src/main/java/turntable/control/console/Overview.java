@@ -26,8 +26,11 @@ record Overview(Views views, SignIns.SignIn user) {
     try {
       return Html.section(id, title, wide, content.read());
     } catch (SQLException e) {
-      return Html.section(
-          id, title, wide, Html.alarm("This could not be read: " + Console.explain(e)));
+      String why =
+          String.valueOf(e.getSQLState()).startsWith("08")
+              ? "no answer came in time. The page keeps trying."
+              : Console.explain(e);
+      return Html.section(id, title, wide, Html.alarm("This could not be read: " + why));
     }
   }
 

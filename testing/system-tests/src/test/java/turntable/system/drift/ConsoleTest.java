@@ -24,9 +24,7 @@ class ConsoleTest {
     try (EmbeddedCluster cluster = new EmbeddedCluster(directory, engineB);
         Sql sql = new Sql(cluster.connect())) {
       sql.createPayments("payments");
-      for (int i = 1; i < TABLES; i++) {
-        sql.run("CREATE TABLE other_" + i + " (id int)");
-      }
+      createOtherTables(sql);
       sql.run("CREATE USER clerk PASSWORD 'clerk-password'");
       sql.run("ALTER TABLE payments SET ENGINE b");
       engineB.plant("NULLS LAST", "NULLS FIRST", false);
@@ -36,9 +34,18 @@ class ConsoleTest {
   }
 
   @Test
-  void anIncidentIsPlainToSee() {
+  void anIncidentIsPlainToSee() throws SQLException {
     try (ProcessCluster cluster = new ProcessCluster(directory)) {
+      try (Sql sql = new Sql(cluster.connect())) {
+        createOtherTables(sql);
+      }
       browse(cluster, "incident", cluster.status().get("nodes").toString());
+    }
+  }
+
+  private static void createOtherTables(Sql sql) throws SQLException {
+    for (int i = 1; i < TABLES; i++) {
+      sql.run("CREATE TABLE other_" + i + " (id int)");
     }
   }
 

@@ -156,6 +156,17 @@ class MigrationTest {
   }
 
   @Test
+  void aPausedMigrationIsReplacedByTheNext() throws SQLException {
+    startAndHoldAfterTheFirstWaves();
+    sql.run("CALL turntable.pause_migration()");
+    warming.release(1_000);
+    sql.run("CALL turntable.migrate('b', 'other_7')");
+    sql.await(STATE, "done", "SELECT 1");
+    assertThat(sql.run("SELECT tables, state FROM turntable.migrations WHERE id = 1"))
+        .isEqualTo("*|replaced");
+  }
+
+  @Test
   void driftHaltsItAndMovesTheTableBackWithNoWriteLost() throws Exception {
     startAndHoldAfterTheFirstWaves();
     sql.run("UPDATE payments SET big = 42 WHERE id = 1");
