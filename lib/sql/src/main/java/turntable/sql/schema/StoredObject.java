@@ -43,6 +43,7 @@ public sealed interface StoredObject {
     public static final String FORCED_ROW_SECURITY = "forced row security";
 
     public static final String UNPOPULATED = "unpopulated";
+    private static final String REGROUPED = "regrouped ";
     public static final String MERGE_INCREMENTS = "merge_increments";
 
     public Rel(
@@ -86,6 +87,23 @@ public sealed interface StoredObject {
               new Definition.View(
                   changed.query(), changed.searchPath(), List.of(), changed.dependencies()),
               null);
+    }
+
+    /**
+     * Notes that a partition's rows came or went by a change of definition. {@code change} is
+     * unique.
+     */
+    public Rel regrouped(long change) {
+      return withOptions(
+          Stream.concat(
+                  options.stream().filter(option -> !option.startsWith(REGROUPED)),
+                  Stream.of(REGROUPED + change))
+              .toList());
+    }
+
+    public boolean regroupedSince(Rel earlier) {
+      return options.stream()
+          .anyMatch(option -> option.startsWith(REGROUPED) && !earlier.options.contains(option));
     }
 
     /** Sets or clears one of the marks. */

@@ -185,6 +185,7 @@ final class Partitions {
             editor.get(tree.table().id()),
             "TABLE " + editor.entries().sqlName(rows));
     editor.drop(editor.get(rows.id()));
+    noteRegrouped(tree.table());
   }
 
   /** A partition's index is attached as soon as its parent has the same. */
@@ -339,6 +340,14 @@ final class Partitions {
     }
     editor.workspace().lock(table);
     editor.workspace().delete(table, tree.condition(partition));
-    editor.noteRepartitioned(table);
+    noteRegrouped(table);
+  }
+
+  /**
+   * Transactions that have read the table must not see this, as its lock would have held it off.
+   */
+  private void noteRegrouped(Item table) {
+    Item newest = editor.get(table.id());
+    editor.replace(newest, newest.rel().regrouped(editor.workspace().newId()));
   }
 }

@@ -47,6 +47,9 @@ public interface Workspace {
 
   void truncate(Item table);
 
+  /** Says how a materialized view is about to be refreshed. */
+  void noteRefresh(Item view, boolean concurrently);
+
   /** After a wait. Throws StalePlanException if another session has changed the entry. */
   void requireUnchanged(Item item);
 

@@ -73,6 +73,7 @@ final class RelationsRead {
     Item now = committed.byId(read.item().id());
     return now != null
         && (!isRedefined(read, committed) || now.entry().name().equals(read.item().entry().name()))
+        && !now.rel().regroupedSince(read.item().rel())
         && !Truncations.anyAfter(read.position(), now.id(), committed);
   }
 

@@ -181,6 +181,11 @@ final class SessionWorkspace implements Workspace {
   }
 
   @Override
+  public void noteRefresh(Item view, boolean concurrently) {
+    transaction.noteRefresh(view.id(), concurrently);
+  }
+
+  @Override
   public void truncate(Item table) {
     transaction.requireWritable("TRUNCATE TABLE");
     transaction

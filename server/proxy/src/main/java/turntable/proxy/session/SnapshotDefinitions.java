@@ -59,6 +59,7 @@ record SnapshotDefinitions(long position, Entries entries) {
         || now == null
         || then.id() != now.id()
         || then.entry().definedAt() > position
+        || now.rel().regroupedSince(then.rel())
         || requireNonNull(entries.byId(then.parent())).entry().definedAt() > position) {
       return false;
     }

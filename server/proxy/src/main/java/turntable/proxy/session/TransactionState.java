@@ -2,8 +2,10 @@ package turntable.proxy.session;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -61,6 +63,7 @@ final class TransactionState {
       int advisory) {}
 
   private final Services services;
+  private final Set<Long> refreshedInPlace = new HashSet<>();
   private final Settings settings;
   private final Portals portals;
   private final List<Savepoint> savepoints = new ArrayList<>();
@@ -595,8 +598,20 @@ final class TransactionState {
     }
   }
 
+  /**
+   * Before a refresh. One that is concurrent may be seen by transactions that have read the view.
+   */
+  void noteRefresh(long viewId, boolean concurrently) {
+    if (!concurrently) {
+      refreshedInPlace.remove(viewId);
+    } else if (!work().emptiedTables().contains(viewId)) {
+      refreshedInPlace.add(viewId);
+    }
+  }
+
   private void recordTruncations() {
-    List<Long> emptied = work().emptiedTables();
+    List<Long> emptied =
+        work().emptiedTables().stream().filter(id -> !refreshedInPlace.contains(id)).toList();
     if (!emptied.isEmpty() || !staged.isEmpty()) {
       Truncations.recording(emptied, staged, services).forEach(work()::stage);
     }
@@ -606,6 +621,7 @@ final class TransactionState {
     checks = DeferredChecks.NONE;
     timingBefore.clear();
     reads.forgetAfter(0);
+    refreshedInPlace.clear();
     pastSnapshot.clear();
     if (work != null) {
       work.rollback();
