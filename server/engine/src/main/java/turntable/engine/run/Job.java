@@ -63,6 +63,7 @@ public final class Job {
   private final boolean reads;
   private final boolean early;
   private final AtomicLong worked = new AtomicLong();
+  private volatile boolean snapshotPending;
 
   /**
    * The last value of each sequence since the last reply. Guarded by this; null if there is none.
@@ -203,6 +204,7 @@ public final class Job {
 
   /** Also takes in what the probe tells. */
   public synchronized EngineProtocol.Progress progress(EngineProtocol.Probe probe) {
+    snapshotPending = false;
     overdue = probe.overdue();
     long position = probe.position();
     if (position != 0 && !committing) {
@@ -347,5 +349,14 @@ public final class Job {
 
   public boolean hasMoreRows() {
     return rest.get() != null;
+  }
+
+  /** An early write has no snapshot of its own. Its proxy asks for one before the first probe. */
+  public void noteSnapshotPending() {
+    snapshotPending = true;
+  }
+
+  public boolean hasSnapshot() {
+    return !snapshotPending;
   }
 }

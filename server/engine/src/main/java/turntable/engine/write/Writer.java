@@ -73,6 +73,7 @@ public final class Writer {
     Request.Early early = request.early();
     if (early != null) {
       requireNewest(early);
+      job.noteSnapshotPending();
     }
     TableWriter writer =
         early == null
