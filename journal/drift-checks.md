@@ -209,3 +209,12 @@ The second list is now in `DriftTest`, with at most a tenth left to samples. It 
 fee" cannot be mended by its pattern: with a parameter B multiplies through `pg_call`, and the replacement's decimal
 arithmetic on that fails with 42804. Its row is unchanged and skipped, which leaves 19. A separate test, not blind, plants
 the same truncation with `trunc`.
+
+`DetectionTimesTest` then ran those 19 once on an 8-core VM, each as a thousandth of about 2,000 statements a second.
+
+| Checks | Found in 60 s | Before any client | Slowest found | Wrong answers a fault |
+| --- | --- | --- | --- | --- |
+| All layers | 19 | 19 | 0.1 s | 0 |
+| Samples alone | 18 | 0 | 0.5 s | 1 or 2; 116 for the list, which samples skip |
+
+There was no false alarm. In the second run samples took 0.8% of the engines' time for statements.
