@@ -64,7 +64,7 @@ enum Collector {
             "-Xlog:pagesize=error",
             // Such a node has a core to compile on. At a hundred writes a second, their code would
             // otherwise stay slow for minutes.
-            "-XX:CompileThresholdScaling=0.1",
+            "-XX:CompileThresholdScaling=0.3",
             // Under root, its threads would otherwise go before statements.
             "-XX:JavaPriority9_To_OSPriority=0");
       }
