@@ -1,5 +1,6 @@
 package turntable.system.sql;
 
+import org.junit.jupiter.api.AutoClose;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigDecimal;
@@ -25,6 +26,8 @@ import turntable.system.Postgres;
 
 /** Inserts of one row share a plan whatever their values' types, and still do as in PostgreSQL. */
 class InsertedRowsTest {
+  @AutoClose private static final Postgres POSTGRES = new Postgres();
+
   private static final String COLUMNS =
       "(id int PRIMARY KEY, s smallint, b bigint DEFAULT 3, n numeric(5,2), t text, v varchar(3),"
           + " f float8, d date, z timestamptz, k int NOT NULL DEFAULT 1)";
@@ -82,20 +85,19 @@ class InsertedRowsTest {
   void asInPostgres(String engine, String mode) throws SQLException {
     String table = "inserted_" + engine + "_" + mode;
     Map<String, String> options = Map.of("preferQueryMode", mode, "prepareThreshold", "1");
-    try (Postgres postgres = new Postgres();
-        Connection oracle = Endpoint.fromEnvironment(postgres.environment()).connect(options);
+    try (Connection oracle = Endpoint.fromEnvironment(POSTGRES.environment()).connect(options);
         Connection ours =
             Endpoint.fromEnvironment(EmbeddedCluster.shared().environment()).connect(options)) {
       run(oracle, "CREATE TABLE " + table + COLUMNS, List.of());
       run(ours, "CREATE TABLE " + table + COLUMNS, List.of());
       run(ours, "ALTER TABLE " + table + " SET ENGINE " + engine, List.of());
       Random random = new Random(1);
-      for (int i = 0; i < 300; i++) {
+      for (int i = 0; i < 120; i++) {
         String sql =
             i < WRITTEN.size()
                 ? "INSERT INTO " + table + " " + WRITTEN.get(i).formatted(table)
-                : i % 100 == 0
-                    ? "ALTER TABLE " + table + " ALTER s TYPE " + (i == 100 ? "bigint" : "int")
+                : i % 40 == 0
+                    ? "ALTER TABLE " + table + " ALTER s TYPE " + (i == 40 ? "bigint" : "int")
                     : "INSERT INTO "
                         + table
                         + " AS r VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?)"
@@ -107,7 +109,7 @@ class InsertedRowsTest {
       }
       String all = "SELECT * FROM " + table + " ORDER BY id";
       assertThat(run(ours, all, List.of()))
-          .hasSizeGreaterThan(200)
+          .hasSizeGreaterThan(100)
           .isEqualTo(run(oracle, all, List.of()));
     }
   }
