@@ -46,6 +46,8 @@ they queued behind. Without polling, slices made no clear difference (178, 226 a
 
 ## What is left
 
+[Traces](slow-writes.md) have since shown more than this section inferred.
+
 Without polling, three quarters or more of the slowest hundredth are writes and transfers that coincide with nothing.
 
 - **Wake-ups.** An idle virtual processor is slow to wake. On one host, polling gave a median read of 0.37 ms, a write of 1.65 and a p99 of 4.2;

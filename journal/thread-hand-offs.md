@@ -66,7 +66,7 @@ We expected the brief spin to win. It gained nothing, probably because this gues
 does not help the node that receives the request. It is in 08ff643 as `-Dturntable.spin=300`. Polling buys a quarter of a millisecond for
 eleven cores, so sleeping became the default. That was the wrong call. At full size and through a move, three runs of f7accd9 had a short p99 of 7.1 to
 7.7 ms, against 4.1 to 4.4 for 891571a in turn with them. The p99 is the figure that counts, so nodes that share a machine poll again, with 3, 1 and 1
-loops: 6, 5 and 2 polling loops would fill the machine. The price is M7, and the rates below, which need `-Dturntable.polling=false`.
+loops: 6, 5 and 2 polling loops would fill the machine. The price is M7, and the rates below, which needed `-Dturntable.polling=false` until [pollers were shared](shared-pollers.md).
 
 ### Under load
 
