@@ -159,6 +159,9 @@ machine. For an hour of it pgbench also sent 108,645 statements of 15 kinds, rea
 - That budget bought 0.4 samples a second. So among a thousand shapes, one would wait most of an hour for its *second* sample at this rate of
   traffic. A fault that both the witness tables and the first sample miss is not found within a minute.
 
+After the checks had been widened for the blind trials, the hour was repeated at 459d37c with `testing/benchmarks/false-alarms.sh 3600`:
+1,095,213 statements of Ledgerline and 162,315 with open answers, and no report.
+
 ## A second blind trial
 
 `planted-blind-2.csv` holds 20 model-written faults, 16 in reads and 4 in writes, made without sight of the checks. Each
