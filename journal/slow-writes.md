@@ -27,7 +27,7 @@ were not among any write's eleven largest steps. On a host that withheld a tenth
 | --- | --- | --- |
 | One plan for an insert, whichever values are null (988c4e10) | Work in pools fell from 668 µs of a slow write during the move to about 220 | Yes |
 | [Pollers that serve every loop](shared-pollers.md) | Two cores fewer, with the loops for high rates | Yes |
-| Compile after a tenth of the calls (4505af8f). At 50 transfers a second, much of their code never got there. | Engine's work on a transfer 162 µs against 224 and 245; proxy's 379 against 499. No gain in the p99 during the move, and twice it saturated 8 cores for a minute | At 0.3; see below |
+| Compile after a tenth of the calls (4505af8f). At 50 transfers a second, much of their code never got there. | Engine's work on a transfer 162 µs against 224 and 245; proxy's 379 against 499. No gain in the p99 during the move, and two runs on 8 cores had a p99 of 17 and 18 ms, probably from compiling | At 0.3; see below |
 | Hand-overs and releases on the loop; a write keeps its loop for 0.5 ms | A hand-over's two ways take 113 µs. Not measured apart | Yes |
 | No early write to a target from before the last wave | One write in a hundred had gone to the old engine first. Not measured apart | Yes |
 | Rehearse a third of the reads; members pad their logs out of step | Not measured apart | Yes |
