@@ -49,7 +49,8 @@ final class Traffic implements AutoCloseable {
   /** About a gigabyte. Past it, the senders check for themselves. */
   private static final int MOST_CHECKS_WAITING = 2_000_000;
 
-  private static final int CHECKERS = Math.max(1, Runtime.getRuntime().availableProcessors() / 8);
+  /** One keeps up with about 20,000 statements a second. */
+  private static final int CHECKERS = Math.max(2, Runtime.getRuntime().availableProcessors() / 8);
 
   private final Arrivals arrivals;
   private final Samples samples;
