@@ -67,6 +67,15 @@ The guess was that the collector's settings cost the 30% in pauses. A young gene
 and immediate promotion each left that share where it was or raised it: a 534 MB heap is copying live sorts and arrays. Long work at a low priority served a third
 fewer heavy reads. None was kept, and about two thirds of the heavy work is still refused after waiting its 6 s.
 
+## The proxy's caches
+
+The first run that lasted the half hour gave 21 `08007`s, and its proxies spent 813 s and 581 s in full collections. What survived one grew from about 150 MB to
+300 MB of a 384 MB heap. The guess was a leak. Histograms showed 35 new statements a second, at 3.6 kB each, whose literals stand in the select list and so share no plan.
+Three caches kept them: the plans, the templates, and the drift guard's 20,000 shapes. The last was bounded by number alone, so long statements could have filled any heap.
+
+Shapes are now weighed, and a plan with its own trees enters the main cache only when it is asked for again. A smaller plan cache was the other choice,
+but the main job's plans, which share their trees, need the room.
+
 ## `--memory`
 
 The heaps came to 10,600 MB for `--memory 8000`, since each catalog member's least heap was added on top. Now the least heaps come out

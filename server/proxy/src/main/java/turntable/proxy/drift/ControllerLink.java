@@ -46,7 +46,7 @@ final class ControllerLink {
     }
     // Uses first: the shape of each is then already among the changes.
     shapes.uses.drainTo(untoldUses, MAX_BATCH - untoldUses.size());
-    shapes.changed.drainTo(untoldShapes);
+    shapes.changed.drainTo(untoldShapes, Shapes.MAX_NEWS);
     Observations seen =
         new Observations(
             builds,

@@ -56,7 +56,7 @@ public final class DriftGuard implements AutoCloseable {
   private final Dispatcher dispatcher;
   private final Quarantines quarantines;
   private final RecordWriter records;
-  private final Shapes shapes = new Shapes();
+  private final Shapes shapes = new Shapes(Runtime.getRuntime().maxMemory() / 16);
   private final Meter meter = new Meter();
   private final WitnessCheck witnesses;
   private final Shadow shadow;

@@ -19,6 +19,7 @@ import turntable.controlapi.ControlProtocol;
 import turntable.controlapi.KnownShape;
 import turntable.kernel.vector.Vectors;
 import turntable.proxy.dispatch.Statement;
+import turntable.proxy.plan.PlanCache;
 import turntable.sql.function.ScalarFunction;
 
 /** The shapes that this proxy has seen, and what it has yet to tell the controller about them. */
@@ -29,18 +30,17 @@ final class Shapes {
    * Without a controller, news past this is dropped; it is told again when a statement is next
    * planned.
    */
-  private static final int MAX_NEWS = 200_000;
+  static final int MAX_NEWS = 200_000;
 
   /** Longer statements are bulk inserts, which do not come again. */
   static final int MAX_TEXT_LENGTH = 1 << 16;
 
   private static final int MAX_PARAMETER_BYTES = 1 << 16;
 
-  private final Cache<Long, Watch> watches =
-      Caffeine.newBuilder().maximumSize(MAX_SHAPES).executor(Runnable::run).build();
+  private final Cache<Long, Watch> watches;
   private final Cache<Long, Long> passedUnder =
       Caffeine.newBuilder().maximumSize(MAX_NEWS).executor(Runnable::run).build();
-  final BlockingQueue<Watch> changed = new LinkedBlockingQueue<>(MAX_NEWS);
+  final WatchQueue changed = new WatchQueue(MAX_NEWS);
   final BlockingQueue<ControlProtocol.Use> uses = new LinkedBlockingQueue<>(MAX_NEWS);
 
   private record Call(long shape, Caller caller) {}
@@ -48,10 +48,30 @@ final class Shapes {
   private final Map<Call, ControlProtocol.Calls> calls = new ConcurrentHashMap<>();
 
   /** Shapes to check ahead of need: those that came twice. */
-  final BlockingQueue<Watch> unchecked = new LinkedBlockingQueue<>(MAX_SHAPES);
+  final WatchQueue unchecked = new WatchQueue(MAX_SHAPES);
 
   /** Shapes that came once, which are only tried against the rewriter. */
-  final BlockingQueue<Watch> fresh = new LinkedBlockingQueue<>(MAX_SHAPES);
+  final WatchQueue fresh = new WatchQueue(MAX_SHAPES);
+
+  /** A shape that no longer fits in {@code maxBytes} lives on with the plans that have it. */
+  Shapes(long maxBytes) {
+    long leastWeight = maxBytes / MAX_SHAPES;
+    watches =
+        Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(maxBytes)
+            .weigher((Long _, Watch watch) -> (int) Math.max(leastWeight, bytesOf(watch.example)))
+            .build();
+  }
+
+  private static long bytesOf(Watch.Example example) {
+    return PlanCache.bytesOfUnshared(example.statement().text())
+        + (example.parameters() == null ? 0 : bytesOf(example.parameters()));
+  }
+
+  private static long bytesOf(List<@Nullable Object> parameters) {
+    return parameters.stream().mapToLong(Vectors::valueBytes).sum();
+  }
 
   /** Notes a run. After a statement's first in a zone, this is one look-up. */
   Watch seen(Statement statement, @Nullable List<@Nullable Object> parameters, ZoneId sessionZone) {
@@ -102,7 +122,7 @@ final class Shapes {
 
   /** Such values are not kept beyond their statement, where nothing would account for them. */
   static boolean areLarge(List<@Nullable Object> parameters) {
-    return parameters.stream().mapToLong(Vectors::valueBytes).sum() > MAX_PARAMETER_BYTES;
+    return bytesOf(parameters) > MAX_PARAMETER_BYTES;
   }
 
   private Watch again(Watch watch) {

@@ -37,19 +37,35 @@ public final class PlanCache {
   private record Weighed(CachedPlan plan, int bytes) {}
 
   private final Cache<Key, Weighed> plans;
+
+  /**
+   * Plans with trees of their own that have not been asked for again. Most never are, and would
+   * otherwise fill the whole share.
+   */
+  private final Cache<Key, Weighed> usedOnce;
+
   private final Templates templates;
   private final Interner<Program<Plan>> programs = Interner.newWeakInterner();
   private final Interner<List<Source>> sources = Interner.newWeakInterner();
   private final Interner<List<BoundStatement.ResultColumn>> results = Interner.newWeakInterner();
 
   public PlanCache(long maxBytes) {
-    templates = new Templates(maxBytes / 4, TREE_BYTES_PER_CHARACTER);
-    plans =
-        Caffeine.newBuilder()
-            .executor(Runnable::run)
-            .maximumWeight(maxBytes)
-            .weigher((Key _, Weighed entry) -> entry.bytes())
-            .build();
+    templates = new Templates(maxBytes / 8, TREE_BYTES_PER_CHARACTER);
+    plans = cacheOf(maxBytes);
+    usedOnce = cacheOf(maxBytes / 8);
+  }
+
+  private static Cache<Key, Weighed> cacheOf(long maxBytes) {
+    return Caffeine.newBuilder()
+        .executor(Runnable::run)
+        .maximumWeight(maxBytes)
+        .weigher((Key _, Weighed entry) -> entry.bytes())
+        .build();
+  }
+
+  /** An estimate of what a statement with trees of its own keeps alive. */
+  public static int bytesOfUnshared(String text) {
+    return BYTES_PER_PLAN + TREE_BYTES_PER_CHARACTER * text.length();
   }
 
   public static boolean admits(String text) {
@@ -59,7 +75,14 @@ public final class PlanCache {
   /** A plan that may be stale. */
   public @Nullable CachedPlan find(Key key) {
     Weighed entry = plans.getIfPresent(key);
-    return entry == null ? null : entry.plan();
+    if (entry == null) {
+      entry = usedOnce.asMap().remove(key);
+      if (entry == null) {
+        return null;
+      }
+      plans.asMap().putIfAbsent(key, entry);
+    }
+    return entry.plan();
   }
 
   /**
@@ -108,6 +131,11 @@ public final class PlanCache {
   }
 
   private void put(Key key, CachedPlan plan, int bytesPerCharacter) {
-    plans.put(key, new Weighed(plan, BYTES_PER_PLAN + bytesPerCharacter * key.text().length()));
+    Weighed entry = new Weighed(plan, BYTES_PER_PLAN + bytesPerCharacter * key.text().length());
+    if (bytesPerCharacter == SHARED_BYTES_PER_CHARACTER) {
+      plans.put(key, entry);
+    } else if (plans.asMap().replace(key, entry) == null) {
+      usedOnce.put(key, entry);
+    }
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -68,6 +69,26 @@ final class PlanCacheTest {
     assertThat(plan("b").bound().program()).isSameAs(first.bound().program());
     assertThat(plan("b").statement().tableIds()).containsExactly(11);
     assertThat(plan("c").bound().program()).isNotEqualTo(first.bound().program());
+  }
+
+  @Test
+  void statementsThatComeOnceFillLittleOfTheCache() {
+    List<String> texts =
+        IntStream.range(0, 1000).mapToObj(n -> "SELECT v + " + n + " FROM a").toList();
+    CachedPlan repeated = bind("SELECT v FROM a", ENTRIES);
+    assertThat(find("SELECT v FROM a")).isSameAs(repeated);
+    texts.forEach(text -> bind(text, ENTRIES));
+    assertThat(find("SELECT v FROM a")).isSameAs(repeated);
+    assertThat(
+            texts.stream()
+                .filter(text -> find(text) != null)
+                .mapToInt(PlanCache::bytesOfUnshared)
+                .sum())
+        .isBetween(1, (1 << 20) / 8);
+  }
+
+  private CachedPlan find(String text) {
+    return cache.find(new PlanCache.Key(text, List.of(), SCOPE));
   }
 
   /** The later tables are named like a column, an alias, a keyword and each other. */
