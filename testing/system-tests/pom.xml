@@ -10,8 +10,10 @@
   <artifactId>system-tests</artifactId>
   <description>Tests of whole clusters through real clients</description>
   <properties>
-    <!-- One test class at a time for every ten cores, since each starts whole clusters. -->
-    <forkCount>0.1C</forkCount>
+    <!-- One test class at a time for every six cores, since each starts whole clusters. -->
+    <forkCount>0.16C</forkCount>
+    <!-- This starts the longest one, the simulation, early. -->
+    <surefire.runOrder>reversealphabetical</surefire.runOrder>
   </properties>
   <dependencies>
     <dependency>
