@@ -1,6 +1,5 @@
 package turntable.spark;
 
-import turntable.sql.bind.DomainCast;
 import java.io.Serializable;
 import java.util.List;
 import java.util.Objects;
@@ -15,6 +14,7 @@ import org.apache.spark.sql.types.DataType;
 import org.jspecify.annotations.Nullable;
 import scala.collection.immutable.IndexedSeq;
 import scala.collection.immutable.Seq;
+import turntable.sql.bind.DomainCast;
 import turntable.sql.plan.Expr;
 
 /** A scalar call of the pack. Unlike a UDF it can be folded, so LIMIT and VALUES accept it. */
@@ -54,7 +54,9 @@ public final class PackScalar extends Expression implements CodegenFallback, Ser
   @Override
   public boolean foldable() {
     // As in PostgreSQL, a constant that breaks its domain fails only if a row needs it.
-return routine.deterministic() && !routine.description().contains(DomainCast.NAME + "(") && children.forall(Expression::foldable);
+    return routine.deterministic()
+        && !routine.description().contains(DomainCast.NAME + "(")
+        && children.forall(Expression::foldable);
   }
 
   @Override

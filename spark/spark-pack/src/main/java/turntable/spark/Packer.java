@@ -95,7 +95,9 @@ final class Packer {
         out.append(value instanceof Long ? 'i' : value instanceof String ? 't' : 'b');
         switch (value) {
           case Long number -> integer(number);
-          case String text -> text(text); case byte[] sorted -> bytes(sorted); default -> bytes(Types.codec(type).toBinary(value));
+          case String text -> text(text);
+          case byte[] sorted -> bytes(sorted);
+          default -> bytes(Types.codec(type).toBinary(value));
         }
       }
     }

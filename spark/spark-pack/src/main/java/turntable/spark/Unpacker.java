@@ -1,6 +1,5 @@
 package turntable.spark;
 
-import turntable.sql.type.TypeKind;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -21,6 +20,7 @@ import turntable.sql.type.Numerics;
 import turntable.sql.type.RowValue;
 import turntable.sql.type.SqlArrays;
 import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
 
 /** Reads what {@link Packer} writes. */
@@ -83,7 +83,8 @@ final class Unpacker {
           switch (next()) {
             case 'i' -> integer();
             case 't' -> text();
-            default -> type.kind() == TypeKind.INET ? bytes() : Types.codec(type).fromBinary(bytes());
+            default ->
+                type.kind() == TypeKind.INET ? bytes() : Types.codec(type).fromBinary(bytes());
           };
     };
   }
