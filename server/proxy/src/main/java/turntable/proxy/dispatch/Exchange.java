@@ -339,7 +339,7 @@ final class Exchange {
 
   /** For a write that was given up and then found committed: its answer, if that has come. */
   Reply.@Nullable Written lateAnswer(Duration wait) {
-    if (!Futures.awaitFor(call, wait.toNanos()) || call.isCompletedExceptionally()) {
+    if (!awaitAwake(call, wait.toNanos()) || call.isCompletedExceptionally()) {
       return null;
     }
     Reply answer = call.join() instanceof Reply.Waited waited ? waited.reply() : call.join();
@@ -348,6 +348,18 @@ final class Exchange {
       case Reply.InDoubt(Reply.Written written) -> written;
       default -> null;
     };
+  }
+
+  /** Counts in slices, so that this proxy's own pauses do not use up the other node's time. */
+  static boolean awaitAwake(CompletableFuture<?> answer, long nanos) {
+    for (long left = nanos; left > 0 && !answer.isDone(); ) {
+      long slice = Math.min(left, SLICE_NANOS);
+      long start = System.nanoTime();
+      Futures.awaitFor(answer, slice);
+      long took = System.nanoTime() - start;
+      left -= took > 2 * SLICE_NANOS ? slice : took;
+    }
+    return answer.isDone();
   }
 
   private Reply noteDraws(Reply answer) {

@@ -10,7 +10,6 @@ import turntable.catalog.api.IdSource;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.Outcome;
 import turntable.catalog.api.ReadPoint;
-import turntable.engineapi.Futures;
 import turntable.net.Address;
 import turntable.net.Deadline;
 import turntable.net.RpcException;
@@ -73,15 +72,8 @@ record Links(
     Deadline giveUp = budget.deadlineToResolve();
     CompletableFuture<Outcome> outcome =
         catalog.resolve(id, new Deadline(giveUp.nanoTime() + TimeLimits.STATEMENT.toNanos()));
-    // Counted in slices, so that this proxy's own pauses do not use up the catalog's time.
-    for (long left = giveUp.remainingNanos(); left > 0 && !outcome.isDone(); ) {
-      long slice = Math.min(left, Exchange.SLICE_NANOS);
-      long start = System.nanoTime();
-      Futures.awaitFor(outcome, slice);
-      long took = System.nanoTime() - start;
-      left -= took > 2 * Exchange.SLICE_NANOS ? slice : took;
-    }
-    if (!outcome.isDone() || outcome.join() instanceof Outcome.Unknown) {
+    if (!Exchange.awaitAwake(outcome, giveUp.remainingNanos())
+        || outcome.join() instanceof Outcome.Unknown) {
       throw outcomeUnknown();
     }
     return outcome.join();
