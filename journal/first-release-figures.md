@@ -82,8 +82,8 @@ With the load generator, the machine kept 17.8 cores busy, and the baseline 13.3
 | W3 | After an hour at 300 commits/s | p99 within 1.2x; bounded | [Storage](../docs/storage.md#an-hour-of-commits) | Bounded; the p99 is **not shown**, since the machine's load doubled |
 | L1 | A 40-minute read and write through flips | Both right; neither starts over | [Long writes](long-writes.md) | Goal met, in one run |
 | L2 | Attempts for each short commit; short p99 against no job | 1.05, 2x; 1.01, 1.2x | The same page, on a shared machine | Needed met; the p99's Goal met in one run of two |
-| F1 | Stale commits that arrive, and none commits | 10,000 | [Faults](../docs/faults.md#stalls) | Met |
-| F2 | Stall when a node is killed; frozen or cut off | 2 s, 5 s; 0.5 s, 1.5 s | [Faults](../docs/faults.md#stalls), and the plot above | Goal met with light traffic; over 5 s once when clients fought over rows |
+| F1 | Stale commits that arrive, and none commits | 10,000 | [Faults](../docs/faults.md#check-it) | Met |
+| F2 | Stall when a node is killed; frozen or cut off | 2 s, 5 s; 0.5 s, 1.5 s | [Below](#stalls), and the plot above | Goal met with light traffic; over 5 s once when clients fought over rows |
 | F3 | Broken promises | None | [Faults](../docs/faults.md#check-it) | Met |
 | D1 | Differences from PostgreSQL | None | [SQL](../docs/sql.md#how-it-is-tested) | **Missed** by the few listed there |
 | D2 | Planted drift | All caught in 60 s; 9 in 10 before any client | [Drift](drift-checks.md#results) | Met after changes; the blind trial **missed** |
@@ -178,3 +178,21 @@ before the move. The baseline gets the same load generator.
 
 The scripts need Linux and `jq`, and each prints its steps and further needs with `--help`. To measure another commit, set
 `TURNTABLE` to its launcher and `WORK` to another directory. `./turntable demo` runs the main job from nothing.
+
+## Stalls
+
+The longest time from any client's first try to its answer, through refusals, with one node at fault. Clients of a faulty proxy
+are left out. Each figure is of one fault, measured before release 0.1.0 on twelve cores of a shared machine.
+
+| Node | `kill` | `freeze` | `isolate` |
+| --- | --- | --- | --- |
+| Catalog leader | 0.26 s | 1.05 s | 1.15 s |
+| Catalog follower | 0.08 s | 0.07 s | 0.05 s |
+| Engine A | 0.32 s | 0.51 s | 1.08 s |
+| Engine B | 0.21 s | 1.07 s | 1.30 s |
+| Blob | 0.08 s | 0.06 s | 0.08 s |
+| Proxy | 0.22 s | 1.22 s | 0.04 s |
+| Controller | 0.06 s | 0.04 s | 0.04 s |
+
+Some faults were shorter than the second that it takes to notice a silent node, so a low figure for `freeze` is no upper bound.
+The run used `--seed 6 --clients 8 --flip-millis 500 --count 21`, with these 21 pairs as `--faults`.
