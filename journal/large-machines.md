@@ -1,8 +1,47 @@
 # What binds on large machines
 
-The figures are in [scaling](../docs/scaling.md#machines-of-8-cores). The aim was 500,000 statements/s with transfers. We held 40,000.
+The figures are in [scaling](../docs/scaling.md#machines-of-8-cores). The aim was 500,000 statements/s with transfers. The first runs, on
+74 machines, held 40,000, and served 246,000 without transfers. Once the catalog added merged increments, 31 machines held 80,000 and served 160,000.
+A run on 600 cores was planned, but the machines were refused twice, so nothing shows how the present code does at that size.
 
-## In the order that we met them
+## With merging: the packets
+
+One transaction in a thousand was [traced](../docs/operations.md#find-where-time-goes) at 100,000/s, through the move and the death. Means, in ms:
+
+| Step | Reads under 40 ms (3,223) | Slower reads (56) | Transfers over 40 ms (149) |
+| --- | --- | --- | --- |
+| To the catalog's leader and back | 5.1 | 10.7 | 19.8 |
+| To the engine and back | 5.7 | 18.0 | 12.2 |
+| Queue for a batch | 1.4 | 2.4 | 5.4 |
+| Queue for the proxy's loop | 1.1 | 2.3 | 3.2 |
+| The proxy's work | 0.3 | under 1.1 | 1.3 |
+| Replication | | | 4.7 |
+| With the client | | | 14.1 |
+| In the proxy, in all | 15.1 | 47.3 | 65.9 |
+
+Lock waits were among the nine largest steps of no kind. The client's median read was 22 ms, so about 7 more passed between it and the proxy.
+
+The time is on the way, and not in our threads: on a loaded cluster, a bare TCP handshake with a proxy's machine took 4 to 8 ms, and 2 ms between quiet
+ones. Each machine's traffic passes through one tunnel thread, which at 90,000/s was 70% busy on proxies and generators, 55 to 60% on engine nodes, and 50% on the
+leader. The leader's process used one core, its busiest thread under half. So read points, pulls and the log did not bind, and were left as they are. Nor did the
+controller's flushing, though the blob nodes were nearly full.
+
+The rate for each core fell with size, at the same p99. At 15,000/s for each proxy, three proxies gave a median read of 14 ms, and eight gave 22 at 12,500.
+We think that with more peers fewer messages share a packet, in our connections and in the tunnel; we did not count that.
+
+| Tried | Result |
+| --- | --- |
+| Pace a node's batches when the leader is far (900058b6) | Kept. Each of a proxy's eight loops had asked all three members, which made 31% of its packets. Packets to the catalog fell from 0.76 to 0.32 for each one to an engine. At 55,000/s on 56 cores the p99 went from 47 to 39 ms for reads, and from 102 to 80 for writes. |
+| Preload several tables at once (0ebd9646) | Kept. The move on that cluster went from 152 s to 53. |
+| Four threads in each proxy and engine node, not eight | No gain at 90,000/s: a p99 of 58 and 114 ms, against 55 and 111 |
+| The kernel's usual time slices, in case our threads kept interrupting the tunnel's | Nothing beyond the noise, in alternating spans of 10 s |
+
+Each is a single run. Next we would hold a proxy's messages to one engine node for half a millisecond on one connection. That should save a fifth of its packets at this size, but
+little with 16 nodes in an engine.
+
+Without merging, the one slow write among the traces at 30,000/s on 56 cores spent 1,567 of its 1,581 ms in `lock wait`. At 40,000/s the p99 of writes was 7.5 s.
+
+## The first runs, in the order that we met them
 
 | Symptom | How we knew | Cause, and what was done |
 | --- | --- | --- |
@@ -11,9 +50,9 @@ The figures are in [scaling](../docs/scaling.md#machines-of-8-cores). The aim wa
 | From 50,000/s, writes waited for seconds while nodes were half idle | `turntable.lock_waits` showed 2,056 waiters on the busiest table, and 600 on the next | The busiest row. See below. |
 | Without transfers, p99 passes 50 ms at 146,000/s with nodes half idle | Proxies and catalog members paused for 30 to 45 ms every few seconds | Probably those pauses, and queueing for admission. Not traced. |
 
-## The busiest row
+## The busiest row, when proxies merged
 
-Setting the 200 busiest tables to merge increments did not help: 1,900 statements waited on each of the two busiest at 100,000/s, and
+At that time a proxy summed its own transactions' increments; [the catalog now does](merged-increments.md). Setting the 200 busiest tables to merge increments did not help: 1,900 statements waited on each of the two busiest at 100,000/s, and
 writes were falling behind from 50,000. The two runs had different seeds, and the second one's busiest tables had fewer rows. With
 `pgbench` on one pair of merging rows, through one proxy:
 
