@@ -118,7 +118,7 @@ public sealed interface Reply {
     NOT_MERGED,
 
     /**
-     * To a write: a transaction that had locked the table committed after the read point. The write
+     * To a write: another transaction had locked the table until after the read point. The write
      * keeps its lock on the table, so that this does not happen again.
      */
     TABLE_WAS_LOCKED,

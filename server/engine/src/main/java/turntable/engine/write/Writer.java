@@ -82,8 +82,8 @@ public final class Writer {
     Locking locking = locking(job, request.step(), tableMode, writer);
     boolean keepLocks = false;
     try {
-      locking.lockTable(true);
-      if (missesLockedWork(request, locking)) {
+      boolean waited = !locking.lockTable(false) && locking.lockTable(true);
+      if (missesLockedWork(request, locking, waited)) {
         keepLocks = early == null;
         throw new AgainException(keepLocks ? Reply.Why.TABLE_WAS_LOCKED : Reply.Why.OVERTAKEN);
       }
@@ -117,9 +117,13 @@ public final class Writer {
     }
   }
 
-  /** In PostgreSQL a statement takes its snapshot once it has its table. */
-  private static boolean missesLockedWork(Request.Write request, Locking locking) {
-    return request.call().position() < locking.writer().locks().lockedUntil()
+  /**
+   * In PostgreSQL a statement takes its snapshot once it has its table. Even if the holder rolled
+   * back, other tables may have changed during the wait. An early write reads none of those.
+   */
+  private static boolean missesLockedWork(Request.Write request, Locking locking, boolean waited) {
+    return ((waited && request.early() == null)
+            || request.call().position() < locking.writer().locks().lockedUntil())
         && request.mode() == Request.Mode.READ_COMMITTED
         && request.draft() == null
         && request.supply() == null;
