@@ -41,6 +41,19 @@ little with 16 nodes in an engine.
 
 Without merging, the one slow write among the traces at 30,000/s on 56 cores spent 1,567 of its 1,581 ms in `lock wait`. At 40,000/s the p99 of writes was 7.5 s.
 
+## A node that comes back
+
+The [faults](../docs/scaling.md#one-node-at-fault) ran on 9c00b088. Earlier ones, at 12,500/s on 4,000 tables and 368 cores, had met F2. These did not, and nothing has been tried against them yet.
+
+| Miss | What is known |
+| --- | --- |
+| 28 s, from the second in which a killed engine node had started again | It at once got half of its engine's tables, and its machine was 77 to 98% busy for over 30 s, often with two cores compiling. A traced dashboard took 3.5 s: 1.3 fetching files, 1.4 in other waits on that node, and 0.6 queueing for its pool. Writes to a few tables were refused with "the table's writer could not commit in time". One generator then served almost nothing for 10 s, probably because those writes held all its connections. No slow write was traced. An engine B node was killed 9 s in and came back too, which may have prolonged it. |
+| 9.3 s with a lossy engine A node; 11 s with a proxy cut off; 6.4 s with a lossy proxy | Not traced |
+
+A move warms engine B before it gives it tables. A node that joins should get the same: rehearse, preload, and then take its tables in waves.
+
+A first attempt was void. With one HAProxy machine for all clients, the load fell behind before any fault: that machine's tunnel was 97% busy, and traced transfers spent 117 of 151 ms with the client.
+
 ## The first runs, in the order that we met them
 
 | Symptom | How we knew | Cause, and what was done |
