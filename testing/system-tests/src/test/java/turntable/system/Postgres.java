@@ -1,6 +1,7 @@
 package turntable.system;
 
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -57,6 +58,15 @@ public final class Postgres implements Server {
             : List.of();
     return Shell.run(Map.of(), Stream.concat(prefix.stream(), Stream.of(command)).toList())
         .checked();
+  }
+
+  /** The 20 of 15.20. */
+  public int minorVersion() {
+    return EmbeddedCluster.unchecked(() -> {
+      try (Connection connection = connect()) {
+        return connection.getMetaData().getDatabaseMinorVersion();
+      }
+    });
   }
 
   @Override

@@ -9,30 +9,42 @@ import java.sql.Statement;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.postgresql.util.PSQLException;
+import org.postgresql.util.ServerErrorMessage;
 
 /** One session. Every answer, an error too, comes back as a line of text. */
-final class Client implements AutoCloseable {
+public final class Client implements AutoCloseable {
   private static final int MAX_WAIT_SECONDS = 60;
 
   private final Connection connection;
 
-  /** Works in a schema, which it makes if need be. */
-  Client(Connection connection, String schema) {
+  public Client(Connection connection) {
     this.connection = connection;
+  }
+
+  /** Works in a schema, which it makes if need be. */
+  public Client(Connection connection, String schema) {
+    this(connection);
     must("CREATE SCHEMA IF NOT EXISTS " + schema, "SET search_path = " + schema);
   }
 
   /** Rows as {@code 1|a, 2|b}, a count as {@code 2 rows}, or an error as {@code error 40001}. */
-  String run(String sql) {
+  public String run(String sql) {
+    return run(sql, _ -> "");
+  }
+
+  private String run(String sql, Function<SQLException, String> more) {
     try {
       return execute(sql);
     } catch (SQLException error) {
-      return "error " + error.getSQLState();
+      return "error " + error.getSQLState() + more.apply(error);
     }
   }
 
   /** Runs statements that must succeed, and returns the last answer. */
-  String must(String... statements) {
+  public String must(String... statements) {
     String answer = "";
     for (String sql : statements) {
       try {
@@ -44,13 +56,28 @@ final class Client implements AutoCloseable {
     return answer;
   }
 
-  CompletableFuture<String> start(String sql) {
-    return CompletableFuture.supplyAsync(() -> run(sql), Thread::startVirtualThread)
+  public CompletableFuture<String> start(String sql) {
+    return start(() -> run(sql));
+  }
+
+  /** An error comes with its message and detail. */
+  public CompletableFuture<String> startWithDetail(String sql) {
+    return start(() -> run(sql, Client::detail));
+  }
+
+  private static String detail(SQLException error) {
+    ServerErrorMessage sent =
+        error instanceof PSQLException failure ? failure.getServerErrorMessage() : null;
+    return sent == null ? "" : " " + sent.getMessage() + " / " + sent.getDetail();
+  }
+
+  private static CompletableFuture<String> start(Supplier<String> statement) {
+    return CompletableFuture.supplyAsync(statement, Thread::startVirtualThread)
         .orTimeout(MAX_WAIT_SECONDS, TimeUnit.SECONDS);
   }
 
   /** Returns once another session's statement waits for a lock in this schema. */
-  void awaitLockWaitOf(CompletableFuture<String> statement) {
+  public void awaitLockWaitOf(CompletableFuture<String> statement) {
     String waits = "SELECT count(*) FROM turntable.lock_waits WHERE table_schema = current_schema";
     while (must(waits).equals("0")) {
       assertThat(statement).isNotDone();

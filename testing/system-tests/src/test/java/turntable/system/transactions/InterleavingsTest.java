@@ -1,111 +1,74 @@
 package turntable.system.transactions;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.DynamicTest;
-import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import turntable.system.EmbeddedCluster;
 import turntable.system.Postgres;
 import turntable.system.Server;
+import turntable.system.cases.Case;
+import turntable.system.cases.Play;
 
 /**
  * Plays each case of interleavings.txt on PostgreSQL and on both engines, and compares all that the
  * sessions saw.
  */
 class InterleavingsTest {
-  private static final String WAITING_IN_POSTGRES =
-      "SELECT count(*) FROM pg_locks WHERE NOT granted";
   private static final String WAITING_HERE =
       "SELECT count(*) FROM turntable.lock_waits WHERE table_schema IN (current_schema, 'pg_advisory')";
 
-  private static final long POLL_MILLIS = 10;
   private static final Postgres ORACLE = new Postgres();
+  private static int schemas;
 
   @AfterAll
   static void stopOracle() {
     ORACLE.close();
   }
 
-  @TestFactory
-  Stream<DynamicTest> sessionsSeeWhatTheyWouldInPostgres() throws IOException {
-    List<String> cases;
-    try (InputStream file =
-        requireNonNull(getClass().getResourceAsStream("/transactions/interleavings.txt"))) {
-      cases = List.of(new String(file.readAllBytes(), StandardCharsets.UTF_8).split("\n== ", -1));
-    }
-    return IntStream.range(1, cases.size())
-        .mapToObj(number -> {
-          List<String> lines = cases.get(number).strip().lines().toList();
-          List<String> steps = lines.subList(1, lines.size());
-          return DynamicTest.dynamicTest(
-              lines.getFirst(),
-              () -> {
-                String schema = "interleaving_" + number;
-                List<String> expected = play(ORACLE, schema, List.of(), steps);
-                assertThat(play(EmbeddedCluster.shared(), schema + "a", List.of(), steps))
-                    .as("%s, on A", lines.getFirst())
-                    .isEqualTo(expected);
-                assertThat(
-                        play(
-                            EmbeddedCluster.shared(),
-                            schema + "b",
-                            List.of("ALTER TABLE t SET ENGINE b", "ALTER TABLE plain SET ENGINE b"),
-                            steps))
-                    .as("%s, on B", lines.getFirst())
-                    .isEqualTo(expected);
-              });
-        });
+  static List<Case> cases() throws IOException {
+    return Case.read(Path.of("src/test/resources/transactions/interleavings.txt"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("cases")
+  void sessionsSeeWhatTheyWouldInPostgres(Case played) throws Exception {
+    String schema = "interleaving_" + ++schemas;
+    List<String> expected = play(ORACLE, schema, List.of(), played.steps());
+    assertThat(play(EmbeddedCluster.shared(), schema + "a", List.of(), played.steps()))
+        .as("%s, on A", played.name())
+        .isEqualTo(expected);
+    List<String> flips = List.of("ALTER TABLE t SET ENGINE b", "ALTER TABLE plain SET ENGINE b");
+    assertThat(play(EmbeddedCluster.shared(), schema + "b", flips, played.steps()))
+        .as("%s, on B", played.name())
+        .isEqualTo(expected);
   }
 
   private static List<String> play(
       Server server, String schema, List<String> flips, List<String> steps)
       throws SQLException, InterruptedException {
-    try (Client one = new Client(server.connect(), schema);
-        Client two = new Client(server.connect(), schema);
-        Client three = new Client(server.connect(), schema);
-        Client watcher = new Client(server.connect(), schema)) {
-      one.must(
+    Play.Sessions sessions = () -> new Client(server.connect(), schema);
+    try (Client owner = sessions.open();
+        Play play = new Play(server, sessions, WAITING_HERE)) {
+      owner.must(
           "CREATE TABLE t (id int PRIMARY KEY, v int NOT NULL CHECK (v >= 0), u text UNIQUE)",
           "INSERT INTO t VALUES (1, 10, 'a'), (2, 20, 'b'), (3, 30, 'c')",
           "CREATE TABLE plain (k int, v int)",
           "INSERT INTO plain VALUES (1, 10), (2, 20)");
-      flips.forEach(one::must);
-      List<String> seen = new ArrayList<>();
-      Map<Client, CompletableFuture<String>> blocked = new HashMap<>();
-      for (String step : steps) {
-        Client client = List.of(one, two, three).get(step.charAt(0) - '1');
-        String sql = step.substring(2).strip();
-        CompletableFuture<String> answer =
-            sql.isEmpty() ? requireNonNull(blocked.remove(client)) : client.start(sql);
-        if (step.charAt(1) == '&') {
-          blocked.put(client, answer);
-          String waiting = server instanceof Postgres ? WAITING_IN_POSTGRES : WAITING_HERE;
-          while (!answer.isDone()
-              && Long.parseLong(watcher.must(waiting))
-                  < blocked.values().stream().filter(each -> !each.isDone()).count()) {
-            Thread.sleep(POLL_MILLIS);
-          }
-          seen.add(step + " => " + answer.getNow("blocks"));
-        } else {
-          seen.add(step + " => " + answer.join());
-        }
-      }
-      seen.add(one.must("SELECT count(*), sum(id::bigint * v), count(u) FROM t"));
-      seen.add(one.must("SELECT * FROM t ORDER BY id LIMIT 10"));
-      seen.add(one.must("SELECT * FROM plain ORDER BY k, v LIMIT 20"));
+      flips.forEach(owner::must);
+      List<String> seen = new ArrayList<>(play.run(steps));
+      seen.addAll(
+          play.run(
+              List.of(
+                  "1: SELECT count(*), sum(id::bigint * v), count(u) FROM t",
+                  "1: SELECT * FROM t ORDER BY id LIMIT 10",
+                  "1: SELECT * FROM plain ORDER BY k, v LIMIT 20")));
       return seen;
     }
   }

@@ -1,0 +1,116 @@
+package turntable.system.cases;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.abort;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import turntable.system.EmbeddedCluster;
+import turntable.system.Postgres;
+import turntable.system.Server;
+import turntable.system.transactions.Client;
+
+/** Plays each case on PostgreSQL and on both engines, and compares all that the sessions saw. */
+class CasesTest {
+  private static final Path FILES = Path.of("src/test/resources/cases");
+
+  private static Postgres postgres;
+  private static EmbeddedCluster onA;
+  private static EmbeddedCluster onB;
+  private static int databases;
+
+  @BeforeAll
+  static void start(@TempDir Path directory) throws SQLException {
+    postgres = new Postgres();
+    onA = new EmbeddedCluster(directory.resolve("a"));
+    onB = new EmbeddedCluster(directory.resolve("b"));
+    try (Client admin = new Client(onB.connect())) {
+      admin.must("ALTER SYSTEM SET turntable.default_engine = b");
+    }
+  }
+
+  @AfterAll
+  static void stop() {
+    Stream.of(postgres, onA, onB).forEach(Server::close);
+  }
+
+  static List<Case> cases() throws IOException {
+    List<Case> cases = new ArrayList<>();
+    try (Stream<Path> files = Files.list(FILES)) {
+      for (Path file : files.sorted().toList()) {
+        cases.addAll(Case.read(file));
+      }
+    }
+    cases.removeIf(each -> !each.name().matches(System.getProperty("cases", ".*")));
+    return cases;
+  }
+
+  @ParameterizedTest
+  @MethodSource("cases")
+  void sessionsSeeWhatTheyWouldInPostgres(Case played) throws Exception {
+    assumeTrue(postgres.minorVersion() >= played.leastMinor(), "the oracle is too old");
+    String database = "case_" + ++databases;
+    List<String> expected = play(postgres, database, played);
+    if (Boolean.getBoolean("show")) {
+      System.out.println("== " + played.name() + "\n" + String.join("\n", expected));
+    }
+    Throwable failure = catchThrowable(() -> compare(database, played, expected));
+    if (played.openBug() == null) {
+      if (failure != null) {
+        throw new AssertionError(played.name() + ": " + failure.getMessage(), failure);
+      }
+      return;
+    }
+    assertThat(failure).as("%s passes, so take its open mark off", played.name()).isNotNull();
+    if (Boolean.getBoolean("show")) {
+      System.out.println("open: " + failure.getMessage());
+    }
+    abort("known issue " + played.openBug() + ": " + failure.getMessage());
+  }
+
+  private static void compare(String database, Case played, List<String> expected)
+      throws Exception {
+    List<String> differences = new ArrayList<>();
+    for (Server cluster : List.of(onA, onB)) {
+      List<String> seen = play(cluster, database, played);
+      IntStream.range(0, seen.size())
+          .filter(i -> !seen.get(i).equals(expected.get(i)))
+          .mapToObj(i ->
+              "\n  on %s %s\n  oracle %s"
+                  .formatted(cluster == onA ? "A  " : "B  ", seen.get(i), expected.get(i)))
+          .forEach(differences::add);
+    }
+    if (!differences.isEmpty()) {
+      throw new AssertionError(String.join("", differences));
+    }
+  }
+
+  private static List<String> play(Server server, String database, Case played) throws Exception {
+    try (Client admin = new Client(server.connect())) {
+      admin.must("CREATE DATABASE " + database);
+      try (Play play =
+          new Play(
+              server,
+              () -> new Client(server.endpoint().connect(Map.of("PGDBNAME", database))),
+              "SELECT count(*) FROM turntable.lock_waits")) {
+        return play.run(played.steps());
+      } finally {
+        admin.must("DROP DATABASE " + database + " WITH (FORCE)");
+      }
+    }
+  }
+}
