@@ -28,37 +28,37 @@ final class JsonPathFunctions {
     String parameters = "(jsonb, text; jsonb, bool): ";
     r.table(
         "jsonb_path_query" + parameters + "jsonb",
-        a -> query(a, variables(a), isSilent(a)).stream().map(Json::text).iterator());
+        a -> query(a, isSilent(a)).stream().map(Json::text).iterator());
     r.add(
         "jsonb_path_query_array" + parameters + "jsonb",
-        a -> Json.array(query(a, variables(a), isSilent(a))).text());
+        a -> Json.array(query(a, isSilent(a))).text());
     r.add(
         "jsonb_path_query_first" + parameters + "jsonb",
-        a -> query(a, variables(a), isSilent(a)).stream().findFirst().map(Json::text).orElse(null));
-    r.add("jsonb_path_exists" + parameters + "bool", a -> exists(a, variables(a), isSilent(a)));
-    r.add("jsonb_path_match" + parameters + "bool", a -> match(a, variables(a), isSilent(a)));
-    r.add("@?(jsonb, text): bool", a -> exists(a, null, true));
-    r.add("@@(jsonb, text): bool", a -> match(a, null, true));
+        a -> query(a, isSilent(a)).stream().findFirst().map(Json::text).orElse(null));
+    r.add("jsonb_path_exists" + parameters + "bool", a -> exists(a, isSilent(a)));
+    r.add("jsonb_path_match" + parameters + "bool", a -> match(a, isSilent(a)));
+    r.add("@?(jsonb, text): bool", a -> exists(a, true));
+    r.add("@@(jsonb, text): bool", a -> match(a, true));
   }
 
   private static boolean isSilent(Arguments a) {
     return a.count() > 3 && a.bool(3);
   }
 
-  private List<Json> query(Arguments a, Json.@Nullable Fields variables, boolean silent) {
+  private List<Json> query(Arguments a, boolean silent) {
     return parsed
         .get(a.text(1), JsonPath::parse)
-        .query(JsonFunctions.json(a, 0), variables, silent, a.environment());
+        .query(JsonFunctions.json(a, 0), variables(a), silent, a.environment());
   }
 
-  private @Nullable Boolean exists(Arguments a, Json.@Nullable Fields variables, boolean silent) {
+  private @Nullable Boolean exists(Arguments a, boolean silent) {
     return parsed
         .get(a.text(1), JsonPath::parse)
-        .exists(JsonFunctions.json(a, 0), variables, silent, a.environment());
+        .exists(JsonFunctions.json(a, 0), variables(a), silent, a.environment());
   }
 
-  private @Nullable Boolean match(Arguments a, Json.@Nullable Fields variables, boolean silent) {
-    List<Json> found = query(a, variables, silent);
+  private @Nullable Boolean match(Arguments a, boolean silent) {
+    List<Json> found = query(a, silent);
     String type = found.size() == 1 ? found.getFirst().typeName() : "";
     if (!silent && !type.equals("boolean") && !type.equals("null")) {
       throw new SqlException(

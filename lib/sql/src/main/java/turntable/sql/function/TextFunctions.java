@@ -135,10 +135,7 @@ final class TextFunctions {
     return count < 0 ? Texts.length(text) + count : count;
   }
 
-  /**
-   * PostgreSQL negates the count, which leaves the smallest integer negative and so skips nothing.
-   */
-  private static long rightStart(String text, int count) {
+  private static long rightStart(String text, long count) {
     return 1L + (count < 0 ? -count : Texts.length(text) - count);
   }
 

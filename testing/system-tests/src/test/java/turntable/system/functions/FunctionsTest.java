@@ -11,7 +11,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -24,10 +26,11 @@ import turntable.system.Server;
 /**
  * Each line of a case file is what follows SELECT, and must give PostgreSQL's types and text, or
  * its SQLSTATE. A line {@code @name a ;; b} defines a list, and each {@code $name} later stands for
- * every member in turn.
+ * every member in turn. A line that starts with {@code since 15.20:} needs that release.
  */
 class FunctionsTest {
   private static final Pattern VARIABLE = Pattern.compile("\\$\\{?([a-z_]+)}?");
+  private static final Pattern SINCE = Pattern.compile("since 15\\.(\\d+): ");
   private static Postgres postgres;
 
   @BeforeAll
@@ -60,12 +63,17 @@ class FunctionsTest {
     List<String> queries = new ArrayList<>();
     for (String line :
         Files.readAllLines(Path.of(FunctionsTest.class.getResource(family + ".txt").toURI()))) {
+      Matcher since = SINCE.matcher(line);
       if (line.startsWith("@")) {
         lists.put(
             line.substring(1, line.indexOf(' ')),
-            List.of(line.substring(line.indexOf(' ') + 1).split(" ;; ", -1)));
-      } else {
+            Stream.of(line.substring(line.indexOf(' ') + 1).split(" ;; ", -1))
+                .flatMap(member -> expand(member, lists).stream())
+                .toList());
+      } else if (!since.lookingAt()) {
         queries.addAll(expand("SELECT " + line, lists));
+      } else if (postgres.minorVersion() >= Integer.parseInt(since.group(1))) {
+        queries.addAll(expand("SELECT " + line.substring(since.end()), lists));
       }
     }
     return queries;

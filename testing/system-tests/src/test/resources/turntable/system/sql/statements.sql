@@ -72,7 +72,7 @@ SELECT generate_series(1, generate_series(1, 3)), generate_series(5, 6)
 SELECT ARRAY[[1, 2], [3, k]], (ARRAY[ARRAY[1, 2], ARRAY[3, 4]])[2][1], ARRAY[['1']]::int[], 3 = ANY (ARRAY[[1], [3]]) FROM t ORDER BY id
 SELECT id, count(*) OVER (ORDER BY g RANGE BETWEEN 5 PRECEDING AND 5 FOLLOWING) FROM e ORDER BY id
 SELECT m[2][1], m[1:1][2:], m[2][1:1], (m[2:])[1][2], m[1] FROM (SELECT ARRAY[[1, 2], [3, 4]] AS m) x
-SELECT right(s, k) FROM e
+SELECT right(s, k) FROM e WHERE k IS DISTINCT FROM -2147483648
 SELECT id, (k, v) IN ((2, 'a'), (3, 'a'), (4, 'a'), (5, 'a'), (6, 'a'), (7, 'a'), (8, 'a'), (9, 'a'), (10, 'a'), (11, 'a'), (12, 'a'), (13, 'a'), (14, 'a'), (15, 'a'), (16, 'a'), (0, ''), (NULL, 'ab'), (3000000000, NULL)), (n, s) NOT IN ((2, 'a'), (3, 'a'), (4, 'a'), (5, 'a'), (6, 'a'), (7, 'a'), (8, 'a'), (9, 'a'), (10, 'a'), (11, 'a'), (12, 'a'), (13, 'a'), (14, 'a'), (15, 'a'), (16, 'a'), (1.0, 'a')) FROM u
 DELETE FROM u WHERE (id, s) IN ((2, 'a'), (3, 'a'), (4, 'a'), (5, 'a'), (6, 'a'), (7, 'a'), (8, 'a'), (9, 'a'), (10, 'a'), (11, 'a'), (12, 'a'), (13, 'a'), (14, 'a'), (15, 'a'), (16, 'a'), (1, 'b')) OR (k, s) IN ((2, 'a'), (3, 'a'), (4, 'a'), (5, 'a'), (6, 'a'), (7, 'a'), (8, 'a'), (9, 'a'), (10, 'a'), (11, 'a'), (12, 'a'), (13, 'a'), (14, 'a'), (15, 'a'), (16, 'a'), (1.0, 'a'))
 SELECT id FROM e WHERE NOT NULL > k * 2

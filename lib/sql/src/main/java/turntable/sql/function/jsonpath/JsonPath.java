@@ -23,7 +23,7 @@ public final class JsonPath {
 
   /** The values found. With {@code silent}, those found before any error in the data. */
   public List<Json> query(
-      Json document, Json.@Nullable Fields variables, boolean silent, Environment environment) {
+      Json document, Json.Fields variables, boolean silent, Environment environment) {
     List<Json> found = new ArrayList<>();
     Walk walk = new Walk(lax, document, variables, environment, document, 0);
     Supplier<Boolean> search = () -> walk.each(root, found::add);
@@ -33,7 +33,7 @@ public final class JsonPath {
 
   /** Whether it finds anything. With {@code silent}, null after an error in the data. */
   public @Nullable Boolean exists(
-      Json document, Json.@Nullable Fields variables, boolean silent, Environment environment) {
+      Json document, Json.Fields variables, boolean silent, Environment environment) {
     Supplier<Boolean> search =
         () -> new Walk(lax, document, variables, environment, document, 0).findsAny(root);
     return silent ? Walk.unlessFailed(search) : search.get();

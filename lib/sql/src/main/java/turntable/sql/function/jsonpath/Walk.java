@@ -28,14 +28,13 @@ import turntable.sql.type.Types;
 /**
  * Evaluates steps, depth first. Each value goes to a sink, which says whether to go on.
  *
- * @param variables null for an operator, in whose path every variable is null
  * @param current what {@code @} stands for
  * @param last the last index of the array whose subscript is being evaluated
  */
 record Walk(
     boolean lax,
     Json root,
-    @Nullable Fields variables,
+    Fields variables,
     Environment environment,
     Json current,
     int last) {
@@ -132,7 +131,7 @@ record Walk(
   }
 
   private Json variable(String name) {
-    Json value = variables == null ? Json.Literal.NULL : variables.get(name);
+    Json value = variables.get(name);
     if (value == null) {
       throw new SqlException(
           SqlState.UNDEFINED_OBJECT, "could not find jsonpath variable \"" + name + '"');
