@@ -35,6 +35,8 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- Ends a test that hangs. The longest takes a few minutes on a small machine. -->
+    <test.limit>20m</test.limit>
     <lint.excluded>.*/target/.*</lint.excluded>
     <!-- Messages are records that hold bytes, and stored formats name their own ordinals. -->
     <lint.flags>-XepExcludedPaths:${lint.excluded} -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF</lint.flags>
@@ -181,6 +183,12 @@
           <configuration>
             <argLine>--enable-native-access=ALL-UNNAMED --add-opens=java.base/java.lang=ALL-UNNAMED -Xmx3g -Xss8m</argLine>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+            <properties>
+              <configurationParameters>
+                junit.jupiter.execution.timeout.default = ${test.limit}
+                junit.jupiter.execution.timeout.thread.mode.default = SEPARATE_THREAD
+              </configurationParameters>
+            </properties>
           </configuration>
         </plugin>
         <plugin>
@@ -199,6 +207,18 @@
   </build>
 
   <profiles>
+    <profile>
+      <!-- A test that is asked for by name may be a long run. -->
+      <id>named-test</id>
+      <activation>
+        <property>
+          <name>test</name>
+        </property>
+      </activation>
+      <properties>
+        <test.limit>7d</test.limit>
+      </properties>
+    </profile>
     <profile>
       <!-- Real Spark as engine B, and its tests. -->
       <id>spark</id>

@@ -62,7 +62,8 @@ class MainJobTest {
       Set<Long> acknowledged = ConcurrentHashMap.newKeySet();
       AtomicLong ids = new AtomicLong();
       CountDownLatch enough = new CountDownLatch(1_000);
-      try (ExecutorService writers = Executors.newVirtualThreadPerTaskExecutor()) {
+      ExecutorService writers = Executors.newVirtualThreadPerTaskExecutor();
+      try {
         for (int writer = 0; writer < 8; writer++) {
           writers.execute(() -> insertUntilCutOff(cluster, ids, acknowledged, enough));
         }
@@ -76,6 +77,10 @@ class MainJobTest {
                 .map(node -> node.get("name").asText())
                 .toArray(String[]::new));
         assertThat(reached).isTrue();
+        writers.close();
+      } finally {
+        // They would write for ever if the kill had failed.
+        writers.shutdownNow();
       }
       cluster.turntable("down").checked();
       assertThat(

@@ -54,8 +54,8 @@ public final class ProcessCluster implements Server {
   }
 
   public JsonNode status() {
-    return EmbeddedCluster.unchecked(
-        () -> ClusterDirectory.JSON.readTree(turntable("status", "--json").checked()));
+    String json = Shell.data(command("status", "--json", "--dir", directory.root().toString()));
+    return EmbeddedCluster.unchecked(() -> ClusterDirectory.JSON.readTree(json));
   }
 
   /** A node's entry in the status. */

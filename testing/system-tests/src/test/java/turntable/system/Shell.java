@@ -25,21 +25,32 @@ public final class Shell {
   private Shell() {}
 
   public static Result run(Map<String, String> environment, List<String> command) {
+    ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
+    builder.environment().putAll(environment);
+    return run(builder);
+  }
+
+  /** The standard output of a program that must succeed, without its log lines. */
+  public static String data(List<String> command) {
+    return run(new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT))
+        .checked();
+  }
+
+  private static Result run(ProcessBuilder builder) {
     try {
       Path output = Files.createTempFile("turntable-test", ".out");
-      ProcessBuilder builder =
-          new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(output.toFile());
-      builder.environment().putAll(environment);
-      Process process = builder.start();
-      process.getOutputStream().close();
-      if (!process.waitFor(TIME_LIMIT_MINUTES, TimeUnit.MINUTES)) {
+      Process process = builder.redirectOutput(output.toFile()).start();
+      try {
+        process.getOutputStream().close();
+        process.waitFor(TIME_LIMIT_MINUTES, TimeUnit.MINUTES);
+      } finally {
         process.destroyForcibly();
       }
       Result result = new Result(process.waitFor(), Files.readString(output));
       Files.delete(output);
       return result;
     } catch (IOException | InterruptedException e) {
-      throw new IllegalStateException("cannot run " + command, e);
+      throw new IllegalStateException("cannot run " + builder.command(), e);
     }
   }
 }

@@ -4,8 +4,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 
@@ -13,24 +14,20 @@ import java.util.stream.IntStream;
 public final class FreePorts {
   /**
    * A block looks free until its nodes have started, and while they restart. So a process listens
-   * on one further port for each of its latest blocks, which keeps other processes off them.
+   * on one further port for each of its blocks, which keeps other processes off them.
    */
-  private static final Deque<ServerSocket> CLAIMS = new ArrayDeque<>();
+  private static final List<ServerSocket> CLAIMS = new ArrayList<>();
 
+  /** The latest blocks stay claimed although nothing listens on them yet. */
   private static final int CLAIMS_KEPT = 4;
+
   private static final int FIRST_CLAIM_PORT = 9_800;
 
   private FreePorts() {}
 
   /** The first of a hundred free ports. */
   public static synchronized int block() {
-    try {
-      if (CLAIMS.size() == CLAIMS_KEPT) {
-        CLAIMS.remove().close();
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    CLAIMS.subList(0, Math.max(0, CLAIMS.size() - CLAIMS_KEPT)).removeIf(FreePorts::release);
     return new Random()
         .ints(1_000, 100, 200)
         .map(hundred -> hundred * 100)
@@ -48,6 +45,28 @@ public final class FreePorts {
       }
       claim.close();
       return false;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  /** Gives up a claim whose block is no longer in use. */
+  private static boolean release(ServerSocket claim) {
+    int first = (claim.getLocalPort() - FIRST_CLAIM_PORT) * 100;
+    if (IntStream.range(first, first + 100).anyMatch(FreePorts::answers)) {
+      return false;
+    }
+    try {
+      claim.close();
+      return true;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static boolean answers(int port) {
+    try (var _ = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      return true;
     } catch (IOException _) {
       return false;
     }

@@ -32,12 +32,7 @@ import turntable.sql.type.Types;
  * @param last the last index of the array whose subscript is being evaluated
  */
 record Walk(
-    boolean lax,
-    Json root,
-    Fields variables,
-    Environment environment,
-    Json current,
-    int last) {
+    boolean lax, Json root, Fields variables, Environment environment, Json current, int last) {
   /** Returns false if the sink stopped it. */
   boolean each(Step step, Predicate<Json> sink) {
     return switch (step) {

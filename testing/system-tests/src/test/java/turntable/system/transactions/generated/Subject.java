@@ -61,7 +61,7 @@ record Subject(Endpoint endpoint, Runnable crashEngines, Runnable stop) implemen
   }
 
   private static String run(String... command) {
-    return Shell.run(Map.of(), List.of(command)).checked();
+    return Shell.data(List.of(command));
   }
 
   @Override
