@@ -172,6 +172,7 @@ class StoredClusterTest {
     try (EmbeddedCluster cluster = new EmbeddedCluster(first.root())) {
       run(cluster, "tables.sql");
       cluster.client("psql", "-c", "ALTER TABLE books.payments SET ENGINE b").checked();
+      cluster.client("psql", "-c", "ALTER TABLE books.accounts SET (merge_increments = on)").checked();
       new LocalCluster(first)
           .withCatalog((transport, catalog) -> {
             try (TailFlusher flusher =
@@ -201,12 +202,7 @@ class StoredClusterTest {
     Files.writeString(kept.root().resolve("secret"), PASSWORD);
     Files.delete(kept.root().resolve("env"));
 
-    try (FileSystem zip =
-        FileSystems.newFileSystem(
-            STORED.resolve(System.getProperty("turntable.store") + ".zip"),
-            Map.of("create", "true"))) {
-      copyFiles(root, zip.getPath("/"));
-    }
+    Archives.pack(root, STORED.resolve(System.getProperty("turntable.store") + ".zip"));
   }
 
   /**
@@ -231,19 +227,7 @@ class StoredClusterTest {
   }
 
   private ClusterDirectory unpack(Path archive) throws IOException {
-    try (FileSystem zip = FileSystems.newFileSystem(archive)) {
-      copyFiles(zip.getPath("/"), root);
-    }
+    Archives.unpack(archive, root);
     return new ClusterDirectory(root.resolve("cluster"));
-  }
-
-  private static void copyFiles(Path from, Path to) throws IOException {
-    try (Stream<Path> files = Files.walk(from)) {
-      for (Path file : files.filter(Files::isRegularFile).toList()) {
-        Path copy = to.resolve(from.relativize(file).toString());
-        Files.createDirectories(copy.getParent());
-        Files.copy(file, copy);
-      }
-    }
   }
 }

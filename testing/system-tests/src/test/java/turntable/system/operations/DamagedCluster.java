@@ -1,0 +1,19 @@
+package turntable.system.operations;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import turntable.cli.backup.Backup;
+import turntable.cli.cluster.ClusterDirectory;
+import turntable.system.EmbeddedCluster;
+
+/** What bb3bc28b stored, wrongly, for the scripts in src/test/stored/damaged. */
+final class DamagedCluster {
+  private DamagedCluster() {}
+
+  static EmbeddedCluster restore(Path root) throws Exception {
+    Archives.unpack(Path.of("src/test/stored/damaged/bb3bc28b.zip"), root);
+    ClusterDirectory directory = new ClusterDirectory(root.resolve("cluster"));
+    new Backup(root.resolve("backup")).restoreAsNew(directory, Layouts.smallest(), "not a secret");
+    return new EmbeddedCluster(directory.root());
+  }
+}
