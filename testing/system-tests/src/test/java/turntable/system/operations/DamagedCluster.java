@@ -1,6 +1,5 @@
 package turntable.system.operations;
 
-import java.io.IOException;
 import java.nio.file.Path;
 import turntable.cli.backup.Backup;
 import turntable.cli.cluster.ClusterDirectory;

@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -172,7 +170,9 @@ class StoredClusterTest {
     try (EmbeddedCluster cluster = new EmbeddedCluster(first.root())) {
       run(cluster, "tables.sql");
       cluster.client("psql", "-c", "ALTER TABLE books.payments SET ENGINE b").checked();
-      cluster.client("psql", "-c", "ALTER TABLE books.accounts SET (merge_increments = on)").checked();
+      cluster
+          .client("psql", "-c", "ALTER TABLE books.accounts SET (merge_increments = on)")
+          .checked();
       new LocalCluster(first)
           .withCatalog((transport, catalog) -> {
             try (TailFlusher flusher =
