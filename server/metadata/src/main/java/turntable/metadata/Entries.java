@@ -21,10 +21,12 @@ import turntable.catalog.api.EntryUpdates;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.parse.Identifiers;
+import turntable.sql.parse.Parser;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.ObjectIds;
 import turntable.sql.schema.Relation;
 import turntable.sql.schema.StoredObject;
+import turntable.sql.syntax.QualifiedName;
 import turntable.sql.type.NamedType;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Texts;
@@ -133,6 +135,16 @@ public final class Entries {
     return parent == null ? null : byName(new Entry.Name(Entry.Space.RELATION, parent.id(), name));
   }
 
+  /** The relation that has this {@link #sqlName}. */
+  public @Nullable Item relation(String sqlName) {
+    try {
+      QualifiedName name = Parser.parseRelationName(sqlName);
+      return name.schema() == null ? null : relation(name.schema(), name.name());
+    } catch (SqlException _) {
+      return null;
+    }
+  }
+
   /** A schema's relations in order of name, from {@code lowestName} on. */
   public Stream<Item> relationsFrom(long schemaId, String lowestName) {
     return byName
@@ -194,18 +206,30 @@ public final class Entries {
     return "nextval(" + Identifiers.literal(sqlName(sequence)) + "::regclass)";
   }
 
-  /** The tables with a default that {@link #nextValueOf} made. */
-  public List<Item> tablesWithDefault(String expression) {
-    return dependents(Item.idOfDefault(expression))
-        .filter(this::isHere)
-        .filter(table ->
-            table.table().columns().stream()
-                .anyMatch(column -> expression.equals(column.defaultExpression())))
+  /** The tables and partitions whose defaults or checks name a relation by its {@link #sqlName}. */
+  public List<Item> naming(String sqlName) {
+    return dependents(Item.idOfName(sqlName))
+        .filter(user -> isHere(user) && user.namedRelations().contains(sqlName))
         .toList();
   }
 
-  public boolean drawsFrom(Definition.TableColumn column, Item sequence) {
-    return nextValueOf(sequence).equals(column.defaultExpression());
+  /**
+   * The column that a sequence goes with. Where only the table was recorded, it is the identity or
+   * else the first column that draws from it.
+   */
+  public Definition.@Nullable TableColumn owningColumn(Item item) {
+    Definition.Sequence sequence = (Definition.Sequence) item.rel().definition();
+    Item table = byId(sequence.ownerTableId());
+    Integer recorded = sequence.ownerColumnId();
+    return table == null
+        ? null
+        : table.table().columns().stream()
+            .filter(column ->
+                recorded != null
+                    ? column.id() == recorded
+                    : nextValueOf(item).equals(column.defaultExpression()))
+            .min(Comparator.comparing(column -> !column.isIdentity()))
+            .orElse(null);
   }
 
   /** A relation's name with its schema, as a statement would write it. */

@@ -6,8 +6,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
+import turntable.sql.parse.RelationLiterals;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Partition;
@@ -119,11 +121,28 @@ public final class Item {
   }
 
   /**
-   * Stands for a default that draws from a sequence. It is no entry's id, and two defaults may
+   * Stands for a relation's name in defaults and checks. It is no entry's id, and two names may
    * share it.
    */
-  static long idOfDefault(String expression) {
-    return Long.MIN_VALUE / 2 + expression.hashCode();
+  static long idOfName(String sqlName) {
+    return Long.MIN_VALUE / 2 + sqlName.hashCode();
+  }
+
+  /**
+   * The relations that the defaults and checks of a table or a partition name, with their schemas.
+   */
+  public List<String> namedRelations() {
+    Stream<String> texts =
+        kind() == Entry.Kind.TABLE
+            ? Stream.concat(
+                defaults(table().columns()),
+                table().checks().stream().map(Definition.Check::expression))
+            : view() instanceof Definition.View view ? defaults(view.columns()) : Stream.empty();
+    return texts.flatMap(text -> RelationLiterals.in(text).stream()).distinct().toList();
+  }
+
+  private static Stream<String> defaults(List<Definition.TableColumn> columns) {
+    return columns.stream().flatMap(column -> Stream.ofNullable(column.defaultExpression()));
   }
 
   /** Stands for the foreign keys from or to a table. It is no entry's id. */
@@ -151,12 +170,7 @@ public final class Item {
     if (object instanceof Rel rel) {
       ids.addAll(rel.typeIds());
     }
-    if (kind() == Entry.Kind.TABLE) {
-      table().columns().stream()
-          .map(Definition.TableColumn::defaultExpression)
-          .filter(text -> text != null && text.startsWith("nextval("))
-          .forEach(text -> ids.add(idOfDefault(requireNonNull(text))));
-    }
+    namedRelations().forEach(name -> ids.add(idOfName(name)));
     ids.removeIf(id -> id == 0);
     return ids;
   }

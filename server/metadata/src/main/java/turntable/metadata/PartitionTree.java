@@ -34,6 +34,19 @@ public record PartitionTree(Entries entries, Item table) {
         .toList();
   }
 
+  /** The table, and then its partitions. */
+  public Stream<Item> members() {
+    return Stream.concat(Stream.of(table), partitions().stream());
+  }
+
+  /** The members that have a column in their partition keys. */
+  public Stream<Item> dividedBy(int columnId) {
+    return members()
+        .filter(member ->
+            member.partitioning() instanceof Partition.Key key
+                && key.columnIds().contains(columnId));
+  }
+
   public List<Item> children(Item parent) {
     return entries
         .dependents(table.id())
@@ -96,14 +109,24 @@ public record PartitionTree(Entries entries, Item table) {
     return entries.dependents(member.id()).filter(item -> item.kind() == Entry.Kind.INDEX).toList();
   }
 
-  /** The index of a member that has the same definition as this one. */
+  /**
+   * The index of a member that stands for this one. Where several have the same definition, they
+   * pair off in order of age.
+   */
   public Optional<Item> twin(Item index, Item member) {
+    Item own = requireNonNull(entries.byId(((StoredObject.Index) index.object()).tableId()));
+    return alike(index, member)
+        .skip(alike(index, own).filter(each -> each.id() < index.id()).count())
+        .findFirst();
+  }
+
+  /** The indexes of a member that have the same definition as this one. */
+  public Stream<Item> alike(Item index, Item member) {
     StoredObject.Index wanted = (StoredObject.Index) index.object();
     return indexes(member).stream()
         .filter(item ->
             item.object() instanceof StoredObject.Index each
                 && each.kind() == wanted.kind()
-                && each.text().equals(wanted.text()))
-        .findFirst();
+                && each.text().equals(wanted.text()));
   }
 }

@@ -79,6 +79,7 @@ final class CallBinder {
           Range.ofFields(null, CompositeBinder.fields(arguments.getFirst(), binding))
               .find(name, call.position());
       if (field != null) {
+        binding.slots().note(needs -> needs.name(field));
         return field;
       }
     }
@@ -197,7 +198,8 @@ final class CallBinder {
 
   /** The sequence is found now, so that an engine needs no catalog to draw from it. */
   private static Expr nextValue(String text, Binding binding) {
-    Relation relation = binding.slots().find(Parser.parseRelationName(text));
+    Relation relation =
+        binding.slots().find(Parser.parseRelationName(text, binding.slots().database()));
     if (!(relation.definition() instanceof Definition.Sequence sequence)) {
       throw new SqlException(
           SqlState.WRONG_OBJECT_TYPE, '"' + relation.name() + "\" is not a sequence");

@@ -236,6 +236,7 @@ final class CompositeBinder {
     Expr value =
         Range.ofFields(null, fields(access.row(), scope)).find(access.field(), access.position());
     if (value != null) {
+      scope.binding().slots().note(needs -> needs.name(value));
       return value;
     }
     throw new SqlException(

@@ -118,6 +118,7 @@ final class FromBinder {
         columns.addAll(
             binding.storedColumns(
                 slot, stored.columns().subList(visible.size(), stored.columns().size())));
+        binding.slots().note(needs -> needs.offer(relation, stored.columns(), columns));
         yield rows(
             Slots.scan(slot, columns),
             storedRange(
@@ -145,12 +146,14 @@ final class FromBinder {
       }
       case Definition.View view -> {
         Plan plan = viewQuery(relation, binding);
+        binding.slots().note(needs -> needs.offer(relation, view.columns(), plan.output()));
+        List<Definition.TableColumn> visible = binding.slots().visible(relation, view.columns());
         yield rows(
             plan,
             Range.ofRelation(
                     binding.slots().asWritten(relation),
-                    table.alias(),
-                    named(binding.slots().visible(relation, view.columns()), plan.output()))
+                    binding.slots().withoutDropped(table.alias(), relation, visible),
+                    named(visible, plan.output()))
                 .withOwn(named(view.columns(), plan.output())),
             false,
             scope);

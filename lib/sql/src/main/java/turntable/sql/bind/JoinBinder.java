@@ -48,6 +48,7 @@ final class JoinBinder {
             "column name \"" + name + "\" appears more than once in USING clause");
       }
       List<Expr> pair = List.of(take(leftFields, name, "left"), take(rightFields, name, "right"));
+      scope.binding().slots().note(needs -> pair.forEach(needs::name));
       merged.add(new Field(name, merge(kind, pair, scope.binding())));
       conditions.add(
           ComparisonBinder.compare(
@@ -56,6 +57,11 @@ final class JoinBinder {
     Plan plan = join(kind, left, right, Exprs.and(conditions));
     List<Field> fields = Stream.of(merged, leftFields, rightFields).flatMap(List::stream).toList();
     if (join.alias() != null) {
+      // The alias names columns by their places, which must then stay.
+      scope
+          .binding()
+          .slots()
+          .named(fields.subList(0, Math.min(fields.size(), join.alias().columns().size())));
       return new Rows(plan, List.of(Range.aliased(join.alias(), fields)), lateral);
     }
     List<Range> ranges = new ArrayList<>(sides.stream().map(Range::qualifiedOnly).toList());

@@ -111,6 +111,7 @@ record Scope(
             ? bare(name, position)
             : range(parts.subList(0, parts.size() - 1), position).find(name, position);
     if (found != null) {
+      binding.slots().note(needs -> needs.name(found));
       return found;
     }
     if (SYSTEM_COLUMNS.contains(name)) {

@@ -97,17 +97,17 @@ final class SelectList {
   static List<Field> expand(Expression expression, Scope scope) {
     if (expression instanceof Star(var qualifier, var position)) {
       if (!qualifier.isEmpty()) {
-        return scope.range(qualifier, position).readAll();
+        return scope.binding().slots().named(scope.range(qualifier, position).readAll());
       }
       if (scope.ranges().isEmpty()) {
         throw new SqlException(
                 SqlState.SYNTAX_ERROR, "SELECT * with no tables specified is not valid")
             .at(position);
       }
-      return JoinBinder.bareFields(scope.ranges());
+      return scope.binding().slots().named(JoinBinder.bareFields(scope.ranges()));
     }
     if (expression instanceof FieldOf access && access.field() == null) {
-      return CompositeBinder.fields(access.row(), scope);
+      return scope.binding().slots().named(CompositeBinder.fields(access.row(), scope));
     }
     Expr value = scope.bind(expression);
     boolean named = expression instanceof Subquery && value instanceof Expr.ScalarSubquery;

@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,7 @@ final class Slots {
   private final Map<Long, Relation> dependencies = new LinkedHashMap<>();
   private final Set<Use> uses = new LinkedHashSet<>();
   private final Deque<Relation> openViews = new ArrayDeque<>();
+  private @Nullable ViewNeeds needs;
 
   Slots(Namespace namespace) {
     this.namespace = namespace;
@@ -145,12 +147,35 @@ final class Slots {
     return namespace;
   }
 
+  /** A view may be older than its database's name. */
+  @Nullable String database() {
+    return inView() ? null : namespace.database();
+  }
+
   boolean inView() {
     return !openViews.isEmpty();
   }
 
   void dependOn(Relation relation) {
     dependencies.put(relation.id(), relation);
+    note(found -> found.name(relation));
+  }
+
+  void report(ViewNeeds found) {
+    needs = found;
+  }
+
+  /** Does nothing unless the needs of the view whose own text is being bound are asked for. */
+  void note(Consumer<ViewNeeds> fact) {
+    if (needs != null && openViews.size() == 1) {
+      fact.accept(needs);
+    }
+  }
+
+  /** Notes that a text names these, by themselves or with a star. */
+  List<Field> named(List<Field> fields) {
+    note(found -> fields.forEach(field -> found.name(field.value())));
+    return fields;
   }
 
   void need(Relation relation, Privilege privilege) {

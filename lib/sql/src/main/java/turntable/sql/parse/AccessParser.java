@@ -89,8 +89,14 @@ final class AccessParser {
     if (!in.accept("on")) {
       return new GrantRole(revoke, granted, grantees(in, revoke));
     }
+    Scope scope = scope(in);
+    boolean ofRelations = scope == Scope.TABLE || scope == Scope.SEQUENCE;
     return new Grant(
-        revoke, granted, scope(in), in.list(Tokens::qualifiedName), grantees(in, revoke));
+        revoke,
+        granted,
+        scope,
+        in.list(ofRelations ? Tokens::qualifiedName : Tokens::bareName),
+        grantees(in, revoke));
   }
 
   private static Scope scope(Tokens in) {

@@ -55,7 +55,7 @@ final class AlterParser {
       return UserTypeParser.alter(in, kind);
     }
     boolean ifExists = SchemaParser.ifExists(in);
-    QualifiedName name = FromParser.relation(in);
+    QualifiedName name = kind == ObjectKind.SCHEMA ? in.bareName() : FromParser.relation(in);
     if (in.accept("rename")) {
       return new Alter(kind, name, ifExists, List.of(rename(in)));
     }

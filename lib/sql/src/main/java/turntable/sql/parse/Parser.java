@@ -61,16 +61,26 @@ public final class Parser {
   }
 
   public static TypeName parseTypeName(String text) {
-    return whole(text, TypeParser::type);
+    return parseTypeName(text, null);
+  }
+
+  /** {@code database} is as for {@link #parse(String, String)}. */
+  public static TypeName parseTypeName(String text, @Nullable String database) {
+    return whole(new Tokens(text, database), TypeParser::type);
   }
 
   /**
    * Parses a relation's name as {@code regclass} reads it, where a reserved word needs no quotes.
    */
   public static QualifiedName parseRelationName(String text) {
+    return parseRelationName(text, null);
+  }
+
+  /** {@code database} is as for {@link #parse(String, String)}. */
+  public static QualifiedName parseRelationName(String text, @Nullable String database) {
     List<String> parts = new ArrayList<>();
     try {
-      Tokens in = new Tokens(text);
+      Tokens in = new Tokens(text, database);
       do {
         parts.add(in.label());
       } while (in.accept("."));
@@ -86,7 +96,10 @@ public final class Parser {
   }
 
   private static <T> T whole(String text, Function<Tokens, T> rule) {
-    Tokens in = new Tokens(text);
+    return whole(new Tokens(text), rule);
+  }
+
+  private static <T> T whole(Tokens in, Function<Tokens, T> rule) {
     T result = rule.apply(in);
     if (!in.at(Token.Kind.END)) {
       throw in.unexpected();

@@ -271,11 +271,16 @@ final class SchemaParser {
     ObjectKind kind = kind(in, "DROP");
     boolean concurrently = kind == ObjectKind.INDEX && in.accept("concurrently");
     boolean ifExists = ifExists(in);
-    Drop drop = new Drop(kind, in.list(Tokens::qualifiedName), ifExists, cascade(in), concurrently);
+    Drop drop =
+        new Drop(kind, in.list(each -> name(kind, each)), ifExists, cascade(in), concurrently);
     if (concurrently && (drop.names().size() > 1 || drop.cascade())) {
       throw in.unsupported("DROP INDEX CONCURRENTLY with several indexes or CASCADE");
     }
     return drop;
+  }
+
+  private static QualifiedName name(ObjectKind kind, Tokens in) {
+    return kind == ObjectKind.SCHEMA ? in.bareName() : in.qualifiedName();
   }
 
   static Truncate truncate(Tokens in) {
@@ -288,7 +293,8 @@ final class SchemaParser {
   static Comment comment(Tokens in) {
     in.expect("on");
     if (!in.accept("column")) {
-      return new Comment(kind(in, "COMMENT ON"), in.qualifiedName(), null, commentText(in));
+      ObjectKind kind = kind(in, "COMMENT ON");
+      return new Comment(kind, name(kind, in), null, commentText(in));
     }
     ColumnOf column = columnOf(in);
     return new Comment(ObjectKind.COLUMN, column.table(), column.column(), commentText(in));

@@ -178,6 +178,16 @@ final class Tokens {
     return expect(Kind.STRING).text();
   }
 
+  /** That of a schema or a database, which nothing qualifies. */
+  QualifiedName bareName() {
+    int position = position();
+    QualifiedName name = new QualifiedName(null, name(), position);
+    if (at(".")) {
+      throw unexpected();
+    }
+    return name;
+  }
+
   QualifiedName qualifiedName() {
     int position = position();
     List<String> parts = new ArrayList<>(List.of(name()));

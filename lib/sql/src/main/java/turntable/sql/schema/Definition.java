@@ -61,8 +61,8 @@ public sealed interface Definition {
   /**
    * A view, whose query is bound under the search path that it was made with.
    *
-   * @param dependencies each relation that it reads. The query sees no other relation and no later
-   *     column, so its names and stars keep their meaning. Empty for a built-in view.
+   * @param dependencies each relation that its text names. The query sees no other relation and no
+   *     later column, so its names and stars keep their meaning. Empty for a built-in view.
    * @param partition set if it is a partition, whose query picks its rows from the partitioned
    *     table
    */
@@ -86,6 +86,7 @@ public sealed interface Definition {
    * A relation as a view's text knows it, whatever has been added or renamed since.
    *
    * @param columns their names by id
+   * @param needs null in a partition, and in a list that may also hold what other views read
    */
   record Dependency(
       long id,
@@ -93,21 +94,55 @@ public sealed interface Definition {
       String name,
       Map<Integer, String> columns,
       String presentSchema,
-      String presentName) {}
+      String presentName,
+      @Since(4) @Nullable Needs needs) {
+    public Dependency with(Needs found) {
+      return new Dependency(id, schema, name, columns, presentSchema, presentName, found);
+    }
+
+    public Dependency movedTo(String newSchema, String newName) {
+      return new Dependency(id, schema, name, columns, newSchema, newName, needs);
+    }
+  }
+
+  /**
+   * What a view needs of a relation.
+   *
+   * @param columnIds those that its text names
+   * @param primaryKey whether it groups by that and selects other columns
+   */
+  record Needs(List<Integer> columnIds, boolean primaryKey) {}
 
   /**
    * A sequence.
    *
    * @param origin its first value. Once it has been used, the catalog knows where it stands.
+   * @param ownerColumnId null if it has no owner, or only the table was recorded
+   * @param declaredType null if only its limits were recorded
    */
-  record Sequence(long start, long origin, long increment, long min, long max, long ownerTableId)
+  record Sequence(
+      long start,
+      long origin,
+      long increment,
+      long min,
+      long max,
+      long ownerTableId,
+      @Since(4) @Nullable Integer ownerColumnId,
+      @Since(4) @Nullable SqlType declaredType)
       implements Definition {
     public SequenceRef ref(long id, String name) {
       return new SequenceRef(id, origin, increment, min, max, name);
     }
 
-    /** It keeps only its limits, which tell its type unless they were chosen by hand. */
+    public Sequence ownedBy(long tableId, @Nullable Integer columnId) {
+      return new Sequence(start, origin, increment, min, max, tableId, columnId, declaredType);
+    }
+
+    /** Where none was recorded, the limits tell it unless they were chosen by hand. */
     public SqlType type() {
+      if (declaredType != null) {
+        return declaredType;
+      }
       return (max == Short.MAX_VALUE || min == Short.MIN_VALUE)
           ? SqlType.INT2
           : (max == Integer.MAX_VALUE || min == Integer.MIN_VALUE) ? SqlType.INT4 : SqlType.INT8;

@@ -27,6 +27,11 @@ public interface Namespace {
     return found != null && found.definition() instanceof Definition.Type ? found : null;
   }
 
+  /** The only database that a name in a string may state. Null if the text was checked before. */
+  default @Nullable String database() {
+    return null;
+  }
+
   /** Holds just the enums and domains that these columns are made of. */
   static Namespace ofTypes(List<Definition.TableColumn> columns) {
     return new Namespace() {

@@ -140,6 +140,10 @@ public sealed interface StoredObject {
    */
   record Index(long tableId, IndexKind kind, List<Integer> columnIds, String text)
       implements StoredObject {
+    public boolean isConstraint() {
+      return kind == IndexKind.PRIMARY_KEY || kind == IndexKind.UNIQUE_CONSTRAINT;
+    }
+
     /**
      * What storage keeps for it; null for the primary key, and for a method that does not compare.
      */

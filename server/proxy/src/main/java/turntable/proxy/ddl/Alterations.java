@@ -1,12 +1,11 @@
 package turntable.proxy.ddl;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import turntable.catalog.api.Entry;
 import turntable.metadata.Entries;
@@ -14,6 +13,7 @@ import turntable.metadata.Item;
 import turntable.metadata.PartitionTree;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.parse.RelationLiterals;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.StoredObject;
@@ -81,6 +81,7 @@ final class Alterations {
         && !(alter.alterations().getFirst() instanceof SetEngine)) {
       editor.rights().requireOwner(before);
       editor.workspace().lock(before);
+      new StoredSequences(editor).recordOwners(before);
     } else if (!(alter.alterations().getFirst() instanceof ChangeSequence)) {
       new StoredSequences(editor).lock(before);
     }
@@ -113,7 +114,14 @@ final class Alterations {
       if (pass == Pass.TYPES) {
         new Columns(editor, named(alter)).setTypes(retypes);
       } else {
-        alterations.forEach(alteration -> apply(named(alter), alteration));
+        for (Alteration alteration : alterations) {
+          apply(named(alter), alteration);
+          if (alteration instanceof SetDefault set
+              && before.partitioning() != null
+              && !alter.name().only()) {
+            new PartitionUpkeep(editor).passDefaultDown(editor.get(before.id()), set.column());
+          }
+        }
       }
     });
   }
@@ -235,18 +243,7 @@ final class Alterations {
             column.withDefault(
                 set.value() == null ? null : Defaults.text(set.value(), column, editor),
                 Definition.Identity.NONE);
-        editor.replace(
-            partition,
-            partition
-                .rel()
-                .with(
-                    new PartitionUpkeep(editor)
-                        .view(
-                            PartitionTree.of(partition, editor.entries()).parent(partition),
-                            requireNonNull(partition.partition()),
-                            Editor.columns(partition).stream()
-                                .map(each -> each.equals(column) ? changed : each)
-                                .toList())));
+        Columns.change(partition, each -> each.equals(column) ? changed : each, editor);
       }
       default -> {
         return false;
@@ -256,9 +253,7 @@ final class Alterations {
   }
 
   private void requireNoIdentity(Item sequence) {
-    if (StoredSequences.tablesDrawingFrom(sequence, editor).stream()
-        .flatMap(table -> table.table().columns().stream())
-        .anyMatch(column -> column.isIdentity() && editor.entries().drawsFrom(column, sequence))) {
+    if (StoredSequences.isOfIdentity(sequence, editor)) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED, "cannot change ownership of identity sequence");
     }
@@ -342,16 +337,36 @@ final class Alterations {
     followName(newest, before);
   }
 
-  /** Views and defaults name what they use, so they must learn its new name. */
+  /** Views, defaults and checks name what they use, so they must learn its new name. */
   private void followName(Item old, Entries before) {
     Item renamed = editor.get(old.id());
     if (renamed.kind() == Entry.Kind.TABLE && renamed.partitioning() != null) {
       editor.noteRepartitioned(renamed);
     }
     new Views(editor).follow(renamed, editor.entries().schemaName(renamed));
-    if (old.kind() == Entry.Kind.SEQUENCE) {
-      StoredSequences.replaceDefaults(
-          before.nextValueOf(old), editor.entries().nextValueOf(renamed), editor);
+    String from = before.sqlName(old);
+    String to = editor.entries().sqlName(renamed);
+    for (Item user : editor.entries().naming(from)) {
+      changeTexts(user, text -> RelationLiterals.replace(text, from, to));
+    }
+  }
+
+  /** Those of the defaults and checks of a table or a partition. */
+  private void changeTexts(Item user, UnaryOperator<String> change) {
+    Columns.change(
+        user,
+        column ->
+            column.defaultExpression() == null
+                ? column
+                : column.withDefault(change.apply(column.defaultExpression()), column.identity()),
+        editor);
+    if (user.partition() == null) {
+      TableDraft draft = TableDraft.of(editor, editor.get(user.id()));
+      for (Definition.Check check : user.table().checks()) {
+        draft.removeConstraint(check.name());
+        draft.addCheck(new Definition.Check(check.name(), change.apply(check.expression())));
+      }
+      draft.save();
     }
   }
 

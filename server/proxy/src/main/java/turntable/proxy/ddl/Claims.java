@@ -1,5 +1,7 @@
 package turntable.proxy.ddl;
 
+import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.Entry;
@@ -9,16 +11,48 @@ import turntable.metadata.Item;
 
 /**
  * Keeps a relation from being dropped or changed by a session that has not seen its newest view,
- * index or sequence. The catalog cannot read definitions, but it knows each entry's children. So a
- * new dependent leaves a claim, an empty child, under each committed relation that it rests on, and
- * whoever changes that relation removes the claims that it has seen and commits only if none is
- * left.
+ * index, sequence or default. The catalog cannot read definitions, but it knows each entry's
+ * children. So a new dependent leaves a claim, an empty child, under each committed relation that
+ * it rests on, and whoever changes that relation removes the claims that it has seen and commits
+ * only if none is left.
  */
 public final class Claims {
   private Claims() {}
 
   static void make(Item dependent, Editor editor) {
-    for (long id : dependent.supports()) {
+    make(dependent, supports(dependent, editor.entries()), editor);
+  }
+
+  /** A claim that others have seen would not tell them that a definition has come to need more. */
+  static void renew(Item old, Item dependent, Editor editor) {
+    Entries entries = editor.entries();
+    List<Long> kept =
+        Objects.equals(old.view(), dependent.view()) ? supports(old, entries) : List.of();
+    List<Long> gained =
+        supports(dependent, entries).stream().filter(id -> !kept.contains(id)).toList();
+    on(gained, dependent, entries)
+        .filter(claim -> claim.entry().definedAt() != 0)
+        .map(Claims::drop)
+        .forEach(editor.workspace()::stage);
+    make(dependent, Stream.concat(gained.stream(), dependent.supports().stream()).toList(), editor);
+  }
+
+  private static List<Long> supports(Item dependent, Entries entries) {
+    return Stream.concat(
+            dependent.supports().stream(),
+            dependent.namedRelations().stream()
+                .flatMap(name -> Stream.ofNullable(entries.relation(name)))
+                .map(Item::id))
+        .distinct()
+        .toList();
+  }
+
+  private static Stream<Item> on(List<Long> supports, Item dependent, Entries entries) {
+    return supports.stream().flatMap(id -> Stream.ofNullable(entries.byName(name(id, dependent))));
+  }
+
+  private static void make(Item dependent, List<Long> supports, Editor editor) {
+    for (long id : supports) {
       Item support = editor.entries().byId(id);
       if (support != null
           && support.entry().name().space() == Entry.Space.RELATION
@@ -43,10 +77,7 @@ public final class Claims {
 
   /** Removes the claims that an entry has made. */
   public static Stream<EntryChange> withdraw(Item dependent, Entries entries) {
-    return dependent.supports().stream()
-        .distinct()
-        .flatMap(id -> Stream.ofNullable(entries.byName(name(id, dependent))))
-        .map(Claims::drop);
+    return on(supports(dependent, entries), dependent, entries).map(Claims::drop);
   }
 
   /** Removes the claims on a relation, and fails the commit if another has come since. */

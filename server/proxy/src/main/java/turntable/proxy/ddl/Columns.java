@@ -9,8 +9,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import turntable.catalog.api.Entry;
 import turntable.metadata.Item;
+import turntable.metadata.PartitionTree;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.Binder;
@@ -111,32 +113,42 @@ final class Columns {
                   + "\" does not exist"));
       return;
     }
-    for (TableColumn generated : constraints.generatedFrom(table(), column)) {
-      Drops.requireCascade(
-          "column " + generated.name(),
-          1,
-          "column " + column.name() + " of table " + table().name(),
-          drop.cascade(),
-          editor);
-      drop(new DropColumn(generated.name(), false, true));
+    requireNoPartitionKey(column, "drop");
+    Drops.drop(List.of(new Part.Column(table(), column)), drop.cascade(), editor);
+  }
+
+  private void requireNoPartitionKey(TableColumn column, String verb) {
+    new PartitionTree(editor.entries(), table())
+        .dividedBy(column.id())
+        .findFirst()
+        .ifPresent(divided -> {
+          throw new SqlException(
+              SqlState.INVALID_TABLE_DEFINITION,
+              "cannot %s column \"%s\" because it is part of the partition key of relation \"%s\""
+                  .formatted(verb, column.name(), divided.name()));
+        });
+  }
+
+  /** Changes the columns of a table, or of one partition. */
+  static void change(Item relation, UnaryOperator<TableColumn> change, Editor editor) {
+    if (relation.partition() == null) {
+      TableDraft draft = TableDraft.of(editor, relation);
+      relation.table().columns().stream().map(change).forEach(draft::put);
+      draft.save();
+      return;
     }
-    Drops.dropViews(
-        new Views(editor).reading(table(), column),
-        "column " + column.name() + " of table " + table().name(),
-        drop.cascade(),
-        editor);
-    ForeignKeys foreignKeys = new ForeignKeys(editor);
-    foreignKeys.dropUsing(table(), column, drop.cascade());
-    Indexes indexes = new Indexes(editor);
-    for (Item index : indexes.using(table(), column)) {
-      foreignKeys.dropRelyingOn(index, "column " + column.name(), drop.cascade());
-      indexes.drop(index);
-    }
-    constraints.checksOn(table(), column).forEach(check -> constraints.drop(table(), check.name()));
-    StoredSequences.of(table(), column, editor).forEach(editor::drop);
-    TableDraft draft = TableDraft.of(editor, table());
-    draft.removeColumn(column);
-    draft.save();
+    Definition.View view = requireNonNull(relation.view());
+    editor.replace(
+        relation,
+        relation
+            .rel()
+            .with(
+                new Definition.View(
+                    view.query(),
+                    view.searchPath(),
+                    view.columns().stream().map(change).toList(),
+                    view.dependencies(),
+                    view.partition())));
   }
 
   void rename(RenameColumn rename) {
@@ -216,7 +228,7 @@ final class Columns {
           .filter(column -> column.name().equals(set.column()) && column.isIdentity())
           .forEach(column ->
               new StoredSequences(editor)
-                  .retype(StoredSequences.of(table(), column, editor).getFirst(), set.type()));
+                  .retype(StoredSequences.behindIdentity(table(), column, editor), set.type()));
     }
   }
 
@@ -261,7 +273,8 @@ final class Columns {
   }
 
   private TableColumn retyped(TableColumn column, SetType set) {
-    if (!new Views(editor).reading(table(), column).isEmpty()) {
+    requireNoPartitionKey(column, "alter");
+    if (new Views(editor).anyNames(table(), column)) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED, "cannot alter type of a column used by a view or rule");
     }
@@ -324,8 +337,12 @@ final class Columns {
       editor.skip(drop.ifExists(), isNot("an identity", column));
       return;
     }
-    StoredSequences.of(table(), column, editor).forEach(editor::drop);
-    save(column.withDefault(null, Identity.NONE));
+    Drops.drop(
+        List.of(
+            new Part.Default(table(), column),
+            new Part.Whole(StoredSequences.behindIdentity(table(), column, editor))),
+        false,
+        editor);
   }
 
   void changeIdentity(SchemaChange.ChangeIdentity change) {
@@ -334,7 +351,7 @@ final class Columns {
       throw isNot("an identity", column);
     }
     new StoredSequences(editor)
-        .change(StoredSequences.of(table(), column, editor).getFirst(), change.sequence());
+        .change(StoredSequences.behindIdentity(table(), column, editor), change.sequence());
     if (change.always() != null) {
       save(
           column.withDefault(

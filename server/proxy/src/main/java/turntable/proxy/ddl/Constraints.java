@@ -178,19 +178,11 @@ final class Constraints {
       foreignKeys.drop(foreign.get());
       return;
     }
-    indexOfKey(table, name)
-        .ifPresent(index ->
-            foreignKeys.dropRelyingOn(
-                index, "constraint " + name + " on table " + table.name(), cascade));
-    Definition.Key key = table.table().primaryKey();
-    if (key != null && key.name().equals(name) && !Views.over(table, editor).isEmpty()) {
-      TableDraft without = TableDraft.of(editor, table);
-      without.removeConstraint(name);
-      List<Item> relying = new Views(editor).ungrouped(without.save());
-      editor.replace(editor.get(table.id()), table.object());
-      Drops.dropViews(relying, "constraint " + name + " on table " + table.name(), cascade, editor);
-    }
-    drop(editor.get(table.id()), name);
+    Drops.drop(
+        List.of(
+            indexOfKey(table, name).<Part>map(Part.Whole::new).orElse(new Part.Check(table, name))),
+        cascade,
+        editor);
   }
 
   /** Drops a check, or a key with its index. */

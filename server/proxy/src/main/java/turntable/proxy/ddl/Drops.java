@@ -1,6 +1,5 @@
 package turntable.proxy.ddl;
 
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -13,12 +12,13 @@ import turntable.metadata.PartitionTree;
 import turntable.proxy.spi.SystemCatalog;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.schema.Definition;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.SchemaChange.Drop;
 import turntable.sql.syntax.SchemaChange.ObjectKind;
 
-/** DROP, and what goes along with each thing that is dropped. */
+/** DROP, and the removal of a {@link DropSet}. */
 public final class Drops {
   private Drops() {}
 
@@ -34,73 +34,78 @@ public final class Drops {
           || !editor.rights().actsAs(editor.get(item.parent()).access().owner())) {
         editor.rights().requireOwner(item);
       }
-      List<Item> needing =
-          needing(item, editor).stream()
-              .filter(other ->
-                  !named.contains(
-                      other.kind() == Entry.Kind.CONSTRAINT
-                          ? editor.get(other.foreignKey().child().tableId())
-                          : other))
-              .toList();
-      if (!needing.isEmpty()) {
-        requireCascade(needing, item.noun() + " " + item.name(), drop.cascade(), editor);
-      }
-    }
-    for (Item item : named) {
-      editor.workspace().requireNoCursorOn(item, "DROP TABLE");
-      new StoredSequences(editor).lock(item);
       if (item.object() instanceof StoredObject.Index index) {
-        dropIndex(item, index, drop.cascade(), editor);
-      } else {
-        dropWithDependents(item, editor);
+        requireFree(item, index, editor);
       }
     }
+    DropSet set = new DropSet(named.stream().<Part>map(Part.Whole::new).toList(), editor);
+    set.requireCascade(drop.cascade());
+    Stream.concat(named.stream(), set.entries(Entry.Kind.TABLE).stream())
+        .forEach(item -> editor.workspace().requireNoCursorOn(item, "DROP TABLE"));
+    named.forEach(new StoredSequences(editor)::lock);
+    remove(set, editor);
   }
 
-  /** Does nothing to an entry that has gone already, along with another. */
+  /** For ALTER TABLE. */
+  static void drop(List<Part> parts, boolean cascade, Editor editor) {
+    DropSet set = new DropSet(parts, editor);
+    set.requireCascade(cascade);
+    remove(set, editor);
+  }
+
+  /** A silent CASCADE outside any statement. Does nothing to an entry that has gone already. */
   public static void dropWithDependents(Item named, Editor editor) {
-    if (named.partition() != null && editor.entries().byId(named.id()) != null) {
-      new Partitions(editor).empty(named);
-    }
-    dropEntries(named, editor);
-  }
-
-  /** Leaves a partition's rows, which have gone already or go with their table. */
-  private static void dropEntries(Item named, Editor editor) {
-    if (named.partitioning() != null && editor.entries().byId(named.id()) != null) {
-      PartitionTree.of(named, editor.entries())
-          .children(named)
-          .forEach(child -> dropEntries(child, editor));
-    }
-    if (named.kind() == Entry.Kind.TYPE) {
-      new TypeUsers(editor).release(named);
-    }
     Entries before = editor.entries();
-    before
-        .dependents(named.id())
-        .filter(part -> part.kind() == Entry.Kind.TABLE || part.kind() == Entry.Kind.VIEW)
-        .sorted(Comparator.comparing(part -> part.partition() != null))
-        .forEach(part -> dropWithDependents(part, editor));
-    Item item = editor.entries().byId(named.id());
-    if (item == null) {
-      return;
+    Item item = before.byId(named.id());
+    if (item != null) {
+      remove(new DropSet(List.of(new Part.Whole(item)), editor), editor);
+      new PartitionUpkeep(editor).followAll(before, false);
     }
-    if (item.kind() == Entry.Kind.SCHEMA) {
-      editor.entries().dependents(item.id()).forEach(rest -> dropWithDependents(rest, editor));
-    }
-    editor.entries().foreignKeys(item.id()).forEach(new ForeignKeys(editor)::drop);
-    editor.drop(item);
-    if (item.kind() == Entry.Kind.SEQUENCE) {
-      StoredSequences.replaceDefaults(before.nextValueOf(item), null, editor);
-    }
-    editor.entries().dependents(item.id()).forEach(part -> dropWithDependents(part, editor));
   }
 
-  static void dropViews(List<Item> views, String what, boolean cascade, Editor editor) {
-    if (!views.isEmpty()) {
-      requireCascade(views, what, cascade, editor);
+  /** The tables that stay are changed first, while all that their texts name is still there. */
+  private static void remove(DropSet set, Editor editor) {
+    set.entries(Entry.Kind.CONSTRAINT).forEach(new ForeignKeys(editor)::drop);
+    Entries before = editor.entries();
+    List<Item> emptied =
+        set.entries(Entry.Kind.VIEW).stream()
+            .filter(view ->
+                view.partition() != null && !set.has(PartitionTree.of(view, before).parent(view)))
+            .toList();
+    emptied.forEach(new Partitions(editor)::empty);
+    for (Part.Default each : set.all(Part.Default.class)) {
+      Columns.change(
+          editor.get(each.item().id()),
+          column ->
+              column.id() == each.column().id()
+                  ? column.withDefault(null, Definition.Identity.NONE)
+                  : column,
+          editor);
     }
-    views.forEach(view -> dropWithDependents(view, editor));
+    for (Part.Check check : set.all(Part.Check.class)) {
+      new Constraints(editor).drop(editor.get(check.item().id()), check.name());
+    }
+    for (Item index : set.entries(Entry.Kind.INDEX)) {
+      Item table = editor.get(Indexes.index(index).tableId());
+      if (set.has(table) || table.partition() != null) {
+        editor.drop(index);
+      } else {
+        new Indexes(editor).drop(index);
+      }
+    }
+    for (Part.Column each : set.all(Part.Column.class)) {
+      TableDraft draft = TableDraft.of(editor, editor.get(each.item().id()));
+      draft.removeColumn(each.column());
+      draft.save();
+    }
+    Stream.of(
+            Entry.Kind.VIEW,
+            Entry.Kind.TABLE,
+            Entry.Kind.SEQUENCE,
+            Entry.Kind.TYPE,
+            Entry.Kind.SCHEMA)
+        .flatMap(kind -> set.entries(kind).stream())
+        .forEach(item -> editor.drop(editor.get(item.id())));
   }
 
   private static boolean exists(Drop drop, QualifiedName name, Editor editor) {
@@ -135,95 +140,19 @@ public final class Drops {
                 + "\" does not exist"));
   }
 
-  /** What stands in the way of a drop without CASCADE. */
-  private static List<Item> needing(Item item, Editor editor) {
-    if (item.partitioning() != null) {
-      return Stream.concat(
-              own(item, editor).stream(),
-              PartitionTree.of(item, editor.entries()).children(item).stream()
-                  .flatMap(child -> needing(child, editor).stream()))
-          .toList();
-    }
-    return own(item, editor);
-  }
-
-  private static List<Item> own(Item item, Editor editor) {
-    return switch (item.kind()) {
-      case SCHEMA ->
-          editor
-              .entries()
-              .dependents(item.id())
-              .filter(each -> each.kind() != Entry.Kind.INDEX)
-              .toList();
-      case SEQUENCE ->
-          Stream.concat(
-                  StoredSequences.tablesDrawingFrom(item, editor).stream(),
-                  Views.over(item, editor).stream())
-              .toList();
-      case TABLE ->
-          Stream.concat(
-                  Views.over(item, editor).stream(), editor.entries().foreignKeysTo(item.id()))
-              .toList();
-      case TYPE -> new TypeUsers(editor).of(item);
-      case VIEW, INDEX, DATABASE, ROLE, SETTING, RECORD, CONSTRAINT -> Views.over(item, editor);
-    };
-  }
-
-  static void requireCascade(List<Item> needing, String what, boolean cascade, Editor editor) {
-    requireCascade(describe(needing.getFirst(), editor), needing.size(), what, cascade, editor);
-  }
-
-  private static String describe(Item item, Editor editor) {
-    return item.noun()
-        + " "
-        + item.name()
-        + (item.kind() == Entry.Kind.CONSTRAINT
-            ? " on table " + editor.get(item.foreignKey().child().tableId()).name()
-            : "");
-  }
-
-  static void requireCascade(String first, int count, String what, boolean cascade, Editor editor) {
-    if (!cascade) {
-      throw new SqlException(
-              SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-              "cannot drop " + what + " because other objects depend on it")
-          .with('D', first + " depends on " + what)
-          .with('H', "Use DROP ... CASCADE to drop the dependent objects too.");
-    }
-    editor
-        .workspace()
-        .notice(
-            new SqlException(
-                SqlState.SUCCESSFUL_COMPLETION,
-                "drop cascades to " + (count == 1 ? first : count + " other objects")));
-  }
-
-  private static void dropIndex(
-      Item item, StoredObject.Index index, boolean cascade, Editor editor) {
+  private static void requireFree(Item item, StoredObject.Index index, Editor editor) {
     Item table = editor.get(index.tableId());
-    if (table.partition() != null) {
-      PartitionTree tree = PartitionTree.of(table, editor.entries());
-      if (tree.twin(item, tree.parent(table)).isPresent()) {
-        throw new SqlException(
-            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-            "cannot drop index " + item.name() + " because its table's index requires it");
-      }
-      editor.drop(item);
-      return;
-    }
-    if (index.kind() != StoredObject.IndexKind.UNIQUE
-        && index.kind() != StoredObject.IndexKind.PLAIN) {
+    PartitionTree tree = PartitionTree.of(table, editor.entries());
+    if (table.partition() != null && tree.twin(item, tree.parent(table)).isPresent()) {
       throw new SqlException(
           SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-          "cannot drop index "
-              + item.name()
-              + " because constraint "
-              + item.name()
-              + " on table "
-              + table.name()
-              + " requires it");
+          "cannot drop index " + item.name() + " because its table's index requires it");
     }
-    new ForeignKeys(editor).dropRelyingOn(item, "index " + item.name(), cascade);
-    new Indexes(editor).drop(item);
+    if (index.isConstraint()) {
+      throw new SqlException(
+          SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+          "cannot drop index %s because %s requires it"
+              .formatted(item.name(), new Part.Whole(item).describe(editor)));
+    }
   }
 }

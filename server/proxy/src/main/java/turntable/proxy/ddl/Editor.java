@@ -308,7 +308,7 @@ public final class Editor {
         new EntryChange.Replace(
             new Entry(name, item.id(), item.kind(), definedAt, withTypeIds(object).toBytes()),
             definedAt));
-    Claims.make(get(item.id()), this);
+    Claims.renew(item, get(item.id()), this);
     return get(item.id());
   }
 

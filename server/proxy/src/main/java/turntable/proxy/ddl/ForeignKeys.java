@@ -305,42 +305,6 @@ final class ForeignKeys {
     editor.drop(item);
   }
 
-  /** Drops the keys that need a unique index, if that is allowed. */
-  void dropRelyingOn(Item index, String what, boolean cascade) {
-    dropAll(
-        editor
-            .entries()
-            .foreignKeysTo(Indexes.index(index).tableId())
-            .filter(key -> index.equals(editor.entries().indexBehind(key.foreignKey().parent())))
-            .toList(),
-        what,
-        cascade);
-  }
-
-  /** Drops the keys from a column, and if that is allowed those to it. */
-  void dropUsing(Item table, TableColumn column, boolean cascade) {
-    editor
-        .entries()
-        .foreignKeysFrom(table.id())
-        .filter(key -> key.foreignKey().child().columnIds().contains(column.id()))
-        .forEach(this::drop);
-    dropAll(
-        editor
-            .entries()
-            .foreignKeysTo(table.id())
-            .filter(key -> key.foreignKey().parent().columnIds().contains(column.id()))
-            .toList(),
-        "column " + column.name() + " of table " + table.name(),
-        cascade);
-  }
-
-  private void dropAll(List<Item> keys, String what, boolean cascade) {
-    if (!keys.isEmpty()) {
-      Drops.requireCascade(keys, what, cascade, editor);
-    }
-    keys.forEach(this::drop);
-  }
-
   /** The tables of a TRUNCATE, with those that refer to them. */
   List<Item> withChildren(List<Item> named, boolean cascade) {
     List<Item> tables = new ArrayList<>(named);

@@ -180,7 +180,7 @@ final class NewTables {
       if (from.isIdentity() && like.including().contains("identity")) {
         Definition.Sequence old =
             (Definition.Sequence)
-                StoredSequences.of(source, from, editor).getFirst().rel().definition();
+                StoredSequences.behindIdentity(source, from, editor).rel().definition();
         column =
             draft.withSequence(
                 column,

@@ -2,10 +2,13 @@ package turntable.proxy.ddl;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
@@ -14,12 +17,13 @@ import turntable.metadata.Item;
 import turntable.metadata.PartitionTree;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.parse.Identifiers;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Partition;
 import turntable.sql.schema.StoredObject;
+import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.IndexShape;
-import turntable.sql.type.SqlType;
-import turntable.sql.type.Types;
+import turntable.sql.syntax.Sourced;
 
 /**
  * Brings partitions in step with their table at the end of a statement: their columns, their
@@ -76,7 +80,7 @@ final class PartitionUpkeep {
                     .toList(),
                 shape.text()));
     PartitionTree tree = PartitionTree.of(partition, editor.entries());
-    if (tree.twin(made, tree.table()).isEmpty()) {
+    if (tree.alike(made, tree.table()).findAny().isEmpty()) {
       if (kind != StoredObject.IndexKind.PLAIN || shape.computes()) {
         throw SqlException.unsupported(
             "a unique, partial or expression index on a partition that its table lacks");
@@ -90,29 +94,36 @@ final class PartitionUpkeep {
     }
   }
 
+  /** Gives all partitions under a table or a partition the default that it has for a column. */
+  void passDefaultDown(Item parent, String name) {
+    Definition.TableColumn from = Editor.column(parent, name);
+    PartitionTree tree = PartitionTree.of(parent, editor.entries());
+    for (Item partition : tree.partitions()) {
+      if (tree.ancestors(partition).skip(1).anyMatch(parent::equals)) {
+        Columns.change(
+            partition,
+            column ->
+                column.id() == from.id()
+                    ? column.withDefault(from.defaultExpression(), Definition.Identity.NONE)
+                    : column,
+            editor);
+      }
+    }
+  }
+
+  void followAll(Entries before, boolean only) {
+    editor.repartitioned().forEach(table -> follow(table, before, only));
+  }
+
   /** With {@code only}, new indexes and defaults stay the table's own. */
   void follow(Item named, Entries before, boolean only) {
     Item table = editor.get(named.id());
     Item old = Objects.requireNonNullElse(before.byId(table.id()), table);
     PartitionTree tree = new PartitionTree(editor.entries(), table);
-    Stream.concat(Stream.of(table), tree.partitions().stream())
+    tree.members()
         .filter(member -> member.partitioning() != null)
-        .forEach(member ->
-            requireKey(requireNonNull(member.partitioning()), table.table(), old.table()));
-    boolean reshaped =
-        old.table().columns().stream()
-            .anyMatch(column ->
-                table.table().columns().stream()
-                    .noneMatch(now ->
-                        now.id() == column.id()
-                            && now.name().equals(column.name())
-                            && Types.oid(now.type()) == Types.oid(column.type())
-                            && now.type().typmod() == column.type().typmod()));
+        .forEach(member -> requireKey(requireNonNull(member.partitioning()), table.table()));
     for (Item partition : tree.partitions()) {
-      if (reshaped && !Views.over(partition, editor).isEmpty()) {
-        throw SqlException.unsupported(
-            "changing a column of a table while a view reads one of its partitions");
-      }
       List<Definition.TableColumn> columns =
           table.table().columns().stream()
               .map(column -> inPartition(column, partition, old, only))
@@ -122,7 +133,7 @@ final class PartitionUpkeep {
       if (!view.equals(partition.view())) {
         editor.replace(partition, partition.rel().with(view));
       }
-      followIndexes(editor.get(partition.id()), new PartitionTree(before, old), reshaped, only);
+      followIndexes(editor.get(partition.id()), new PartitionTree(before, old), only);
     }
     Definition.Check check =
         new Definition.Check(Definition.Check.HAS_PARTITION, tree.taken(table));
@@ -133,21 +144,7 @@ final class PartitionUpkeep {
     draft.save();
   }
 
-  private static void requireKey(Partition.Key key, Definition.Table table, Definition.Table old) {
-    for (int id : key.columnIds()) {
-      SqlType type = old.column(id).type();
-      if (table.columns().stream()
-          .noneMatch(now ->
-              now.id() == id
-                  && Types.oid(now.type()) == Types.oid(type)
-                  && now.type().typmod() == type.typmod())) {
-        throw new SqlException(
-            SqlState.INVALID_TABLE_DEFINITION,
-            "cannot drop or alter column \""
-                + old.column(id).name()
-                + "\" because it is part of the partition key");
-      }
-    }
+  private static void requireKey(Partition.Key key, Definition.Table table) {
     for (Definition.Key unique :
         Stream.concat(Stream.ofNullable(table.primaryKey()), table.uniqueKeys().stream())
             .toList()) {
@@ -167,29 +164,32 @@ final class PartitionUpkeep {
     Function<Item, Optional<Definition.TableColumn>> same =
         item -> Editor.columns(item).stream().filter(each -> each.id() == column.id()).findFirst();
     Definition.TableColumn own = same.apply(partition).orElse(null);
-    boolean unchanged =
-        same.apply(old)
-            .filter(
-                earlier -> Objects.equals(earlier.defaultExpression(), column.defaultExpression()))
-            .isPresent();
+    // A default that was the table's is restated along with it, as when its type changes.
+    boolean inherited =
+        own != null
+            && same.apply(old)
+                .filter(
+                    earlier -> Objects.equals(earlier.defaultExpression(), own.defaultExpression()))
+                .isPresent()
+            && own.defaultExpression() != null;
     if (column.generated()) {
       return column;
     }
     return column.withDefault(
-        own != null && !own.generated() && (only || unchanged || column.isIdentity())
+        own != null && !own.generated() && (only || !inherited || column.isIdentity())
             ? own.defaultExpression()
             : column.isIdentity() ? null : column.defaultExpression(),
         Definition.Identity.NONE);
   }
 
-  private void followIndexes(Item partition, PartitionTree before, boolean reshaped, boolean only) {
+  private void followIndexes(Item partition, PartitionTree before, boolean only) {
     PartitionTree tree = PartitionTree.of(partition, editor.entries());
     for (Item index : tree.indexes(partition)) {
-      Item source = before.twin(index, before.table()).orElse(null);
+      Item earlier = before.entries().byId(index.id());
+      Item source = earlier == null ? null : before.twin(earlier, before.table()).orElse(null);
       Item now = source == null ? null : editor.entries().byId(source.id());
-      if (source == null && reshaped) {
-        throw SqlException.unsupported(
-            "changing a column of a table while one of its partitions has an index of its own");
+      if (source == null && earlier != null) {
+        followOwn(index, before.table().table(), tree);
       } else if (source != null && now == null) {
         editor.drop(index);
       } else if (now != null && !Indexes.index(now).text().equals(Indexes.index(index).text())) {
@@ -208,6 +208,42 @@ final class PartitionUpkeep {
           && PartitionTree.of(partition, editor.entries()).twin(index, partition).isEmpty()) {
         mirror(index, partition, null);
       }
+    }
+  }
+
+  /** The columns of an index that is the partition's own may have gone or been renamed. */
+  private void followOwn(Item index, Definition.Table old, PartitionTree tree) {
+    Map<String, String> names = new HashMap<>();
+    for (Definition.TableColumn column : tree.table().table().columns()) {
+      old.columns().stream()
+          .filter(each -> each.id() == column.id())
+          .forEach(each -> names.put(each.name(), column.name()));
+    }
+    IndexShape shape = Indexes.shape(index);
+    if (shape.computes() || Indexes.index(index).kind() != StoredObject.IndexKind.PLAIN) {
+      if (tree.alike(index, tree.table()).findAny().isEmpty()) {
+        throw SqlException.unsupported(
+            "dropping or changing a table's index while a partition has a second one like it");
+      }
+      return;
+    }
+    if (!Stream.concat(shape.keys().stream().map(IndexShape.Key::column), shape.included().stream())
+        .allMatch(names::containsKey)) {
+      editor.drop(index);
+      return;
+    }
+    UnaryOperator<String> renamed = name -> requireNonNull(names.get(name));
+    Function<Sourced<Expression>, String> key =
+        part ->
+            part.tree() instanceof Expression.ColumnName(var parts, int _)
+                    && !renamed.apply(parts.getLast()).equals(parts.getLast())
+                ? Identifiers.quote(renamed.apply(parts.getLast()))
+                : part.text();
+    StoredObject.Index stored = Indexes.index(index);
+    String text = shape.text(key, key, renamed);
+    if (!text.equals(stored.text())) {
+      editor.replace(
+          index, new StoredObject.Index(stored.tableId(), stored.kind(), stored.columnIds(), text));
     }
   }
 }

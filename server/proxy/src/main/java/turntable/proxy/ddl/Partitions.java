@@ -193,9 +193,8 @@ final class Partitions {
     Item partition = editor.get(Indexes.index(index).tableId());
     if (partition.partition() == null
         || tree(partition)
-            .twin(index, tree(partition).parent(partition))
-            .filter(parent::equals)
-            .isEmpty()) {
+            .alike(index, tree(partition).parent(partition))
+            .noneMatch(parent::equals)) {
       throw new SqlException(
           SqlState.INVALID_OBJECT_DEFINITION,
           "cannot attach index \""
@@ -235,10 +234,9 @@ final class Partitions {
     if (!layout.apply(own).equals(layout.apply(wanted))
         || checks.size() > checks(wanted, tree.table()).size()
         || editor.entries().hasForeignKeys(table.id())
-        || editor
-            .entries()
-            .dependents(table.id())
-            .anyMatch(part -> part.kind() != Entry.Kind.INDEX)) {
+        || !new Views(editor).readers(table, _ -> true).isEmpty()
+        || !StoredSequences.ownedBy(table, editor).isEmpty()
+        || !tree(table).partitions().isEmpty()) {
       throw SqlException.unsupported(
           "attaching a table whose columns are in another order, or that has constraints, sequences, views or partitions of its own,");
     }
@@ -274,10 +272,17 @@ final class Partitions {
               + '"');
     }
     PartitionTree tree = tree(parent);
-    if (!Views.over(partition, editor).isEmpty() || partition.partitioning() != null) {
+    if (!new Views(editor).readers(partition, _ -> true).isEmpty()
+        || partition.partitioning() != null) {
       throw SqlException.unsupported("detaching a partition that is divided or that a view reads");
     }
-    List<Item> indexes = tree.indexes(partition);
+    // The table's keys have held for these rows, whether or not the partition had names for them.
+    tree.indexes(tree.table()).stream()
+        .filter(index ->
+            Indexes.index(index).kind() != StoredObject.IndexKind.PLAIN
+                && tree.twin(index, partition).isEmpty())
+        .forEach(index -> new PartitionUpkeep(editor).mirror(index, partition, null));
+    List<Item> indexes = Indexes.of(partition, editor);
     indexes.forEach(editor::drop);
     editor.drop(partition);
     Definition.Table stored = tree.table().table();

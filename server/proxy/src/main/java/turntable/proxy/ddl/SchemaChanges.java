@@ -30,9 +30,7 @@ public final class SchemaChanges {
         change instanceof Alter alter
             ? alter.name().only()
             : change instanceof CreateIndex index && index.table().only();
-    editor
-        .repartitioned()
-        .forEach(table -> new PartitionUpkeep(editor).follow(table, before, only));
+    new PartitionUpkeep(editor).followAll(before, only);
     return tag;
   }
 

@@ -9,7 +9,6 @@ import turntable.metadata.Item;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.Binder;
-import turntable.sql.schema.Definition.Identity;
 import turntable.sql.schema.Definition.Sequence;
 import turntable.sql.schema.Definition.TableColumn;
 import turntable.sql.syntax.SchemaChange.*;
@@ -23,6 +22,7 @@ import turntable.sql.type.SqlType;
 import turntable.sql.type.Types;
 
 /** Defines sequences. Their values are in the catalog, apart from their entries. */
+@SuppressWarnings("BadInstanceof") // A pattern names a value that may be null.
 public final class StoredSequences {
   static final SequenceOptions NO_OPTIONS = new SequenceOptions(null, null, null, null, null, null);
 
@@ -32,7 +32,7 @@ public final class StoredSequences {
     this.editor = editor;
   }
 
-  static Sequence define(SequenceOptions options, SqlType type, long ownerTableId) {
+  static Sequence define(SequenceOptions options, SqlType type) {
     if (!List.of(SqlType.INT2, SqlType.INT4, SqlType.INT8).contains(type)) {
       throw invalid("a sequence's type must be smallint, integer, or bigint");
     }
@@ -61,7 +61,7 @@ public final class StoredSequences {
               + max
               + ")");
     }
-    return new Sequence(start, start, increment, min, max, ownerTableId);
+    return new Sequence(start, start, increment, min, max, 0, null, type);
   }
 
   private static long greatest(SqlType type) {
@@ -76,26 +76,39 @@ public final class StoredSequences {
         .toList();
   }
 
-  /** The table's own sequence behind this column, if there is one. */
+  /** The sequences that go with a column. */
   static List<Item> of(Item table, TableColumn column, Editor editor) {
     return ownedBy(table, editor).stream()
-        .filter(sequence -> editor.entries().drawsFrom(column, sequence))
+        .filter(sequence ->
+            editor.entries().owningColumn(sequence) instanceof TableColumn owner
+                && owner.id() == column.id())
         .toList();
   }
 
-  static List<Item> tablesDrawingFrom(Item sequence, Editor editor) {
-    return editor.entries().tablesWithDefault(editor.entries().nextValueOf(sequence));
+  static Item behindIdentity(Item table, TableColumn column, Editor editor) {
+    return ownedBy(table, editor).stream()
+        .filter(sequence ->
+            isOfIdentity(sequence, editor) && of(table, column, editor).contains(sequence))
+        .findFirst()
+        .orElseThrow();
   }
 
-  /** Changes a default wherever it is used; null removes it. */
-  static void replaceDefaults(String from, @Nullable String to, Editor editor) {
-    for (Item table : editor.entries().tablesWithDefault(from)) {
-      TableDraft draft = TableDraft.of(editor, table);
-      table.table().columns().stream()
-          .filter(column -> from.equals(column.defaultExpression()))
-          .forEach(column ->
-              draft.put(column.withDefault(to, to == null ? Identity.NONE : column.identity())));
-      draft.save();
+  static boolean isOfIdentity(Item sequence, Editor editor) {
+    return editor.entries().owningColumn(sequence) instanceof TableColumn column
+        && column.isIdentity()
+        && editor.entries().nextValueOf(sequence).equals(column.defaultExpression());
+  }
+
+  /**
+   * Before a table's defaults change, since they alone show an owning column that was not recorded.
+   */
+  void recordOwners(Item table) {
+    for (Item item : ownedBy(table, editor)) {
+      Sequence sequence = (Sequence) item.rel().definition();
+      if (sequence.ownerColumnId() == null
+          && editor.entries().owningColumn(item) instanceof TableColumn column) {
+        editor.replace(item, item.rel().with(sequence.ownedBy(table.id(), column.id())));
+      }
     }
   }
 
@@ -110,7 +123,7 @@ public final class StoredSequences {
           editor.createRelation(
               schema.id(),
               create.name().name(),
-              define(create.options(), type, 0),
+              define(create.options(), type),
               editor.rights().roleId(),
               List.of());
       if (create.owner() != null) {
@@ -146,21 +159,21 @@ public final class StoredSequences {
     boolean retyped = !type.equals(old.type());
     Sequence fresh =
         define(
-            new SequenceOptions(
-                null,
-                null,
-                Objects.requireNonNullElse(stated.start(), old.start()),
-                Objects.requireNonNullElse(stated.increment(), old.increment()),
-                limit(
-                    stated.min(),
-                    retyped && old.min() == ~typeMax ? ~greatest(type) : old.min(),
-                    change.unlimited().contains("minvalue")),
-                limit(
-                    stated.max(),
-                    retyped && old.max() == typeMax ? greatest(type) : old.max(),
-                    change.unlimited().contains("maxvalue"))),
-            type,
-            old.ownerTableId());
+                new SequenceOptions(
+                    null,
+                    null,
+                    Objects.requireNonNullElse(stated.start(), old.start()),
+                    Objects.requireNonNullElse(stated.increment(), old.increment()),
+                    limit(
+                        stated.min(),
+                        retyped && old.min() == ~typeMax ? ~greatest(type) : old.min(),
+                        change.unlimited().contains("minvalue")),
+                    limit(
+                        stated.max(),
+                        retyped && old.max() == typeMax ? greatest(type) : old.max(),
+                        change.unlimited().contains("maxvalue"))),
+                type)
+            .ownedBy(old.ownerTableId(), old.ownerColumnId());
     editor.replace(item, item.rel().with(fresh));
     alter(
         item,
@@ -200,9 +213,10 @@ public final class StoredSequences {
 
   void setOwningTable(Item item, @Nullable ColumnOf column) {
     long tableId = 0;
+    Integer columnId = null;
     if (column != null) {
       Item table = editor.table(column.table());
-      Editor.column(table, column.column());
+      columnId = Editor.column(table, column.column()).id();
       if (table.parent() != item.parent() || table.access().owner() != item.access().owner()) {
         throw new SqlException(
             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -212,12 +226,7 @@ public final class StoredSequences {
       tableId = table.id();
     }
     Sequence old = (Sequence) item.rel().definition();
-    editor.replace(
-        item,
-        item.rel()
-            .with(
-                new Sequence(
-                    old.start(), old.origin(), old.increment(), old.min(), old.max(), tableId)));
+    editor.replace(item, item.rel().with(old.ownedBy(tableId, columnId)));
   }
 
   private static SqlException invalid(String message) {

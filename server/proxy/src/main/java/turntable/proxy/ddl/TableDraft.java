@@ -216,7 +216,7 @@ final class TableDraft {
         editor.createRelation(
             schema.id(),
             sequenceName,
-            StoredSequences.define(options, column.type(), id),
+            StoredSequences.define(options, column.type()).ownedBy(id, column.id()),
             owner,
             List.of());
     return column.withNotNull(true).withDefault(editor.entries().nextValueOf(sequence), identity);

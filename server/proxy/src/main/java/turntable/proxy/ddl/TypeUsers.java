@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +15,6 @@ import turntable.sql.bind.TypeMentions;
 import turntable.sql.parse.Parser;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.StoredObject;
-import turntable.sql.syntax.SchemaChange;
 import turntable.sql.type.NamedType;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Types;
@@ -71,7 +69,12 @@ final class TypeUsers {
                       .flatMap(column -> Stream.ofNullable(column.defaultExpression())),
                   table.checks().stream().map(Definition.Check::expression))
               .map(Parser::parseExpression);
-      case Definition.View view -> Stream.of(Parser.parseStatement(view.query()));
+      case Definition.View view ->
+          Stream.concat(
+              Stream.of(Parser.parseStatement(view.query())),
+              view.columns().stream()
+                  .flatMap(column -> Stream.ofNullable(column.defaultExpression()))
+                  .map(Parser::parseExpression));
       case Definition.Type(SqlType type) when type.named() instanceof NamedType.Domain domain ->
           Stream.ofNullable(domain.defaultExpression()).map(Parser::parseExpression);
       case Definition.Type _, Definition.Sequence _, Definition.SystemView _ -> Stream.empty();
@@ -186,36 +189,12 @@ final class TypeUsers {
     }
   }
 
-  /** Takes the type out of all that use it, as DROP ... CASCADE does. */
-  void release(Item type) {
-    for (Item user : of(type)) {
-      if ((user.kind() != Entry.Kind.TABLE && user.partition() == null) || user.isMaterialized()) {
-        Drops.dropWithDependents(user, editor);
-      }
-    }
-    of(type).stream()
-        .filter(user -> user.partition() == null)
-        .forEach(table -> release(type, table.id()));
+  static boolean isMadeOf(SqlType type, Item declared) {
+    return type.declared().stream().anyMatch(each -> each.entryId() == declared.id());
   }
 
-  private void release(Item type, long tableId) {
-    Predicate<SqlType> uses =
-        each -> each.declared().stream().anyMatch(declared -> declared.entryId() == type.id());
-    Predicate<String> names = text -> mentioned(Parser.parseExpression(text)).anyMatch(uses);
-    for (Definition.TableColumn column : editor.get(tableId).table().columns()) {
-      Columns columns = new Columns(editor, editor.get(tableId));
-      boolean inDefault =
-          column.defaultExpression() != null && names.test(column.defaultExpression());
-      if (uses.test(column.type()) || (inDefault && column.generated())) {
-        columns.drop(new SchemaChange.DropColumn(column.name(), true, true));
-      } else if (inDefault) {
-        columns.setDefault(new SchemaChange.SetDefault(column.name(), null));
-      }
-    }
-    for (Definition.Check check : editor.get(tableId).table().checks()) {
-      if (names.test(check.expression())) {
-        new Constraints(editor).drop(editor.get(tableId), check.name());
-      }
-    }
+  /** Whether a stored expression names a type, or a domain over it. */
+  boolean names(String text, Item declared) {
+    return mentioned(Parser.parseExpression(text)).anyMatch(type -> isMadeOf(type, declared));
   }
 }

@@ -6,14 +6,16 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import turntable.catalog.api.Entry;
 import turntable.metadata.Item;
+import turntable.metadata.PartitionTree;
 import turntable.proxy.plan.Scope;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
-import turntable.sql.bind.Binder;
+import turntable.sql.bind.ViewNeeds;
 import turntable.sql.parse.Parser;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Program;
@@ -32,7 +34,54 @@ final class Views {
     this.editor = editor;
   }
 
-  static List<Item> over(Item relation, Editor editor) {
+  /**
+   * The views that need something.
+   *
+   * @param doubtful those that may, but that no longer work and have no record of what they name
+   */
+  record Readers(List<Item> certain, List<Item> doubtful) {
+    boolean isEmpty() {
+      return certain.isEmpty() && doubtful.isEmpty();
+    }
+  }
+
+  /** The views whose own texts name a relation, and whose needs of it pass a test. */
+  Readers readers(Item relation, Predicate<Definition.Needs> test) {
+    List<Item> certain = new ArrayList<>();
+    List<Item> doubtful = new ArrayList<>();
+    for (Item view : listing(relation)) {
+      try {
+        if (needs(
+                new Relation(
+                    view.id(),
+                    editor.entries().schemaName(view),
+                    view.name(),
+                    requireNonNull(view.view())))
+            .stream()
+            .anyMatch(
+                read -> read.id() == relation.id() && test.test(requireNonNull(read.needs())))) {
+          certain.add(view);
+        }
+      } catch (SqlException _) {
+        doubtful.add(view);
+      }
+    }
+    return new Readers(certain, doubtful);
+  }
+
+  /** Whether a view names a column, in its table or in a partition. */
+  boolean anyNames(Item table, TableColumn column) {
+    return new PartitionTree(editor.entries(), table)
+        .members()
+        .anyMatch(
+            member -> !readers(member, needs -> needs.columnIds().contains(column.id())).isEmpty());
+  }
+
+  private List<Definition.Dependency> needs(Relation view) {
+    return ViewNeeds.of(view, editor.workspace().names());
+  }
+
+  private List<Item> listing(Item relation) {
     return editor
         .entries()
         .dependents(relation.id())
@@ -78,7 +127,7 @@ final class Views {
       editor.createRelation(
           schema.id(), create.name().name(), view, editor.rights().roleId(), List.of());
     } else {
-      replace(Editor.ofKind(old, Entry.Kind.VIEW), view);
+      replace(Editor.ofKind(old, Entry.Kind.VIEW), view, query);
     }
   }
 
@@ -101,65 +150,33 @@ final class Views {
   /** The commit then fails if another session changes what the query reads. */
   Definition.View define(String text, BoundStatement query, List<String> names, Item schema) {
     read(query).forEach(editor::relyOn);
+    Definition.View whole =
+        new Definition.View(
+            editor.storedText().ofQuery(text),
+            editor.workspace().scope().searchPath().stream()
+                .filter(
+                    name -> !name.equals(Scope.TEMP) || schema.name().startsWith(Scope.TEMP_PREFIX))
+                .toList(),
+            columns(query, names),
+            query.dependencies().stream()
+                .filter(each -> !(each.definition() instanceof Definition.Type))
+                .map(Views::asSeenNow)
+                .toList());
     return new Definition.View(
-        editor.storedText().ofQuery(text),
-        editor.workspace().scope().searchPath().stream()
-            .filter(name -> !name.equals(Scope.TEMP) || schema.name().startsWith(Scope.TEMP_PREFIX))
-            .toList(),
-        columns(query, names),
-        query.dependencies().stream()
-            .filter(each -> !(each.definition() instanceof Definition.Type))
-            .map(Views::asSeenNow)
-            .toList());
-  }
-
-  /** The views whose answers rest on this column. */
-  List<Item> reading(Item table, TableColumn column) {
-    return over(table, editor).stream()
-        .filter(view -> bind(view).uses(table.id(), column.id()))
-        .toList();
-  }
-
-  /** The views that select a column which only a key that the table has lost let them group by. */
-  List<Item> ungrouped(Item table) {
-    return over(table, editor).stream().filter(this::isUngrouped).toList();
-  }
-
-  private boolean isUngrouped(Item view) {
-    try {
-      bind(view);
-      return false;
-    } catch (SqlException e) {
-      if (e.state() != SqlState.GROUPING_ERROR) {
-        throw e;
-      }
-      return true;
-    }
-  }
-
-  private BoundStatement bind(Item view) {
-    return Binder.bindView(
-        new Relation(
-            view.id(), editor.entries().schemaName(view), view.name(), requireNonNull(view.view())),
-        editor.workspace().names());
+        whole.query(),
+        whole.searchPath(),
+        whole.columns(),
+        needs(new Relation(0, schema.name(), "", whole)));
   }
 
   /** Tells the views that read a relation where it is now. */
   void follow(Item relation, String schema) {
-    for (Item item : over(relation, editor)) {
+    for (Item item : listing(relation)) {
       Definition.View view = requireNonNull(item.view());
       List<Definition.Dependency> dependencies =
           view.dependencies().stream()
-              .map(read ->
-                  read.id() != relation.id()
-                      ? read
-                      : new Definition.Dependency(
-                          read.id(),
-                          read.schema(),
-                          read.name(),
-                          read.columns(),
-                          schema,
-                          relation.name()))
+              .map(
+                  read -> read.id() != relation.id() ? read : read.movedTo(schema, relation.name()))
               .toList();
       editor.replace(
           item,
@@ -183,12 +200,13 @@ final class Views {
         relation.name(),
         columns.stream().collect(Collectors.toMap(TableColumn::id, TableColumn::name)),
         relation.schema(),
-        relation.name());
+        relation.name(),
+        null);
   }
 
-  private void replace(Item old, Definition.View view) {
+  private void replace(Item old, Definition.View view, BoundStatement query) {
     editor.rights().requireOwner(old);
-    if (view.dependencies().stream().anyMatch(read -> read.id() == old.id())) {
+    if (query.dependencies().stream().anyMatch(read -> read.id() == old.id())) {
       throw new SqlException(
           SqlState.INVALID_TABLE_DEFINITION, "view \"" + old.name() + "\" would read itself");
     }

@@ -27,6 +27,7 @@ public final class Names implements Namespace {
   private final SystemCatalog system;
   private final List<Relation> aliases;
   private final Set<Lookup> lookups = new LinkedHashSet<>();
+  private @Nullable String database;
 
   /** {@code aliases} are relations that go by another name for one statement. */
   public Names(Entries entries, Scope scope, SystemCatalog system, List<Relation> aliases) {
@@ -87,6 +88,17 @@ public final class Names implements Namespace {
       // Binding reports it, with its place in the text.
     }
     return null;
+  }
+
+  @Override
+  public @Nullable String database() {
+    return database;
+  }
+
+  /** For a session that is connected to a database of this name. */
+  public Names in(String name) {
+    database = name;
+    return this;
   }
 
   @Override

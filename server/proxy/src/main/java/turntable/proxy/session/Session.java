@@ -180,7 +180,7 @@ final class Session {
   }
 
   Names names(Entries entries, List<Relation> aliases) {
-    return new Names(entries, scope(), services.system(), aliases);
+    return new Names(entries, scope(), services.system(), aliases).in(database.name());
   }
 
   void notice(SqlException notice) {

@@ -76,6 +76,10 @@ record ColumnInfo(RelationInfo relation, TableColumn column) {
     return column.defaultExpression() != null && !column.isIdentity();
   }
 
+  boolean isIdentityOf(RelationInfo sequence, Directory directory) {
+    return column.isIdentity() && sequence.equals(sequence(directory));
+  }
+
   /** A sequence goes by its shortest name, which clients look for. */
   @Nullable String defaultText(Directory directory) {
     String text = column.defaultExpression();

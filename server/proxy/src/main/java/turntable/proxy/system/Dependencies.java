@@ -5,13 +5,10 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import turntable.metadata.Link;
-import turntable.sql.bind.Binder;
-import turntable.sql.plan.BoundStatement;
+import turntable.sql.bind.ViewNeeds;
 import turntable.sql.schema.Definition;
-import turntable.sql.schema.Definition.TableColumn;
 import turntable.sql.schema.ObjectIds;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.type.NamedType;
@@ -34,8 +31,6 @@ final class Dependencies {
   private static final String EXTENSION = "turntable";
 
   private static final long EXTENSION_ID = 14_999;
-
-  private static final Pattern GROUPS = Pattern.compile("(?i)\\bgroup\\b");
 
   private record Row(long catalog, long id, long onCatalog, long onId, int onColumn, char kind) {}
 
@@ -227,17 +222,15 @@ final class Dependencies {
               ? Stream.of(member(ObjectIds.CLASS_CATALOG, relation.id()))
               : Stream.empty();
       case Definition.Sequence sequence ->
-          Stream.ofNullable(directory.relation(sequence.ownerTableId()))
-              .flatMap(ColumnInfo::of)
-              .filter(column -> relation.equals(column.sequence(directory)))
+          Stream.ofNullable(directory.owningColumn(relation))
               .map(column ->
                   new Row(
                       ObjectIds.CLASS_CATALOG,
                       relation.id(),
                       ObjectIds.CLASS_CATALOG,
-                      column.relation().id(),
+                      sequence.ownerTableId(),
                       column.column().id(),
-                      column.hasDefault() ? 'a' : 'i'));
+                      column.isIdentityOf(relation, directory) ? 'i' : 'a'));
       case Definition.Table _ ->
           Stream.concat(
               Stream.concat(
@@ -247,7 +240,7 @@ final class Dependencies {
               ColumnInfo.of(relation)
                   .filter(ColumnInfo::hasDefault)
                   .flatMap(column -> ofDefault(column, directory)));
-      case Definition.View view ->
+      case Definition.View _ ->
           Stream.concat(
               Stream.of(
                   new Row(
@@ -257,8 +250,7 @@ final class Dependencies {
                       relation.id(),
                       0,
                       'i')),
-              view.dependencies().stream()
-                  .flatMap(read -> Stream.ofNullable(directory.relation(read.id())))
+              ViewNeeds.of(relation.asView(), directory.session().namespace()).stream()
                   .flatMap(read -> ofRule(relation, read, directory)));
     };
   }
@@ -266,20 +258,20 @@ final class Dependencies {
   /**
    * A view that groups may lean on a primary key, which lets it select the table's other columns.
    */
-  private static Stream<Row> ofRule(RelationInfo relation, RelationInfo read, Directory directory) {
+  private static Stream<Row> ofRule(
+      RelationInfo relation, Definition.Dependency named, Directory directory) {
+    RelationInfo read = directory.relation(named.id());
+    if (read == null) {
+      return Stream.empty();
+    }
+    Definition.Needs needs = requireNonNull(named.needs());
     long rule = ruleOf(relation);
-    Definition.View view = requireNonNull(relation.view());
-    BoundStatement query = Binder.bindView(relation.asView(), directory.session().namespace());
-    List<Integer> columnIds =
-        read.columns().stream()
-            .map(TableColumn::id)
-            .filter(id -> query.uses(read.id(), id))
-            .toList();
+    List<Integer> columnIds = needs.columnIds();
     return Stream.concat(
         (columnIds.isEmpty() ? Stream.of(0) : columnIds.stream())
             .map(id -> onColumn(RULE_CATALOG, rule, read, id, 'n')),
         ConstraintInfo.of(read, directory)
-            .filter(key -> key.kind() == 'p' && GROUPS.matcher(view.query()).find())
+            .filter(key -> key.kind() == 'p' && needs.primaryKey())
             .map(key -> new Row(RULE_CATALOG, rule, CONSTRAINT_CATALOG, key.id(), 0, 'n')));
   }
 }

@@ -117,6 +117,13 @@ record Directory(SessionInfo session, Entries entries, Layouts layouts) {
         .filter(dependent -> dependent.kind() == kind);
   }
 
+  /** The column that a sequence goes with. */
+  @Nullable ColumnInfo owningColumn(RelationInfo sequence) {
+    Definition.TableColumn column = entries.owningColumn(requireNonNull(sequence.item()));
+    RelationInfo table = relation(RelationCatalogs.sequence(sequence).ownerTableId());
+    return column == null || table == null ? null : new ColumnInfo(table, column);
+  }
+
   /** The enums and domains, as relations of the kind t. */
   Stream<RelationInfo> types() {
     return entries.ofKind(Entry.Kind.TYPE).filter(entries::isHere).map(item -> describe(item, 't'));

@@ -101,12 +101,8 @@ final class InformationSchema {
   }
 
   private static boolean isOfIdentity(RelationInfo sequence, Directory directory) {
-    RelationInfo table = directory.relation(RelationCatalogs.sequence(sequence).ownerTableId());
-    return table != null
-        && ColumnInfo.of(table)
-            .filter(each -> each.column().isIdentity())
-            .map(each -> each.sequence(directory))
-            .anyMatch(own -> own != null && own.id() == sequence.id());
+    return directory.owningColumn(sequence) instanceof ColumnInfo column
+        && column.isIdentityOf(sequence, directory);
   }
 
   private static void registerConstraints(BiConsumer<String, Contents<?>> add) {

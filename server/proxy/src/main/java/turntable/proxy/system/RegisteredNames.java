@@ -48,7 +48,8 @@ record RegisteredNames(Directory directory) implements ObjectNames {
   public long oidOf(TypeKind kind, String name) {
     return switch (kind) {
       case REGCLASS -> relation(name).id();
-      case REGTYPE -> typeId(Parser.parseTypeName(name));
+      case REGTYPE ->
+          typeId(Parser.parseTypeName(name, directory.session().namespace().database()));
       case REGNAMESPACE -> schema(Parser.parseRelationName(name).toString()).id();
       default -> {
         Long oid = TypeCatalogs.ARRAY_FUNCTIONS.get(Parser.parseRelationName(name).name());
@@ -96,7 +97,7 @@ record RegisteredNames(Directory directory) implements ObjectNames {
   }
 
   RelationInfo relation(String text) {
-    QualifiedName name = Parser.parseRelationName(text);
+    QualifiedName name = Parser.parseRelationName(text, directory.session().namespace().database());
     RelationInfo relation = directory.resolve(name.schema(), name.name());
     if (relation == null) {
       if (name.schema() != null) {

@@ -197,11 +197,14 @@ record SessionFunctions(Directory directory, Catalog catalog, long startTime)
   }
 
   private @Nullable String serialSequence(ColumnInfo column) {
-    RelationInfo sequence = column.sequence(directory);
-    return sequence != null
-            && RelationCatalogs.sequence(sequence).ownerTableId() == column.relation().id()
-        ? sequence.qualifiedName()
-        : null;
+    return directory
+        .dependents(column.relation(), 'S')
+        .filter(sequence ->
+            directory.owningColumn(sequence) instanceof ColumnInfo owner
+                && owner.column().id() == column.column().id())
+        .map(RelationInfo::qualifiedName)
+        .findFirst()
+        .orElse(null);
   }
 
   private @Nullable String description(Arguments a) {
