@@ -50,6 +50,14 @@ public final class Cancellation {
     }
   }
 
+  /** Cancels the other one too, if this one is cancelled by now. */
+  public void passOnTo(Cancellation other) {
+    SqlException why = reason;
+    if (why != null) {
+      other.cancel(why);
+    }
+  }
+
   public boolean cancelled() {
     return reason != null;
   }

@@ -322,7 +322,11 @@ final class Exchange {
       }
       excuse(queued, budget);
       budget.noteAttempt(workedNanos(queued, false), computed, !(answer instanceof Reply.Again));
-      return noteDraws(answer);
+      Reply taken = noteDraws(answer);
+      if (mayCommit && taken instanceof Reply.Written written && written.staged() == null) {
+        Effect.noteMade();
+      }
+      return taken;
     } catch (RpcException failure) {
       budget.noteAttempt(workedNanos(progress.queued(), isQueued()), 0, false);
       if (failure.reason() == RpcException.Reason.TIMED_OUT) {

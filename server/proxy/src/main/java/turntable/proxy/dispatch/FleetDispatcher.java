@@ -101,6 +101,13 @@ public final class FleetDispatcher implements Dispatcher {
 
   private Result write(
       Statement statement, Invocation invocation, ReadPoint point, @Nullable EarlyWrite early) {
+    Result result = Effect.committing(() -> writeAlone(statement, invocation, point, early));
+    Effect.noteMade();
+    return result;
+  }
+
+  private Result writeAlone(
+      Statement statement, Invocation invocation, ReadPoint point, @Nullable EarlyWrite early) {
     LockOwner owner = new LockOwner(links);
     try (RetryBudget budget = RetryBudget.resume()) {
       return new Writing(

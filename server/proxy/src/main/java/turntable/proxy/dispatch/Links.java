@@ -64,11 +64,20 @@ record Links(
       CommitId id, Function<Deadline, CompletableFuture<Outcome>> entry, RetryBudget budget) {
     budget.requireTimeToCommit();
     Outcome outcome = entry.apply(budget.deadline().atMost(TimeLimits.COMMIT)).join();
-    return outcome instanceof Outcome.Unknown ? resolve(id, budget) : outcome;
+    return outcome instanceof Outcome.Unknown ? outcomeOf(id, budget) : outcome;
+  }
+
+  /** For the commit that a writer made of a statement, or may yet make. */
+  Outcome resolve(CommitId id, RetryBudget budget) {
+    Outcome outcome = Effect.committing(() -> outcomeOf(id, budget));
+    if (outcome instanceof Outcome.Committed) {
+      Effect.noteMade();
+    }
+    return outcome;
   }
 
   /** Returns Committed, or Rejected once the id can never commit. */
-  Outcome resolve(CommitId id, RetryBudget budget) {
+  private Outcome outcomeOf(CommitId id, RetryBudget budget) {
     Deadline giveUp = budget.deadlineToResolve();
     CompletableFuture<Outcome> outcome =
         catalog.resolve(id, new Deadline(giveUp.nanoTime() + TimeLimits.STATEMENT.toNanos()));

@@ -413,6 +413,11 @@ final class StagedTransaction implements Transaction {
   }
 
   @Override
+  public void setIsolation(Isolation isolation) {
+    repeatable = isolation == Isolation.REPEATABLE_READ;
+  }
+
+  @Override
   public void releaseAfter(@Nullable Savepoint kept) {
     lastSavepoint = kept == null ? 0 : kept.step();
   }

@@ -45,6 +45,9 @@ public interface Transaction extends Runner {
    */
   long rewrite(Statement insert, Invocation invocation, ReadPoint point);
 
+  /** Only before its first snapshot. */
+  void setIsolation(Isolation isolation);
+
   /** Runs statements as under READ COMMITTED, whatever the isolation. */
   <T extends @Nullable Object> T pastSnapshot(Supplier<T> statements);
 

@@ -9,6 +9,7 @@ import turntable.catalog.api.Engine;
 import turntable.catalog.api.ReadPoint;
 import turntable.net.Deadline;
 import turntable.net.RpcException;
+import turntable.proxy.dispatch.Cancellation;
 import turntable.proxy.dispatch.Dispatcher;
 import turntable.proxy.dispatch.Invocation;
 import turntable.proxy.dispatch.Result;
@@ -63,7 +64,8 @@ final class Rehearsal {
               Shadow.on(
                   Engine.B,
                   invocation,
-                  statement.target() != null ? List.of() : invocation.binary()),
+                  statement.target() != null ? List.of() : invocation.binary(),
+                  new Cancellation()),
               point));
     }
   }

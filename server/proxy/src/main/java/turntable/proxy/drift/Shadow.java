@@ -1,5 +1,7 @@
 package turntable.proxy.drift;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -44,15 +46,20 @@ final class Shadow {
         && Arrays.stream(statement.tableIds()).allMatch(point.tables()::containsKey);
   }
 
-  /** Reports any mismatch. Throws SqlException if an engine could not be asked. */
+  /**
+   * Reports any mismatch. Throws SqlException if an engine could not be asked. A client that waits
+   * for the comparison can cancel it.
+   */
   Outcome compare(
       Watch watch,
       Statement statement,
       Invocation invocation,
       ReadPoint point,
       DriftReport.Layer layer) {
-    Sample a = sample(Engine.A, statement, invocation, point);
-    Sample b = sample(Engine.B, statement, invocation, point);
+    Cancellation cancellation =
+        layer == DriftReport.Layer.VERIFY ? invocation.cancellation() : new Cancellation();
+    Sample a = sample(statement, on(Engine.A, invocation, List.of(), cancellation), point);
+    Sample b = sample(statement, on(Engine.B, invocation, List.of(), cancellation), point);
     Optional<Comparison.Difference> difference =
         difference(statement.shipped(), a.answers(), b.answers());
     difference.ifPresent(found ->
@@ -90,8 +97,9 @@ final class Shadow {
     return answer.rows().stream().collect(Collectors.groupingBy(row -> row, Collectors.counting()));
   }
 
-  /** The client's run, forced to one engine and beyond the reach of the client's cancel. */
-  static Invocation on(Engine engine, Invocation client, List<Boolean> binary) {
+  /** The client's run, forced to one engine. */
+  static Invocation on(
+      Engine engine, Invocation client, List<Boolean> binary, Cancellation cancellation) {
     return new Invocation(
         client.parameters(),
         binary,
@@ -99,14 +107,14 @@ final class Shadow {
         client.transactionTime(),
         client.statementTime(),
         engine,
-        new Cancellation(),
+        cancellation,
         null);
   }
 
-  private Sample sample(Engine engine, Statement statement, Invocation client, ReadPoint point) {
+  private Sample sample(Statement statement, Invocation forced, ReadPoint point) {
     try {
-      Sample sample = dispatcher.sample(statement, on(engine, client, List.of()), point);
-      meter.price(engine, sample.usualCpuMicros());
+      Sample sample = dispatcher.sample(statement, forced, point);
+      meter.price(requireNonNull(forced.forced()), sample.usualCpuMicros());
       return sample;
     } catch (SqlException e) {
       if (Answer.isFault(e)) {

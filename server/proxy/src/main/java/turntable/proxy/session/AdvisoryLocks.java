@@ -40,6 +40,9 @@ final class AdvisoryLocks implements AdvisoryFunctions.Locks {
   /** In the order that the transaction first took them. */
   private final List<Lock> ofTransaction = new ArrayList<>();
 
+  /** The session's counts as they were, of those locks whose counts a refusal would restore. */
+  private final Map<Lock, Long> countsBefore = new HashMap<>();
+
   AdvisoryLocks(Session session) {
     this.session = session;
     this.locks = session.services().dispatcher().namedLocks(this::endSessionIfHolder);
@@ -113,7 +116,7 @@ final class AdvisoryLocks implements AdvisoryFunctions.Locks {
       held.put(lock, hold);
     }
     if (forSession) {
-      hold.forSession++;
+      setCount(lock, hold, hold.forSession + 1);
     } else if (!hold.forTransaction) {
       hold.forTransaction = true;
       ofTransaction.add(lock);
@@ -130,15 +133,37 @@ final class AdvisoryLocks implements AdvisoryFunctions.Locks {
           "you don't own a lock of type " + (lock.shared() ? "ShareLock" : "ExclusiveLock"));
       return false;
     }
-    hold.forSession--;
+    setCount(lock, hold, hold.forSession - 1);
     freeUnused(List.of(lock));
     return true;
   }
 
   @Override
   public void unlockAll() {
-    held.values().forEach(hold -> hold.forSession = 0);
+    held.forEach((lock, hold) -> setCount(lock, hold, 0));
     freeUnused(List.copyOf(held.keySet()));
+  }
+
+  private void setCount(Lock lock, Held hold, long count) {
+    countsBefore.putIfAbsent(lock, hold.forSession);
+    hold.forSession = count;
+    countsBefore.remove(lock, count);
+  }
+
+  void keepChanges() {
+    countsBefore.clear();
+  }
+
+  /** Restores the counts of the last {@link #keepChanges}. False if a lock has gone for good. */
+  boolean takeBackChanges() {
+    List<Lock> stillHeld = countsBefore.keySet().stream().filter(held::containsKey).toList();
+    boolean whole = stillHeld.size() == countsBefore.size();
+    for (Lock lock : stillHeld) {
+      requireNonNull(held.get(lock)).forSession = requireNonNull(countsBefore.get(lock));
+    }
+    countsBefore.clear();
+    freeUnused(stillHeld);
+    return whole;
   }
 
   /** For {@link #unlockSince}. */

@@ -9,7 +9,8 @@ import turntable.proxy.wire.Replies.Field;
  * How one statement is to be run.
  *
  * @param formats as in a Bind message, true for binary; null in a simple query, which states none
- * @param last whether an implicit transaction ends with this statement
+ * @param last whether an implicit transaction ends with this statement, and has nothing left to do
+ *     at its commit that could fail
  */
 record Call(List<@Nullable Object> parameters, @Nullable List<Boolean> formats, boolean last) {
   List<Boolean> binary() {

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.net.Deadline;
 import turntable.net.EagerThreads;
 import turntable.proxy.dispatch.Cancellation;
+import turntable.proxy.dispatch.Effect;
 import turntable.proxy.dispatch.RetryBudget;
 import turntable.proxy.wire.Connection;
 import turntable.proxy.wire.ConnectionEnded;
@@ -25,6 +26,7 @@ final class Conversation {
   private final WorkMemory memory;
   private final Tracing tracing;
   private final RetryBudget budget = new RetryBudget();
+  private final Effect effect = new Effect();
 
   /** After an error in the extended protocol, everything up to the next Sync is ignored. */
   private boolean skipping;
@@ -54,7 +56,7 @@ final class Conversation {
     session.ready();
     session.replies().beforeOverflow(this::awaitTurns);
     try {
-      budget.during(() -> memory.during(this::answerMessages));
+      budget.during(() -> effect.during(() -> memory.during(this::answerMessages)));
     } finally {
       memory.finish();
       leavePlace();
@@ -68,10 +70,14 @@ final class Conversation {
       char type = message.type();
       skipping &= type != 'S';
       // The commit at a Sync belongs to the statement before it.
+      boolean follows = !idle && finishedStatement && type != 'S';
       if (idle) {
         budget.restart();
-      } else if (finishedStatement && type != 'S') {
+        session.clock().forgetCancel();
+        beginStatement();
+      } else if (follows) {
         budget.goOnToNext();
+        beginStatement();
       }
       finishedStatement = skipping || (type != 'P' && type != 'B' && type != 'D');
       if (skipping) {
@@ -80,6 +86,9 @@ final class Conversation {
       boolean answeredWithReady = type == 'Q' || type == 'S' || type == 'F';
       long start = System.nanoTime();
       try {
+        if (follows) {
+          session.clock().throwIfCancelWasMissed();
+        }
         if (ticket == null && (type == 'Q' || type == 'P' || type == 'B' || type == 'E')) {
           awaitPlace();
         }
@@ -90,10 +99,9 @@ final class Conversation {
         }
       } catch (RuntimeException | StackOverflowError | OutOfMemoryError failure) {
         connection.throwIfAborted();
-        SqlException error = Errors.forClient(failure);
+        SqlException error = fail(failure);
         session.services().tally().failed(error);
         session.traceFailure(error);
-        session.transaction().fail();
         session.replies().error(error);
         skipping = !answeredWithReady;
         if (skipping) {
@@ -113,8 +121,28 @@ final class Conversation {
     }
   }
 
+  /** Undoes the failed work, and gives the error that tells the truth about what remains. */
+  private SqlException fail(Throwable failure) {
+    SqlException error = effect.explain(Errors.forClient(failure));
+    dropCancel();
+    session.transaction().fail();
+    return session.transaction().takeBackSessionLocks(error);
+  }
+
+  /** For a cancel or a time-out that has been answered. */
+  private void dropCancel() {
+    session.clock().forgetCancel();
+    session.clock().start(session.settings().values());
+  }
+
+  private void beginStatement() {
+    effect.forget();
+    session.transaction().beginStatement();
+    session.clock().start(session.settings().values());
+  }
+
   private void awaitTurns() {
-    session.transaction().awaitTurns(session.cancellationOrNone());
+    session.transaction().awaitTurns(session.cancellation());
   }
 
   /** Others may be waiting for a transaction's locks, so it never queues. */
@@ -133,6 +161,7 @@ final class Conversation {
     session.stopRunning();
     if (!admitted || cancellation.cancelled()) {
       session.turnAway(cancellation);
+      dropCancel();
     }
   }
 
@@ -178,6 +207,7 @@ final class Conversation {
                   SqlState.IDLE_SESSION_TIMEOUT,
                   "terminating connection due to idle-session timeout"));
     }
+    session.peek();
     return connection.take();
   }
 
@@ -227,9 +257,17 @@ final class Conversation {
       boolean last = i == script.size() - 1;
       if (i > 0) {
         budget.goOnToNext();
+        beginStatement();
+        session.clock().throwIfCancelWasMissed();
       }
       session.transaction().touch(session.statementTime());
-      String tag = runWhole(script.get(i).get(), new Call(List.of(), null, last));
+      if (script.size() > 1) {
+        session.transaction().openImplicitBlock();
+      }
+      String tag =
+          runWhole(
+              script.get(i).get(),
+              new Call(List.of(), null, last && statements.nothingAwaitsCommit()));
       // A failed commit must not follow a tag that says the statement succeeded.
       if (last) {
         statements.endImplicitTransaction();

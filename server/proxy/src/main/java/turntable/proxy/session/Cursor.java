@@ -46,6 +46,9 @@ final class Cursor {
 
   private boolean afterLast;
 
+  /** True during a move, and for good once one has failed. */
+  private boolean unsettled;
+
   Cursor(Answer answer, Scrolling scrolling, boolean held, MemoryAccount memory) {
     this.memory = memory.open("the rows of this cursor");
     this.answer = answer;
@@ -66,6 +69,10 @@ final class Cursor {
     return scrolling == Scrolling.ALWAYS || scrolling == Scrolling.WHILE_SMALL;
   }
 
+  boolean hasFailed() {
+    return unsettled;
+  }
+
   long position() {
     return position;
   }
@@ -77,6 +84,7 @@ final class Cursor {
     if (afterLast) {
       return null;
     }
+    unsettled = true;
     if (scrolling == Scrolling.WHILE_SMALL && keptBytes > SMALL_BYTES && position == kept.size()) {
       scrolling = Scrolling.UNSUPPORTED;
       keeps = false;
@@ -89,11 +97,13 @@ final class Cursor {
             : position < kept.size() || keepNext() ? kept.get((int) position) : null;
     afterLast = rows == null;
     position += rows == null ? 1 : rows.rows();
+    unsettled = false;
     return rows;
   }
 
   /** Moves back one row and returns it; null at the start. */
   @Nullable Chunk backward() {
+    unsettled = true;
     if (scrolling == Scrolling.NEVER) {
       throw new SqlException(
               SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "cursor can only scan forward")
@@ -102,6 +112,7 @@ final class Cursor {
     if (!scrolls()) {
       throw SqlException.unsupported("moving backward in a cursor that was not declared SCROLL");
     }
+    unsettled = false;
     afterLast = false;
     position = Math.max(0, position - 1);
     return position == 0 ? null : kept.get((int) position - 1);
@@ -116,7 +127,9 @@ final class Cursor {
   }
 
   void readAll() {
+    unsettled = true;
     while (keepNext()) {}
+    unsettled = false;
   }
 
   void close() {

@@ -1,7 +1,5 @@
 package turntable.proxy.session;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.proxy.dispatch.Result.Chunk;
@@ -54,7 +52,7 @@ final class CursorCommands {
   }
 
   private Answer declare(Statement.Declare declare, Prepared.Utility written, Call call) {
-    if (!declare.hold() && call.last() && !session.transaction().inBlock()) {
+    if (!declare.hold() && !session.transaction().inAnyBlock()) {
       throw new SqlException(
           SqlState.NO_ACTIVE_SQL_TRANSACTION,
           "DECLARE CURSOR can only be used in transaction blocks");
@@ -69,14 +67,15 @@ final class CursorCommands {
             call.parameters(),
             List.of(declare.binary()),
             session.cancellation());
-    portal.started(
-        new Cursor(
-            queries.run(query, portal.call(false)),
-            scrolling(declare),
-            declare.hold(),
-            session.services().memory()));
+    Cursor cursor =
+        portal.start(() ->
+            new Cursor(
+                queries.run(query, portal.call(false)),
+                scrolling(declare),
+                declare.hold(),
+                session.services().memory()));
     session.portals().put(declare.name(), portal);
-    requireNonNull(portal.cursor()).keepSnapshot();
+    cursor.keepSnapshot();
     return Answer.done("DECLARE CURSOR");
   }
 
@@ -101,20 +100,18 @@ final class CursorCommands {
 
   private Answer fetch(Statement.Fetch fetch, Call call) {
     Portal portal = session.portals().get(fetch.name(), "cursor");
-    if (portal.cursor() == null && portal.statement() instanceof Planned write) {
-      portal.started(
+    if (portal.cursor(fetch.name()) == null && portal.statement() instanceof Planned write) {
+      portal.start(() ->
           new Cursor(
               queries.run(write, portal.call(false)),
               Cursor.Scrolling.NEVER,
               false,
               session.services().memory()));
     }
-    Cursor cursor = portal.cursor();
+    Cursor cursor = portal.cursor(fetch.name());
     List<Field> stored = cursor == null ? null : cursor.answer().fields();
     if (cursor == null || stored == null) {
-      throw new SqlException(
-          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "portal \"" + fetch.name() + "\" cannot be run");
+      throw Portal.cannotRun(fetch.name());
     }
     session.alsoRunning(portal.cancellation());
     RowSource rows = rows(cursor, fetch.direction(), fetch.count());

@@ -69,14 +69,12 @@ final class ExtendedQuery {
   }
 
   private Cursor start(Portal portal, boolean last) {
-    Cursor cursor =
+    return portal.start(() ->
         new Cursor(
             statements.execute(portal.statement(), portal.call(last)),
             Cursor.Scrolling.NEVER,
             false,
-            session.services().memory());
-    portal.started(cursor);
-    return cursor;
+            session.services().memory()));
   }
 
   void parse(Message message) {
@@ -109,7 +107,7 @@ final class ExtendedQuery {
   }
 
   private boolean executeFollows(String portalName) {
-    session.connection().peek();
+    session.peek();
     Message next = session.connection().preview();
     try {
       return next != null && next.type() == 'E' && next.readString().equals(portalName);
@@ -239,12 +237,13 @@ final class ExtendedQuery {
     // No answer is owed before a Sync or a Flush, so there is always another message to wait for.
     // A COPY ignores the Sync that comes before its data.
     boolean last =
-        session.connection().peek().type() == 'S'
+        session.peek().type() == 'S'
+            && statements.nothingAwaitsCommit()
             && !(portal.statement() instanceof Prepared.Utility utility
                 && utility.tree() instanceof Statement.CopyFrom);
     session.startRunning(portal.cancellation());
     try {
-      Cursor cursor = portal.cursor();
+      Cursor cursor = portal.cursor(name);
       if (cursor == null) {
         cursor =
             followsParse(portal.statement())
@@ -254,13 +253,16 @@ final class ExtendedQuery {
           cursor.keepSnapshot();
         }
       } else if (cursor.answer().fields() == null) {
-        throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "portal cannot be run");
+        throw Portal.cannotRun(name);
       }
       long max = limit > 0 ? limit : Long.MAX_VALUE;
       long sent = Answer.send(CursorCommands.steps(cursor, max), replies);
       if (sent == max) {
         replies.portalSuspended();
       } else {
+        if (session.transaction().endsWithStatement()) {
+          statements.endImplicitTransaction();
+        }
         replies.commandComplete(cursor.answer().tag(sent));
       }
     } finally {

@@ -89,25 +89,15 @@ record ForeignKeyChecks(Session session, Planning planning, Queries queries) {
     }
   }
 
-  /** If a check fails, the transaction is over. */
   void beforeCommit() {
-    if (session.transaction().checks().waiting().isEmpty()) {
-      return;
-    }
-    boolean passed = false;
-    try {
+    if (!session.transaction().checks().waiting().isEmpty()) {
       session.whileRunning(() -> new KeyEnforcer(session, planning, queries).runDeferred(true));
-      passed = true;
-    } finally {
-      if (!passed) {
-        session.transaction().rollback();
-      }
     }
   }
 
-  Answer setConstraints(Statement.SetConstraints set, Call call) {
+  Answer setConstraints(Statement.SetConstraints set) {
     TransactionState transaction = session.transaction();
-    if (call.last() && !transaction.inBlock()) {
+    if (!transaction.inAnyBlock()) {
       session.warn(
           SqlState.NO_ACTIVE_SQL_TRANSACTION,
           "SET CONSTRAINTS can only be used in transaction blocks");

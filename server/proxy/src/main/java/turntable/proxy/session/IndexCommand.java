@@ -14,10 +14,12 @@ import turntable.engineapi.CandidateCheck.Reached;
 import turntable.engineapi.LockMode;
 import turntable.metadata.Item;
 import turntable.net.Deadline;
+import turntable.net.RpcException;
 import turntable.proxy.ddl.Candidate;
 import turntable.proxy.ddl.Editor;
 import turntable.proxy.ddl.SchemaChanges;
 import turntable.proxy.dispatch.Cancellation;
+import turntable.proxy.dispatch.Effect;
 import turntable.proxy.dispatch.IndexBuilding;
 import turntable.proxy.dispatch.Result;
 import turntable.proxy.dispatch.RetryBudget;
@@ -74,6 +76,9 @@ final class IndexCommand {
   private final Call call;
   private Reached reached = Reached.NOWHERE;
 
+  /** The tables that its last commit gave an index. */
+  private List<Long> indexed = List.of();
+
   IndexCommand(
       Session session, Planning planning, Queries queries, SchemaCommands schema, Call call) {
     this.session = session;
@@ -85,13 +90,13 @@ final class IndexCommand {
   }
 
   Answer dropConcurrently(SchemaChange.Drop drop) {
-    transaction.requireAlone("DROP INDEX CONCURRENTLY", call.last());
+    transaction.requireAlone("DROP INDEX CONCURRENTLY");
     return Answer.done(commit(true, editor -> SchemaChanges.apply(drop, editor)));
   }
 
   Answer create(CreateIndex create) {
     if (create.concurrently()) {
-      transaction.requireAlone("CREATE INDEX CONCURRENTLY", call.last());
+      transaction.requireAlone("CREATE INDEX CONCURRENTLY");
     } else if (!call.last() || !transaction.untouched()) {
       return schema.change(create, List.of(), call);
     }
@@ -109,8 +114,7 @@ final class IndexCommand {
         withdraw(candidate);
       }
     }
-    Item table = editor().findRelation(create.table());
-    schema.awaitIndexes(table == null ? List.of() : List.of(table.id()));
+    schema.awaitIndexes(indexed);
     return Answer.done("CREATE INDEX");
   }
 
@@ -225,9 +229,9 @@ final class IndexCommand {
                 false,
                 brief);
         candidate.withdraw(editor);
-        transaction.commitWork();
+        Effect.aside(transaction::commitWork);
       }
-    } catch (SqlException | StalePlanException e) {
+    } catch (SqlException | RpcException | StalePlanException e) {
       LOG.info("Table {} keeps the files of an index that was not made", candidate.tableId(), e);
       transaction.discardWork();
     }
@@ -245,7 +249,12 @@ final class IndexCommand {
       try {
         RetryBudget.current().restart();
         T result = change.apply(editor());
-        transaction.commitWork();
+        indexed = transaction.newlyIndexed();
+        if (result instanceof Candidate) {
+          Effect.aside(transaction::commitWork);
+        } else {
+          transaction.commitWork();
+        }
         return result;
       } catch (StalePlanException stale) {
         if (++overtaken == SchemaCommands.MAX_ATTEMPTS) {

@@ -1,10 +1,14 @@
 package turntable.proxy.session;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.proxy.dispatch.Cancellation;
 import turntable.proxy.spi.SessionInfo;
 import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 
 /** A statement with its parameters, made by Bind or by DECLARE. */
 final class Portal {
@@ -15,6 +19,7 @@ final class Portal {
   private final Cancellation cancellation;
   private @Nullable Cursor cursor;
   private @Nullable SqlException failure;
+  private boolean started;
 
   Portal(
       Prepared statement,
@@ -50,16 +55,36 @@ final class Portal {
     failure = error;
   }
 
-  /** Null until it has been run. */
-  @Nullable Cursor cursor() {
-    if (failure != null) {
-      throw failure;
+  /** Null until it has been run. One that has failed, and so lost its place, stays failed. */
+  @Nullable Cursor cursor(String name) {
+    SqlException untold = failure;
+    failure = null;
+    if (untold != null) {
+      throw untold;
+    }
+    if (hasFailed()) {
+      throw cannotRun(name);
     }
     return cursor;
   }
 
-  void started(Cursor over) {
-    cursor = over;
+  static SqlException cannotRun(String name) {
+    return new SqlException(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "portal \"" + name + "\" cannot be run");
+  }
+
+  Cursor start(Supplier<Cursor> run) {
+    started = true;
+    cursor = run.get();
+    return cursor;
+  }
+
+  boolean hasFailed() {
+    return cursor == null ? started : cursor.hasFailed();
+  }
+
+  void readAll() {
+    requireNonNull(cursor).readAll();
   }
 
   boolean held() {

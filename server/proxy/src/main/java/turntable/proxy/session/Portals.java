@@ -1,7 +1,6 @@
 package turntable.proxy.session;
 
-import static java.util.Objects.requireNonNull;
-
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -95,18 +94,24 @@ final class Portals {
     closeSince(0);
   }
 
-  /** Reads held cursors to their ends, as their snapshots end with the transaction. */
-  void beforeCommit() {
+  /** The cursors that the commit must read to their ends, as their snapshots end with it. */
+  List<Portal> toHold() {
+    List<Portal> held = new ArrayList<>(0);
     for (Numbered each : byName.values()) {
-      if (each.portal().held()) {
-        requireNonNull(each.portal().cursor()).readAll();
+      if (each.number() >= openedBeforeTransaction && outlivesCommit(each.portal())) {
+        held.add(each.portal());
       }
     }
+    return held;
+  }
+
+  private static boolean outlivesCommit(Portal portal) {
+    return portal.held() && !portal.hasFailed();
   }
 
   void endTransaction(boolean committed) {
-    closeIf(
-        each -> !each.portal().held() || (!committed && each.number() >= openedBeforeTransaction));
+    closeIf(each ->
+        each.number() >= openedBeforeTransaction && !(committed && outlivesCommit(each.portal())));
     openedBeforeTransaction = opened;
   }
 

@@ -2,7 +2,7 @@ package turntable.proxy.session;
 
 import java.util.List;
 import java.util.function.Function;
-import turntable.metadata.Entries;
+import turntable.catalog.api.Engine;
 import turntable.metadata.Item;
 import turntable.proxy.ddl.AccessChanges;
 import turntable.proxy.ddl.ClusterSettings;
@@ -39,7 +39,7 @@ final class SchemaCommands {
   Answer change(SchemaChange change, List<SqlType> types, Call call) {
     if (change instanceof SchemaChange.CreateDatabase
         || change instanceof SchemaChange.DropDatabase) {
-      transaction.requireAlone("CREATE or DROP DATABASE", call.last());
+      transaction.requireAlone("CREATE or DROP DATABASE");
     }
     return stage(types, call, editor -> SchemaChanges.apply(change, editor));
   }
@@ -49,20 +49,20 @@ final class SchemaCommands {
   }
 
   Answer alterSystem(Statement.AlterSystem alter, Call call) {
-    transaction.requireAlone("ALTER SYSTEM", call.last());
+    transaction.requireAlone("ALTER SYSTEM");
     return stage(List.of(), call, editor -> ClusterSettings.alter(alter, editor));
   }
 
   Answer vacuum(Statement.Vacuum vacuum, Call call) {
     if (!vacuum.analyzeOnly()) {
-      transaction.requireAlone("VACUUM", call.last());
+      transaction.requireAlone("VACUUM");
     }
     Vacuums.check(vacuum, editor(List.of(), call));
     return Answer.done(vacuum.analyzeOnly() ? "ANALYZE" : "VACUUM");
   }
 
   Answer lock(Statement.LockTable lock, Call call) {
-    if (call.last() && !transaction.inBlock()) {
+    if (!transaction.inAnyBlock()) {
       throw new SqlException(
           SqlState.NO_ACTIVE_SQL_TRANSACTION, "LOCK TABLE can only be used in transaction blocks");
     }
@@ -79,62 +79,78 @@ final class SchemaCommands {
     }
   }
 
+  Answer discardTemporary(Call call) {
+    String tag = "DISCARD TEMP";
+    String name = session.temporary().name();
+    if (name == null) {
+      return Answer.done(tag);
+    }
+    Function<Editor, String> dropAll =
+        editor -> {
+          Item schema = editor.entries().schema(name);
+          if (schema != null) {
+            Drops.dropWithDependents(schema, editor);
+          }
+          return tag;
+        };
+    return transaction.evenIfReadOnly(() -> stage(List.of(), call, dropAll));
+  }
+
   /** Commits, with what was put off until then. */
   void commit() {
+    List<TransactionState.Deferred> deferred = List.copyOf(transaction.atCommit());
+    for (TransactionState.Deferred action : deferred) {
+      if (action.flipTo() == null) {
+        dropAtCommit(action.tableId());
+      }
+    }
     List<Long> indexed = transaction.newlyIndexed();
-    if (!transaction.atCommit().isEmpty()) {
-      commitWithDeferred();
-    } else {
-      transaction.commit();
+    transaction.commit();
+    for (TransactionState.Deferred action : deferred) {
+      Engine to = action.flipTo();
+      if (to != null) {
+        afterCommit(
+            "the transaction committed, but a new table may not have moved",
+            () -> session.services().dispatcher().flip(new long[] {action.tableId()}, to, false));
+      }
     }
     awaitIndexes(indexed);
   }
 
-  /** The indexes are committed and the locks are free, so nothing here can fail the statement. */
-  void awaitIndexes(List<Long> tableIds) {
-    try {
-      for (long tableId : tableIds) {
-        session.cancellably(cancellation ->
-            session.services().dispatcher().indexesOf(tableId, cancellation).await());
-      }
-    } catch (SqlException failure) {
-      session.warn(
-          SqlState.WARNING,
-          "the index is committed, and will be built in the background: " + failure.getMessage());
+  private void dropAtCommit(long tableId) {
+    Item table = transaction.entries().byId(tableId);
+    if (table != null) {
+      Editor editor =
+          new Editor(new SessionWorkspace(session, planning, queries, List.of(), List.of()));
+      transaction.evenIfReadOnly(() -> {
+        Drops.dropWithDependents(table, editor);
+        return table;
+      });
     }
   }
 
-  private void commitWithDeferred() {
-    List<TransactionState.Deferred> deferred = List.copyOf(transaction.atCommit());
-    Entries entries = transaction.entries();
-    for (TransactionState.Deferred action : deferred) {
-      Item table = entries.byId(action.tableId());
-      if (table != null && action.flipTo() == null) {
-        Editor editor =
-            new Editor(new SessionWorkspace(session, planning, queries, List.of(), List.of()));
-        Drops.dropWithDependents(table, editor);
-      }
-    }
-    transaction.commit();
-    for (TransactionState.Deferred action : deferred) {
-      if (action.flipTo() != null) {
-        try {
-          session
-              .services()
-              .dispatcher()
-              .flip(new long[] {action.tableId()}, action.flipTo(), false);
-        } catch (SqlException failure) {
-          session.warn(
-              SqlState.WARNING,
-              "the transaction committed, but a new table may not have moved: "
-                  + failure.getMessage());
-        }
-      }
+  /** For indexes that are committed, once the locks are free. */
+  void awaitIndexes(List<Long> tableIds) {
+    afterCommit(
+        "the index is committed, and will be built in the background",
+        () -> {
+          for (long tableId : tableIds) {
+            session.services().dispatcher().indexesOf(tableId, session.cancellation()).await();
+          }
+        });
+  }
+
+  /** The statement has succeeded whatever becomes of this work. */
+  private void afterCommit(String warning, Runnable work) {
+    try {
+      work.run();
+    } catch (RuntimeException failure) {
+      session.warn(SqlState.WARNING, warning + ": " + Errors.forClient(failure).getMessage());
     }
   }
 
   Editor editor(List<SqlType> types, Call call) {
-    transaction.confirmLocks(session.cancellationOrNone());
+    transaction.confirmLocks(session.cancellation());
     transaction.confirmedEntries();
     return new Editor(new SessionWorkspace(session, planning, queries, types, call.parameters()));
   }
@@ -144,7 +160,7 @@ final class SchemaCommands {
    * error.
    */
   private Answer stage(List<SqlType> types, Call call, Function<Editor, String> change) {
-    boolean alone = call.last() && transaction.untouched();
+    boolean alone = (call.last() || transaction.endsWithStatement()) && transaction.untouched();
     for (int attempt = 1; ; attempt++) {
       Runnable undo = alone ? transaction::discardWork : transaction.undoPoint();
       try {

@@ -1,16 +1,11 @@
 package turntable.proxy.session;
 
-import static java.util.Objects.requireNonNull;
-
 import java.net.InetSocketAddress;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.engineapi.Terms;
@@ -24,6 +19,7 @@ import turntable.proxy.settings.Values;
 import turntable.proxy.spi.Activity;
 import turntable.proxy.wire.Connection;
 import turntable.proxy.wire.ConnectionEnded;
+import turntable.proxy.wire.Message;
 import turntable.proxy.wire.Replies;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -52,13 +48,14 @@ final class Session {
   private final DrawnValues drawn = new DrawnValues(() -> transaction().sequences());
   private final TransactionState transaction;
   private final TemporarySchema temporary;
+  private final StatementClock clock;
 
   private final long startTime = now();
   private final InetSocketAddress peer;
 
   private @Nullable Values scopeValues;
   private Scope scope = Scope.of(List.of(), null);
-  private @Nullable Future<?> timeout;
+
   private long gaveWayAt;
   private long tracedStatements;
   private @Nullable Cancellation turnedAway;
@@ -99,6 +96,7 @@ final class Session {
     this.settings = settings;
     this.peer = connection.peer();
     this.transaction = new TransactionState(services, settings, portals);
+    this.clock = new StatementClock(services.timer(), this::cancelRunning);
     this.roles = new SessionRoles(role, settings);
     this.temporary = new TemporarySchema(services, processId);
   }
@@ -158,6 +156,22 @@ final class Session {
 
   TemporarySchema temporary() {
     return temporary;
+  }
+
+  StatementClock clock() {
+    return clock;
+  }
+
+  /** The client's next message. The wait for it is no part of any statement's time. */
+  Message peek() {
+    if (connection.hasNext()) {
+      return connection.peek();
+    }
+    clock.pause();
+    Message next = connection.peek();
+    clock.forgetCancel();
+    clock.resume(settings.values());
+    return next;
   }
 
   long statementTime() {
@@ -221,9 +235,10 @@ final class Session {
     turnedAway = wait;
   }
 
-  /** Until {@link #stopRunning}, cancel requests and the statement timeout go to this. */
+  /** Until {@link #stopRunning}, cancel requests and the statement timeout go to this too. */
   void startRunning(Cancellation cancellation) {
     running = cancellation;
+    clock.cancellation().passOnTo(cancellation);
     gaveWayAt = System.nanoTime();
     lastTerms = cancellation.terms();
     if (lastTerms.traced()) {
@@ -235,20 +250,6 @@ final class Session {
       notice(
           new SqlException(
               SqlState.SUCCESSFUL_COMPLETION, "logged as statement " + lastTerms.trace()));
-    }
-    long millis = settings.values().statementMillis();
-    if (millis > 0) {
-      timeout =
-          services
-              .timer()
-              .schedule(
-                  () -> {
-                    if (cancellation.equals(running)) {
-                      cancel("statement timeout");
-                    }
-                  },
-                  millis,
-                  TimeUnit.MILLISECONDS);
     }
   }
 
@@ -269,6 +270,7 @@ final class Session {
   /** Passes them on to the query under a cursor as well. */
   void alsoRunning(Cancellation cursor) {
     cursorRunning = cursor;
+    clock.cancellation().passOnTo(cursor);
   }
 
   void traceFailure(SqlException error) {
@@ -283,18 +285,11 @@ final class Session {
     }
     cursorRunning = null;
     running = null;
-    if (timeout != null) {
-      timeout.cancel(false);
-      timeout = null;
-    }
   }
 
   /** Also gives way, since a virtual thread that never blocks would keep other sessions waiting. */
   void checkCancelled() {
-    Cancellation current = running;
-    if (current != null) {
-      current.throwIfCancelled();
-    }
+    cancellation().throwIfCancelled();
     if (System.nanoTime() - gaveWayAt > TIME_SLICE_NANOS) {
       LockSupport.parkNanos(1);
       gaveWayAt = System.nanoTime();
@@ -308,32 +303,20 @@ final class Session {
         values.traced() ? terms.tracedAs(processId + "." + ++tracedStatements) : terms);
   }
 
-  /** Runs work that the client can cancel, whether or not a statement is running. */
-  void cancellably(Consumer<Cancellation> work) {
-    if (running != null) {
-      work.accept(running);
-      return;
-    }
-    startRunning(new Cancellation());
-    try {
-      work.accept(cancellation());
-    } finally {
-      stopRunning();
-    }
-  }
-
-  /** For work that a Parse message may cause too. */
   Cancellation cancellationOrNone() {
-    Cancellation current = running;
-    return current != null ? current : new Cancellation(settings.values().terms());
+    return cancellation();
   }
 
+  /** That of the portal which is running, or else of the statement as a whole. */
   Cancellation cancellation() {
-    return requireNonNull(running);
+    Cancellation current = running;
+    return current != null ? current : clock.cancellation();
   }
 
   /** Tells the client that it may send its next statement. */
   void ready() {
+    clock.pause();
+    cursorRunning = null;
     lastTerms = Terms.NONE;
     char status = transaction.status();
     state = status == 'I' ? State.IDLE : status == 'T' ? State.IN_TRANSACTION : State.ABORTED;
@@ -346,9 +329,11 @@ final class Session {
 
   /** From any thread. */
   void cancel(String cause) {
-    Stream.of(running, cursorRunning)
-        .filter(Objects::nonNull)
-        .forEach(each -> each.cancel(cancelled(cause)));
+    clock.cancel(cause);
+  }
+
+  private void cancelRunning(SqlException why) {
+    Stream.of(running, cursorRunning).filter(Objects::nonNull).forEach(each -> each.cancel(why));
   }
 
   /** From any thread. */
@@ -401,6 +386,7 @@ final class Session {
 
   void close() {
     stopRunning();
+    clock.pause();
     transaction.rollback();
     transaction.unlockSessionLocks();
     portals.closeAll();
@@ -413,9 +399,5 @@ final class Session {
     String start = query.substring(0, Math.min(query.length(), MAX_SHOWN_QUERY_LENGTH));
     int password = Texts.lower(start).indexOf("password");
     return password < 0 ? start : start.substring(0, password + "password".length()) + " ...";
-  }
-
-  private static SqlException cancelled(String cause) {
-    return new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to " + cause);
   }
 }

@@ -24,11 +24,11 @@ final class SessionCommands {
 
   Answer execute(Statement.SessionCommand command, String text, Call call) {
     return switch (command) {
-      case Statement.SetSetting set -> new SettingCommands(session).set(set, call);
+      case Statement.SetSetting set -> new SettingCommands(session).set(set);
       case Statement.Reset reset -> new SettingCommands(session).reset(reset);
       case Statement.Show show -> new SettingCommands(session).show(show, call);
-      case Statement.Discard discard -> discard(discard.what(), call);
-      case Statement.SetConstraints set -> queries.foreignKeys().setConstraints(set, call);
+      case Statement.Discard discard -> discard(discard.what());
+      case Statement.SetConstraints set -> queries.foreignKeys().setConstraints(set);
       case Statement.Unlisten _ -> Answer.done("UNLISTEN");
       case Statement.Prepare prepare -> {
         Planned planned =
@@ -97,9 +97,9 @@ final class SessionCommands {
   }
 
   /** Plans are shared and never stale, so they need no discarding. */
-  private Answer discard(Statement.Discarded what, Call call) {
-    if (what == Statement.Discarded.ALL || what == Statement.Discarded.TEMP) {
-      session.transaction().requireAlone("DISCARD " + what, call.last());
+  private Answer discard(Statement.Discarded what) {
+    if (what == Statement.Discarded.ALL) {
+      session.transaction().requireAlone("DISCARD ALL");
       session.temporary().discard();
     }
     if (what == Statement.Discarded.ALL || what == Statement.Discarded.SEQUENCES) {

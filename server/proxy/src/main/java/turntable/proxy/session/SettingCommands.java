@@ -37,8 +37,8 @@ final class SettingCommands {
         .toList();
   }
 
-  Answer set(Statement.SetSetting set, Call call) {
-    if (set.local() && call.last() && !transaction.inBlock()) {
+  Answer set(Statement.SetSetting set) {
+    if (set.local() && !transaction.inAnyBlock()) {
       session.warn(
           SqlState.NO_ACTIVE_SQL_TRANSACTION, "SET LOCAL can only be used in transaction blocks");
     }

@@ -129,9 +129,29 @@ final class Statements {
       case Prepared.Empty _ -> Answer.done("");
       case Prepared.Utility utility -> {
         planning.forgetReadPoint();
+        if (countsAsQuery(utility.tree())) {
+          transaction.noteQueried();
+        }
         yield execute(utility, call);
       }
     };
+  }
+
+  /** Whether SET TRANSACTION can no longer follow it. */
+  private static boolean countsAsQuery(Statement tree) {
+    return !(tree instanceof Statement.TransactionControl
+        || tree instanceof Statement.LockTable
+        || tree instanceof Statement.SetSetting
+        || tree instanceof Statement.Reset
+        || tree instanceof Statement.Show
+        || tree instanceof Statement.SetConstraints
+        || tree instanceof Statement.Fetch
+        || tree instanceof Statement.Unlisten);
+  }
+
+  /** Only then may the last statement of an implicit transaction commit by itself. */
+  boolean nothingAwaitsCommit() {
+    return transaction.inBlock() || session.portals().toHold().isEmpty();
   }
 
   /** For when the client is about to be told that it may send more, or has gone. */
@@ -146,9 +166,19 @@ final class Statements {
     }
   }
 
+  /** Whatever can fail comes first, and ends the transaction if it does. */
   private void commit() {
-    queries.foreignKeys().beforeCommit();
-    schema.commit();
+    try {
+      queries.foreignKeys().beforeCommit();
+      for (Portal held : session.portals().toHold()) {
+        session.alsoRunning(held.cancellation());
+        held.readAll();
+      }
+      schema.commit();
+    } catch (RuntimeException | Error failure) {
+      transaction.rollback();
+      throw failure;
+    }
   }
 
   private Answer execute(Prepared.Utility utility, Call call) {
@@ -156,7 +186,9 @@ final class Statements {
     return switch (utility.tree()) {
       case Statement.Plannable _ -> throw new IllegalArgumentException("not a utility statement");
       case Statement.TransactionControl control ->
-          Answer.done(new TransactionCommands(session, this::commit).execute(control, call));
+          Answer.done(new TransactionCommands(session, this::commit).execute(control));
+      case Statement.Discard(var what) when what == Statement.Discarded.TEMP ->
+          schema.discardTemporary(call);
       case Statement.SessionCommand command ->
           new SessionCommands(session, planning, queries).execute(command, utility.text(), call);
       case Statement.CursorCommand command ->
@@ -199,8 +231,7 @@ final class Statements {
   }
 
   private Prepared prepareOneOfMany(Sourced<Statement> statement) {
-    // It shares its message with others, even if they have committed.
-    transaction.countStatement();
+
     Planned shared =
         !transaction.failed() && statement.tree() instanceof Statement.Plannable
             ? planning.find(statement.text(), List.of())

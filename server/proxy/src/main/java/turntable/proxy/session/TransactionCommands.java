@@ -18,7 +18,7 @@ final class TransactionCommands {
   }
 
   /** Returns the command tag. */
-  String execute(Statement.TransactionControl command, Call call) {
+  String execute(Statement.TransactionControl command) {
     return switch (command) {
       case Statement.Begin begin -> {
         if (transaction.inBlock()) {
@@ -54,7 +54,7 @@ final class TransactionCommands {
               Settings.DEFAULT_READ_ONLY,
               Settings.DEFAULT_DEFERRABLE);
         } else {
-          if (call.last() && !transaction.inBlock()) {
+          if (!transaction.inAnyBlock()) {
             session.warn(
                 SqlState.NO_ACTIVE_SQL_TRANSACTION,
                 "SET TRANSACTION can only be used in transaction blocks");

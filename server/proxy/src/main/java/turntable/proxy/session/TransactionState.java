@@ -20,6 +20,7 @@ import turntable.catalog.api.ReadPoint;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.proxy.dispatch.Cancellation;
+import turntable.proxy.dispatch.Effect;
 import turntable.proxy.dispatch.RetryBudget;
 import turntable.proxy.dispatch.Runner;
 import turntable.proxy.dispatch.SequenceUse;
@@ -100,6 +101,11 @@ final class TransactionState {
   private boolean deferrable;
   private boolean queried;
 
+  /** Whether its statements come from one string of several, which counts as a block of a kind. */
+  private boolean implicitBlock;
+
+  private boolean endsWithStatement;
+
   /** How many statements have begun in this transaction. */
   private long statements;
 
@@ -135,6 +141,16 @@ final class TransactionState {
     return block != Block.NONE;
   }
 
+  /** Also true within a string of several statements. */
+  boolean inAnyBlock() {
+    return inBlock() || implicitBlock;
+  }
+
+  /** Whether the present statement is one that shares its transaction with no other. */
+  boolean endsWithStatement() {
+    return endsWithStatement;
+  }
+
   boolean failed() {
     return block == Block.FAILED;
   }
@@ -147,8 +163,8 @@ final class TransactionState {
     return isolation;
   }
 
-  boolean queried() {
-    return queried;
+  void noteQueried() {
+    queried = true;
   }
 
   boolean deferrable() {
@@ -213,6 +229,31 @@ final class TransactionState {
     }
   }
 
+  /** A client sends a refused statement again, and a refused implicit transaction as a whole. */
+  void beginStatement() {
+    if (advisory != null && (inBlock() || startTime == 0)) {
+      advisory.keepChanges();
+    }
+  }
+
+  /**
+   * Unlike other errors, a refusal leaves the session's advisory locks as they were. Returns what
+   * the client is to be told.
+   */
+  SqlException takeBackSessionLocks(SqlException error) {
+    boolean refused = error.state() == SqlState.SERIALIZATION_FAILURE;
+    if (advisory == null
+        || !(refused || error.state() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN)
+        || advisory.takeBackChanges()
+        || !refused) {
+      return error;
+    }
+    return new SqlException(
+            SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+            "the statement freed an advisory lock, and was then refused")
+        .with('D', String.valueOf(error.getMessage()));
+  }
+
   /** Starts an implicit transaction if none is under way. */
   void touch(long now) {
     if (startTime == 0) {
@@ -227,32 +268,50 @@ final class TransactionState {
     block = Block.OPEN;
   }
 
+  void openImplicitBlock() {
+    implicitBlock = true;
+  }
+
   void setIsolation(String level) {
-    if (!level.equals(isolation) && (queried || work != null)) {
-      throw new SqlException(
-          SqlState.ACTIVE_SQL_TRANSACTION,
-          "SET TRANSACTION ISOLATION LEVEL must be called before any query");
+    if (!level.equals(isolation)) {
+      requireModesOpen("SET TRANSACTION ISOLATION LEVEL must be called");
+      isolation = level;
+      if (work != null) {
+        work.setIsolation(isolationOfWork());
+      }
     }
-    isolation = level;
   }
 
   void setReadOnly(boolean value) {
-    if (readOnly && !value && (queried || work != null)) {
-      throw new SqlException(
-          SqlState.ACTIVE_SQL_TRANSACTION,
-          "transaction read-write mode must be set before any query");
+    if (readOnly && !value) {
+      requireModesOpen("transaction read-write mode must be set");
     }
     readOnly = value;
   }
 
   /** It matters only to SERIALIZABLE transactions, so it is merely shown. */
   void setDeferrable(boolean value) {
-    if (queried || work != null) {
+    requireModesOpen("SET TRANSACTION [NOT] DEFERRABLE must be called");
+    deferrable = value;
+  }
+
+  private void requireModesOpen(String rule) {
+    if (queried || !savepoints.isEmpty()) {
       throw new SqlException(
           SqlState.ACTIVE_SQL_TRANSACTION,
-          "SET TRANSACTION [NOT] DEFERRABLE must be called before any query");
+          rule + (queried ? " before any query" : " outside any subtransaction"));
     }
-    deferrable = value;
+  }
+
+  /** For dropping temporary objects, which even a read-only transaction may do. */
+  <T> T evenIfReadOnly(Supplier<T> change) {
+    boolean was = readOnly;
+    readOnly = false;
+    try {
+      return change.get();
+    } finally {
+      readOnly = was;
+    }
   }
 
   void countStatement() {
@@ -267,17 +326,26 @@ final class TransactionState {
     }
   }
 
-  /** No other statement may share its transaction. */
-  void requireAlone(String command, boolean last) {
-    requireUntouched(command, last && statements <= 1);
+  /** No other statement may share its transaction, so that ends with it even if no Sync follows. */
+  void requireAlone(String command) {
+    if (inAnyBlock() || statements > 1) {
+      throw insideBlock(command);
+    }
+    // A Parse may have begun some, with nothing in it.
+    discardWork();
+    endsWithStatement = true;
   }
 
   /** Statements that changed nothing may come before it. */
   void requireUntouched(String command, boolean last) {
     if (!last || !untouched()) {
-      throw new SqlException(
-          SqlState.ACTIVE_SQL_TRANSACTION, command + " cannot run inside a transaction block");
+      throw insideBlock(command);
     }
+  }
+
+  private static SqlException insideBlock(String command) {
+    return new SqlException(
+        SqlState.ACTIVE_SQL_TRANSACTION, command + " cannot run inside a transaction block");
   }
 
   /** What runs a statement. {@code last} says that an implicit transaction ends with it. */
@@ -290,18 +358,18 @@ final class TransactionState {
 
   Transaction work() {
     if (work == null) {
-      work =
-          services
-              .dispatcher()
-              .begin(
-                  repeatable()
-                      ? Transaction.Isolation.REPEATABLE_READ
-                      : Transaction.Isolation.READ_COMMITTED);
+      work = services.dispatcher().begin(isolationOfWork());
       if (advisory != null) {
         work.guardWith(advisory.locks());
       }
     }
     return work;
+  }
+
+  private Transaction.Isolation isolationOfWork() {
+    return repeatable()
+        ? Transaction.Isolation.REPEATABLE_READ
+        : Transaction.Isolation.READ_COMMITTED;
   }
 
   /** The newest entries heard of, with this transaction's changes. */
@@ -561,10 +629,9 @@ final class TransactionState {
   void commit() {
     boolean committed = false;
     try {
-      portals.beforeCommit();
+
       if (work != null || (advisory != null && advisory.locks().needTrace())) {
-        recordTruncations();
-        work().commit();
+        commitStaged();
       }
       committed = true;
     } finally {
@@ -585,6 +652,8 @@ final class TransactionState {
     truncated.clear();
     block = Block.NONE;
     queried = false;
+    implicitBlock = false;
+    endsWithStatement = false;
     statements = 0;
     startTime = 0;
   }
@@ -592,9 +661,15 @@ final class TransactionState {
   /** Commits what a lone statement has staged, and leaves its portal open. */
   void commitWork() {
     if (work != null) {
-      recordTruncations();
-      work.commit();
+      commitStaged();
       discardWork();
+    }
+  }
+
+  private void commitStaged() {
+    recordTruncations();
+    if (Effect.committing(work()::commit) != 0) {
+      Effect.noteMade();
     }
   }
 

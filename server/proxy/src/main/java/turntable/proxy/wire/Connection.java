@@ -127,6 +127,10 @@ public final class Connection {
     return next;
   }
 
+  public boolean hasNext() {
+    return !inbox.isEmpty();
+  }
+
   /** A copy of the next message, if it has arrived and is short. */
   public @Nullable Message preview() {
     Message next = inbox.peek();

@@ -2,6 +2,7 @@ package turntable.system.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static turntable.system.protocol.RawClient.*;
+import static turntable.system.protocol.RawClient.FLUSH;
 
 import java.io.IOException;
 import java.util.List;
@@ -33,6 +34,130 @@ final class MessagesTest {
   @AfterAll
   static void stop() {
     postgres.close();
+  }
+
+  @TestFactory
+  Stream<DynamicTest> implicitCommits() {
+    String hold =
+        "DECLARE k CURSOR WITH HOLD FOR SELECT 1 / (g - 50000) FROM generate_series(1, 60000) g";
+    String staging = "CREATE TEMP TABLE s (id int) ON COMMIT DROP";
+    byte[] tables =
+        query(
+            "SELECT relname::text FROM pg_class WHERE relname IN ('s', 't') AND relnamespace = pg_my_temp_schema() ORDER BY 1");
+    return Stream.of(
+        same("a held cursor fails after a write", query(hold + "; INSERT INTO t VALUES (4)")),
+        same(
+            "a held cursor fails after writes before one Sync",
+            run(hold),
+            run("UPDATE t SET name = 'z' WHERE id = 1"),
+            SYNC,
+            run(hold),
+            run("WITH gone AS (DELETE FROM t WHERE id = 2) INSERT INTO t VALUES (4)")),
+        same(
+            "a held cursor fails after a schema change",
+            query(hold + "; CREATE TEMP TABLE s (id int)"),
+            query(hold + "; TRUNCATE t"),
+            tables),
+        same(
+            "a table is dropped at an implicit commit",
+            query(staging + "; INSERT INTO s VALUES (4); INSERT INTO t SELECT * FROM s"),
+            query(staging),
+            run(staging),
+            SYNC,
+            tables),
+        same(
+            "a table is dropped at a read-only commit, after its cursor is read",
+            query("BEGIN; " + staging + "; INSERT INTO s VALUES (4)"),
+            query("DECLARE k CURSOR WITH HOLD FOR SELECT * FROM s; SET TRANSACTION READ ONLY"),
+            query("COMMIT"),
+            query("FETCH ALL k"),
+            tables));
+  }
+
+  @TestFactory
+  Stream<DynamicTest> failedPortals() {
+    String late = "SELECT 1 / (g - 20000) FROM generate_series(1, 40000) g";
+    byte[] back = query("ROLLBACK TO s");
+    return Stream.of(
+        same(
+            "a cursor stays failed, and is not held",
+            query("BEGIN; DECLARE k CURSOR WITH HOLD FOR " + late + "; SAVEPOINT s"),
+            query("MOVE 30000 k"),
+            back,
+            query("FETCH k"),
+            back,
+            execute("k", 1),
+            SYNC,
+            back,
+            query("COMMIT"),
+            query("FETCH k")),
+        same(
+            "a cursor fails by moving backward",
+            query("BEGIN; DECLARE k NO SCROLL CURSOR FOR SELECT id FROM t; MOVE 2 k; SAVEPOINT s"),
+            query("MOVE PRIOR k"),
+            back,
+            query("FETCH k")),
+        same(
+            "a write that failed does not run again",
+            query("BEGIN"),
+            parse("", "INSERT INTO t VALUES (1, 'again')"),
+            bind("p", "", 0),
+            SYNC,
+            query("SAVEPOINT s"),
+            execute("p", 0),
+            SYNC,
+            back,
+            query("DELETE FROM t"),
+            execute("p", 0),
+            SYNC,
+            query("COMMIT")));
+  }
+
+  @TestFactory
+  Stream<DynamicTest> transactionBlocks() {
+    return Stream.of(
+        same(
+            "DISCARD TEMP is part of its transaction",
+            query("BEGIN; DISCARD TEMP; SELECT * FROM t"),
+            query("ROLLBACK"),
+            query("DISCARD TEMP; SELECT 1 / 0"),
+            query("SELECT count(*) FROM t"),
+            query("CLOSE ALL; BEGIN READ ONLY; DISCARD TEMP; COMMIT"),
+            query("CREATE TEMP TABLE t (id int)")),
+        same(
+            "modes can be set until the first query",
+            query("BEGIN; LOCK t; SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, DEFERRABLE"),
+            query("SHOW transaction_isolation; COMMIT"),
+            query("BEGIN READ ONLY; SAVEPOINT s; RELEASE s; SET TRANSACTION READ WRITE; COMMIT"),
+            query("BEGIN READ ONLY; SAVEPOINT s; SET TRANSACTION READ WRITE"),
+            query("ROLLBACK; BEGIN; TRUNCATE t; SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")),
+        same(
+            "a string of several statements is a block",
+            query("SELECT 1; LOCK t"),
+            query("COMMIT; DECLARE k CURSOR FOR SELECT 1"),
+            query("SELECT 1; SET LOCAL TimeZone = 'UTC'"),
+            query("COMMIT; VACUUM t"),
+            query("VACUUM t; SELECT 1"),
+            query("LOCK t")),
+        same(
+            "statements before one Sync are no block",
+            run("LOCK t"),
+            run("SELECT 1"),
+            SYNC,
+            run("SELECT 1"),
+            run("VACUUM t")),
+        same(
+            "what must run alone commits without a Sync",
+            run("VACUUM t"),
+            run("SELECT 1"),
+            SYNC,
+            run("CREATE UNIQUE INDEX CONCURRENTLY ON t (name)"),
+            FLUSH,
+            run("INSERT INTO t VALUES (4, 'a')"),
+            SYNC,
+            query("INSERT INTO t VALUES (4, 'a')"),
+            run("DISCARD ALL"),
+            run("SELECT 1 / (random() * 0)::int")));
   }
 
   @TestFactory

@@ -1,0 +1,107 @@
+package turntable.proxy.session;
+
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import turntable.proxy.dispatch.Cancellation;
+import turntable.proxy.settings.Values;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+
+/**
+ * A statement's time limit and cancellation, from its first message to its implicit commit. It
+ * stands still while the next message has yet to arrive, and a cancel then means nothing.
+ */
+final class StatementClock {
+  private final ScheduledExecutorService timer;
+  private final Consumer<SqlException> onCancel;
+
+  private boolean limited;
+  private long leftNanos;
+  private long resumedAt;
+  private boolean running;
+  private @Nullable Future<?> alarm;
+
+  // Other threads use these, to cancel.
+  private volatile Cancellation cancellation = new Cancellation();
+  private volatile @Nullable SqlException asked;
+
+  /** {@code onCancel} is told of each cancel and time-out, on the thread that brings it. */
+  StatementClock(ScheduledExecutorService timer, Consumer<SqlException> onCancel) {
+    this.timer = timer;
+    this.onCancel = onCancel;
+  }
+
+  Cancellation cancellation() {
+    return cancellation;
+  }
+
+  /** For a new statement, which has the whole of the time limit. */
+  void start(Values settings) {
+    pause();
+    leftNanos = TimeUnit.MILLISECONDS.toNanos(settings.statementMillis());
+    limited = leftNanos > 0;
+    resume(settings);
+  }
+
+  /** Throws for a cancel that came too late for the last statement of those sent together. */
+  void throwIfCancelWasMissed() {
+    SqlException missed = asked;
+    if (missed != null) {
+      throw missed;
+    }
+  }
+
+  /** For a cancel that has had its answer, or came while nothing was running. */
+  void forgetCancel() {
+    asked = null;
+  }
+
+  void pause() {
+    if (alarm != null) {
+      alarm.cancel(false);
+      alarm = null;
+      leftNanos -= System.nanoTime() - resumedAt;
+    }
+    running = false;
+  }
+
+  void resume(Values settings) {
+    if (running) {
+      return;
+    }
+    running = true;
+    Cancellation own = new Cancellation(settings.terms());
+    cancellation = own;
+    if (limited) {
+      resumedAt = System.nanoTime();
+      alarm =
+          timer.schedule(
+              () -> {
+                if (own.equals(cancellation)) {
+                  stop(own, cancelled("statement timeout"));
+                }
+              },
+              leftNanos,
+              TimeUnit.NANOSECONDS);
+    }
+  }
+
+  /** From any thread. */
+  void cancel(String cause) {
+    SqlException why = cancelled(cause);
+    asked = why;
+    stop(cancellation, why);
+  }
+
+  private void stop(Cancellation statement, SqlException why) {
+    statement.cancel(why);
+    onCancel.accept(why);
+  }
+
+  private static SqlException cancelled(String cause) {
+    return new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to " + cause);
+  }
+}
