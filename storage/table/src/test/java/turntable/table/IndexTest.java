@@ -1,5 +1,6 @@
 package turntable.table;
 
+import turntable.sql.memory.WorkMemory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -233,6 +234,64 @@ class IndexTest {
     assertThat(new TableCheck(fixture.catalog, fixture.blobs).checkAll().problems())
         .hasSize(2)
         .allMatch(problem -> problem.contains("does not match the rows"));
+  }
+
+  @Test
+  void checkFindsRowsThatShareAUniqueKey() {
+    load(0, 5_000, 0);
+    fixture.commit(
+        node,
+        new Change.Rows(
+            List.of(
+                new Row(6_000, 9, false, new Object[] {6_000L, code(7), 0L}),
+                new Row(6_001, 9, false, new Object[] {6_001L, null, 0L}),
+                new Row(6_002, 9, false, new Object[] {6_002L, null, 0L}),
+                new Row(8, 9, true, new Object[] {8L, code(8), 16L}),
+                new Row(6_003, 9, false, new Object[] {6_003L, code(8), 0L}))));
+    assertThat(new TableCheck(fixture.catalog, fixture.blobs).checkAll().problems())
+        .containsExactly("table 77, unique key \"code\": several rows have (" + code(7) + ")");
+  }
+
+  @Test
+  void anIndexThatThrowsDoesNotStopAFlush() {
+    Definition.Index failing = computing("length(repeat(c2, (c3 / 9000 * 200000)::int))", null);
+    fixture.redefine(PLAIN.withIndexes(List.of(failing, INDEXED.indexes().getFirst())));
+    fixture.commit(
+        fixture.node(),
+        new Change.Rows(
+            LongStream.rangeClosed(1, 4_500)
+                .mapToObj(id -> new Row(id, 1, false, new Object[] {id, code(id), 2 * id}))
+                .toList()));
+    WorkMemory.confinedTo(16 << 20).during(() -> node.upkeep(Fixture.TABLE, true));
+    assertThat(fixture.checkpoint().runs()).singleElement().returns(1, run -> run.indexes().size());
+    Snapshot flushed = fixture.latest(fixture.node());
+    assertThat(flushed.indexes().indexes()).hasSize(1);
+    assertThat(Fixture.scan(flushed, 1)).hasSize(4_500);
+  }
+
+  @Test
+  void anIndexThatDependsOnTheSessionServesNoRead() {
+    Definition.Table times = Fixture.table(List.of(1), SqlType.INT8, SqlType.TIMESTAMPTZ);
+    Definition.Index local = computing("c1 / 2", "c2 < '2024-03-01'");
+    Definition.Key key = new Definition.Key("half", List.of(1, 2), local);
+    fixture.redefine(
+        Fixture.withUnique(key, times)
+            .withIndexes(
+                List.of(
+                    computing("c2::date", null),
+                    computing("date_trunc('day', c2)", null),
+                    computing("c1 + 1", "c2 < 'today'"),
+                    computing("c1 + 2", "c2 < '2024-03-01'"),
+                    computing("c1 + 3", "c2 < '2024-03-01 00:00+02'"))));
+    fixture.commit(node, new Change.Rows(List.of(new Row(4, 1, false, new Object[] {4L, 0L}))));
+    Snapshot rows = fixture.latest(node);
+    assertThat(rows.indexes().indexes()).hasSize(1);
+    assertThat(rows.findUnique(key, List.of(2L))).isNotNull();
+  }
+
+  private static Definition.Index computing(String expression, String where) {
+    return new Definition.Index(
+        List.of(new Definition.IndexPart(0, expression, false, false)), where);
   }
 
   private static String code(long id) {

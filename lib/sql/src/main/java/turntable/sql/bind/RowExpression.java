@@ -1,5 +1,12 @@
 package turntable.sql.bind;
 
+import turntable.sql.type.Environment;
+import turntable.sql.pack.FixedZone;
+import turntable.sql.SqlException;
+import org.jspecify.annotations.Nullable;
+import java.time.ZoneOffset;
+import java.util.Objects;
+import java.util.function.Function;
 import java.util.List;
 import java.util.function.Predicate;
 import turntable.sql.function.ScalarFunction;
@@ -60,11 +67,40 @@ public record RowExpression(
         Exprs.freeColumns(value).stream()
             .map(column -> columns.get(row.indexOf(new Expr.Reference(column))))
             .toList(),
-        !anyCall(
-            value,
-            function ->
-                !PlanningTime.computes(function) && !function.name().equals(DomainCast.NAME)),
+        isImmutable(value),
         anyCall(value, function -> !function.isTotal()));
+  }
+
+  private static boolean isImmutable(Expr value) {
+    return !anyCall(
+        value,
+        function -> !PlanningTime.computes(function) && !function.name().equals(DomainCast.NAME));
+  }
+
+  /**
+   * Whether stored text has the same value for a row in every session, and at any time. Earlier
+   * releases stored indexes that do not.
+   */
+  public static boolean isFixed(Expr value) {
+    return isImmutable(value) && !Exprs.any(value, RowExpression::readsSession);
+  }
+
+  private static boolean readsSession(Expr node) {
+    if (!(node instanceof Expr.Call(var function, var arguments))
+        || !function.parameters().equals(List.of(SqlType.UNKNOWN))
+        || !(arguments.getFirst() instanceof Expr.Constant literal)) {
+      return false;
+    }
+    Function<Environment, @Nullable Object> read =
+        session -> function.body().apply(new @Nullable Object[] {literal.value()}, session);
+    try {
+      return !Objects.equals(
+          read.apply(FixedZone.UTC),
+          read.apply(new FixedZone(FixedZone.UTC, ZoneOffset.ofHours(1))));
+    } catch (SqlException _) {
+      // It asked for the clock or the catalogs.
+      return true;
+    }
   }
 
   /** The reading of a literal is no call, since {@link StoredText} fixes its value. */

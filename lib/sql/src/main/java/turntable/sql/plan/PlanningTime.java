@@ -1,5 +1,6 @@
 package turntable.sql.plan;
 
+import turntable.sql.type.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -41,7 +42,20 @@ public final class PlanningTime {
   public static boolean computes(ScalarFunction function) {
     return function.volatility() == ScalarFunction.Volatility.IMMUTABLE
         && !STABLE.contains(function.name())
-        && !passesThroughStableText(function);
+        && !passesThroughStableText(function)
+        && !usesLabels(function);
+  }
+
+  /** Whether it turns an enum into text, or text into an enum. Labels can be renamed. */
+  private static boolean usesLabels(ScalarFunction function) {
+    SqlType result = function.result();
+    return !function.name().equals("array_dims")
+        && function.parameters().stream()
+            .anyMatch(type -> isEnumAndText(type, result) || isEnumAndText(result, type));
+  }
+
+  private static boolean isEnumAndText(SqlType one, SqlType other) {
+    return one.kind() == TypeKind.ENUM && Types.category(SqlType.of(other.kind())) == 'S';
   }
 
   private static boolean passesThroughStableText(ScalarFunction function) {

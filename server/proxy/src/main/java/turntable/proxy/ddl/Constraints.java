@@ -1,5 +1,7 @@
 package turntable.proxy.ddl;
 
+import static java.util.Objects.requireNonNull;
+import turntable.sql.bind.RowExpression;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -278,7 +280,13 @@ final class Constraints {
     return table.table().columns().stream()
         .filter(other ->
             other.generated()
-                && Binder.checkGenerated(other, relation, workspace.names()).contains(column))
+                && RowExpression.of(
+                        Parser.parseExpression(requireNonNull(other.defaultExpression())),
+                        false,
+                        relation,
+                        workspace.names())
+                    .columns()
+                    .contains(column))
         .toList();
   }
 

@@ -78,7 +78,7 @@ public final class AccessPaths {
     this.schema = schema;
     this.layers = layers;
     this.restrictions = restrictions;
-    for (TableIndex index : schema.indexes().all()) {
+    for (TableIndex index : schema.indexes().serving()) {
       IndexPath path =
           TableIndexes.isBuilt(index, layers) ? IndexPath.of(index, restrictions) : null;
       if (path != null) {

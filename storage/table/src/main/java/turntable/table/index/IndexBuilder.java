@@ -1,5 +1,10 @@
 package turntable.table.index;
 
+import turntable.blob.BlobException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -24,6 +29,8 @@ import turntable.table.layer.Run;
  */
 public record IndexBuilder(
     FileStore store, long tableId, long position, Schema schema, Runnable onCollision) {
+  private static final Logger LOG = LoggerFactory.getLogger(IndexBuilder.class);
+
   /** A smaller run is indexed on the caller's thread, in some tens of milliseconds. */
   private static final int MIN_THREADED_ROWS = 50_000;
 
@@ -40,17 +47,43 @@ public record IndexBuilder(
     return 2 * run.rows() * schema.indexes().lackingIn(run).size();
   }
 
-  /** For a run that has just been written, from {@code inputs} if it is a merge. */
-  public Run complete(Run run, List<? extends Layer> inputs) {
-    return complete(run, inputs, _ -> {});
+  /** For a run that a statement has just written, which fails if an index does. */
+  public Run complete(Run run) {
+    return complete(
+        run,
+        List.of(),
+        _ -> {},
+        failure -> {
+          throw failure;
+        });
   }
 
-  /** The run with just the definition's indexes. {@code progress} may throw to end the work. */
-  public Run complete(Run run, List<? extends Layer> inputs, LongConsumer progress) {
+  /** For a merge of {@code inputs}. An index that fails is left unbuilt, so that it can go on. */
+  public Run completeMerged(Run run, List<? extends Layer> inputs) {
+    return complete(
+        run,
+        inputs,
+        _ -> {},
+        failure ->
+            LOG.warn("An index of table {} is left unbuilt: {}", tableId, failure.toString()));
+  }
+
+  /**
+   * The run with just the definition's indexes.
+   *
+   * @param progress may throw CancellationException to end the work
+   * @param unbuilt is told, on any thread, why an index could not be computed. Unless it throws,
+   *     the run goes without that one.
+   */
+  public Run complete(
+      Run run,
+      List<? extends Layer> inputs,
+      LongConsumer progress,
+      Consumer<RuntimeException> unbuilt) {
     if (schema.indexes().fit(run)) {
       return run;
     }
-    List<Run.Index> indexes = new ArrayList<>(run.indexes());
+    Queue<Run.Index> indexes = new ConcurrentLinkedQueue<>(run.indexes());
     indexes.removeIf(stored -> !schema.indexes().has(stored.fingerprint()));
     Queue<RuntimeException> failures = new ConcurrentLinkedQueue<>();
     LongConsumer steps =
@@ -62,26 +95,36 @@ public record IndexBuilder(
           EagerThreads.giveWay();
         };
     List<TableIndex> lacking = schema.indexes().lackingIn(run);
+    AtomicInteger ended = new AtomicInteger();
+    Consumer<TableIndex> attempt =
+        index -> {
+          try {
+            indexes.add(build(index, run, inputs, steps));
+          } catch (BlobException | CancellationException e) {
+            throw e;
+          } catch (RuntimeException e) {
+            unbuilt.accept(e);
+          }
+          ended.incrementAndGet();
+        };
     if (run.rows() < MIN_THREADED_ROWS) {
-      lacking.forEach(index -> indexes.add(build(index, run, inputs, steps)));
+      lacking.forEach(attempt);
     } else {
-      Queue<Run.Index> built = new ConcurrentLinkedQueue<>();
       try (ExecutorService threads = threads()) {
         lacking.forEach(index ->
             threads.execute(() -> {
               try {
-                built.add(build(index, run, inputs, steps));
+                attempt.accept(index);
               } catch (RuntimeException e) {
                 failures.add(e);
               }
             }));
       }
-      if (built.size() < lacking.size()) {
-        throw failures.isEmpty()
-            ? new CancellationException("the index was not built")
-            : failures.remove();
-      }
-      indexes.addAll(built);
+    }
+    if (ended.get() < lacking.size()) {
+      throw failures.isEmpty()
+          ? new CancellationException("the index was not built")
+          : failures.remove();
     }
     return new Run(run.keyIds(), run.root(), List.copyOf(indexes));
   }

@@ -68,7 +68,7 @@ public record IndexGuides(FileStore store, long tableId, long position, Schema s
       store.put(name, bytes);
       byte[] none = {};
       return new Segment(name, bytes.length, 0, 0, 0, 0, 0, none, none, none);
-    } catch (BlobException e) {
+    } catch (RuntimeException e) {
       LOG.debug("Table {} goes without a guide to an index: {}", tableId, e.getMessage());
       return null;
     }

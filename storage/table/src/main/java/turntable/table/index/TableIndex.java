@@ -1,5 +1,7 @@
 package turntable.table.index;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -89,9 +91,14 @@ public final class TableIndex {
     this.parts = parts;
     this.conditionField = conditionField;
     keyWidth = primaryKey.size();
-    Set<Column> read = new LinkedHashSet<>(primaryKey);
-    Stream.concat(values.stream(), Stream.ofNullable(condition))
-        .forEach(value -> read.addAll(Exprs.freeColumns(value)));
+    // A domain's column has the base type as a key, and the domain in an expression.
+    Map<Integer, Column> byField = new LinkedHashMap<>();
+    Stream.concat(
+            primaryKey.stream(),
+            Stream.concat(values.stream(), Stream.ofNullable(condition))
+                .flatMap(value -> Exprs.freeColumns(value).stream()))
+        .forEach(column -> byField.putIfAbsent(column.id(), column));
+    List<Column> read = List.copyOf(byField.values());
     fieldsRead = read.stream().mapToInt(Column::id).toArray();
     typesRead = read.stream().map(Column::type).toList();
     fieldsHeld =
@@ -104,8 +111,7 @@ public final class TableIndex {
     Scope scope = new Scope();
     Compiler compiler =
         new Compiler(
-            List.copyOf(read),
-            scope,
+            read, scope,
             (_, _) -> {
               throw SqlException.unsupported("a subquery in an index");
             });

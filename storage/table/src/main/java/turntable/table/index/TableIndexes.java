@@ -1,5 +1,7 @@
 package turntable.table.index;
 
+import turntable.sql.type.NamedType;
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -37,7 +39,14 @@ import turntable.table.layer.Run;
 public final class TableIndexes {
   private static final Logger LOG = LoggerFactory.getLogger(TableIndexes.class);
 
+  /** Disowns the files of earlier releases, which could hold the wrong columns for such an index. */
+  private static final String OVER_DOMAIN = "domain";
+
   private final List<TableIndex> all = new ArrayList<>();
+  
+  /** Those of {@link #all} that reads may use. The others only enforce unique keys. */
+  private final List<TableIndex> serving = new ArrayList<>();
+
   private final Map<Object, TableIndex> byUniqueKey = new HashMap<>();
   private final List<Expr> computed = new ArrayList<>();
   private final List<Schema.Field> fields;
@@ -61,10 +70,11 @@ public final class TableIndexes {
         add(index, false, table, primaryKey);
       } catch (SqlException e) {
         // A statement that changes a column does so in several steps, between which this may be so.
+        // Earlier releases also stored indexes that are not immutable.
         LOG.debug("An index does not fit its table, and is left out: {}", e.getMessage());
       }
     }
-    offer = offerOf(all);
+    offer = offerOf(serving);
   }
 
   private Column column(int field) {
@@ -110,6 +120,15 @@ public final class TableIndexes {
     if (!included.isEmpty()) {
       meaning.append("I").append(describe(included));
     }
+    boolean fixed =
+        Stream.concat(values.stream(), Stream.ofNullable(condition))
+            .allMatch(RowExpression::isFixed);
+    if (!fixed && !unique) {
+      throw new SqlException(SqlState.INVALID_OBJECT_DEFINITION, "it is not immutable");
+    }
+    if (!fixed) {
+      meaning.append("L").append(labelsOf(table));
+    }
     long fingerprint = digest(meaning.toString());
     for (TableIndex known : all) {
       if (known.fingerprint() == fingerprint) {
@@ -127,7 +146,18 @@ public final class TableIndexes {
             condition == null ? -1 : fieldOf(condition),
             primaryKey,
             included));
+    if (fixed) {
+      serving.add(all.getLast());
+    }
     return all.getLast();
+  }
+
+  private static List<NamedType.Label> labelsOf(Definition.Table table) {
+    return table.columns().stream()
+        .flatMap(column -> column.type().declared().stream())
+        .flatMap(type ->
+            type instanceof NamedType.Enumeration known ? known.labels().stream() : Stream.empty())
+        .toList();
   }
 
   private int placeOf(int columnId) {
@@ -152,7 +182,12 @@ public final class TableIndexes {
   private String describe(@Nullable String text, Expr value) {
     return (text == null ? "" : text.length() + ":" + text)
         + describe(Exprs.freeColumns(value))
-        + ranksIn(value);
+        + ranksIn(value)
+        + (Exprs.freeColumns(value).stream().allMatch(this::hasStoredType) ? "" : OVER_DOMAIN);
+  }
+
+  private boolean hasStoredType(Column column) {
+    return column.equals(column(column.id()));
   }
 
   private static String ranksIn(Expr value) {
@@ -223,6 +258,10 @@ public final class TableIndexes {
     return all;
   }
 
+  List<TableIndex> serving() {
+    return serving;
+  }
+
   boolean has(long fingerprint) {
     return find(fingerprint) != null;
   }
@@ -275,6 +314,6 @@ public final class TableIndexes {
   public IndexOffer offer(List<Layer> layers) {
     return areBuilt(layers)
         ? offer
-        : offerOf(all.stream().filter(index -> isBuilt(index, layers)).toList());
+        : offerOf(serving.stream().filter(index -> isBuilt(index, layers)).toList());
   }
 }

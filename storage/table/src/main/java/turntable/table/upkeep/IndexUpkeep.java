@@ -1,5 +1,7 @@
 package turntable.table.upkeep;
 
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -170,11 +172,17 @@ public final class IndexUpkeep implements AutoCloseable {
       // The oldest is the largest, and the least likely to be merged away meanwhile.
       Run run = runs.getLast();
       long after = done.get() + builder.steps(run);
+      Queue<RuntimeException> unbuilt = new ConcurrentLinkedQueue<>();
       try {
-        Run indexed = builder.complete(run, List.of(), steps -> advance(run, steps));
-        upkeep.replace(log.orElseThrow(), List.of(run), List.of(indexed));
+        Run indexed = builder.complete(run, List.of(), steps -> advance(run, steps), unbuilt::add);
+        if (!indexed.equals(run)) {
+          upkeep.replace(log.orElseThrow(), List.of(run), List.of(indexed));
+        }
       } catch (CancellationException e) {
         LOG.debug("The index build of table {} starts afresh: {}", tableId, e.getMessage());
+      }
+      if (!unbuilt.isEmpty()) {
+        throw unbuilt.remove();
       }
       done.set(after);
       return true;

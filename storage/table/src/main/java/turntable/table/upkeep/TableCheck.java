@@ -1,5 +1,10 @@
 package turntable.table.upkeep;
 
+import turntable.table.format.Checkpoint;
+import turntable.sql.schema.Definition;
+import turntable.table.read.LayeredSnapshot;
+import turntable.table.read.Base;
+import turntable.table.layer.Contents;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -37,7 +42,7 @@ import turntable.table.read.Projection;
 
 /**
  * Reads every file that a retained version needs, and compares what it holds with what its parent
- * says.
+ * says. It also looks for rows of the newest version that break a unique key.
  */
 public final class TableCheck {
   /** {@code rows} counts those stored in files, in every retained version. */
@@ -116,6 +121,24 @@ public final class TableCheck {
         Schema known = run.keyIds().equals(schema.layout().keyIds()) ? schema : null;
         check(run.root(), known);
         run.indexes().forEach(index -> check(run, index, known));
+      }
+      if (problems.isEmpty() && !schema.definition().uniqueKeys().isEmpty()) {
+        checkUniqueKeys(log, schema);
+      }
+    }
+
+    private void checkUniqueKeys(TableLog log, Schema schema) {
+      Contents newest = Checkpoint.of(log).contents().with(log.tail());
+      Base base = new Base(tableId, log.head().version(), newest, () -> newest);
+      Duplicates duplicates =
+          new Duplicates(new LayeredSnapshot(store, base, schema, Contents.EMPTY), schema);
+      for (Definition.Key key : schema.definition().uniqueKeys()) {
+        attempt(
+            "unique key \"" + key.name() + '"',
+            () -> {
+              List<String> found = duplicates.of(key);
+              expect(found.isEmpty(), "several rows have " + String.join(", and ", found));
+            });
       }
     }
 

@@ -242,7 +242,7 @@ public final class SortingWriter implements ChangeWriter {
     distinct = finished.getFirst().needsStoredIndexes();
     Run whole =
         new IndexBuilder(store, tableId, position, projection.schema(), () -> distinct = false)
-            .complete(finished.remove(), List.of());
+            .complete(finished.remove());
     return new Change.Files(Run.STORED.wrap(whole), position, whole.rows());
   }
 
