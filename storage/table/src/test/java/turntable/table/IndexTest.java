@@ -1,6 +1,5 @@
 package turntable.table;
 
-import turntable.sql.memory.WorkMemory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,6 +19,7 @@ import turntable.kernel.OrderedRows;
 import turntable.kernel.Restriction;
 import turntable.kernel.vector.BatchStream;
 import turntable.kernel.vector.Batches;
+import turntable.sql.memory.WorkMemory;
 import turntable.sql.schema.Definition;
 import turntable.sql.type.SqlType;
 import turntable.table.format.FileName;

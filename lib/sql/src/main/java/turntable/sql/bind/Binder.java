@@ -2,6 +2,7 @@ package turntable.sql.bind;
 
 import java.util.List;
 import turntable.sql.SqlException;
+import turntable.sql.parse.Parser;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Folding;
@@ -132,6 +133,15 @@ public final class Binder {
                   .named()
               instanceof NamedType.Declared found
           && found.entryId() == type.entryId();
+    } catch (SqlException _) {
+      return false;
+    }
+  }
+
+  /** Whether the name of a built-in type is not hidden by a relation or a declared type. */
+  public static boolean namesBuiltIn(String type, Namespace namespace) {
+    try {
+      return resolveType(Parser.parseTypeName(type), namespace).named() == null;
     } catch (SqlException _) {
       return false;
     }

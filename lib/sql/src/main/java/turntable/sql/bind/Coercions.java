@@ -138,6 +138,10 @@ final class Coercions {
               : attempt(binding, value, type.plain(), context);
       return base == null ? null : binding.call(DomainCast.to(type), List.of(base));
     }
+    TimeLiterals collected = binding.timeLiterals();
+    if (collected != null) {
+      collected.convert(value, type);
+    }
     Expr source =
         isUntyped(value) && type.kind() != TypeKind.UNKNOWN ? resolve(binding, value, type) : value;
     if (source.type().equals(type)) {

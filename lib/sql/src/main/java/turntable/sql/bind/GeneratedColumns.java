@@ -42,10 +42,15 @@ final class GeneratedColumns {
 
   /** Checks a column's expression, and returns the columns that it reads. */
   static List<TableColumn> check(TableColumn column, Relation table, Binding binding) {
+    return check(column, expression(column), table, binding);
+  }
+
+  static List<TableColumn> check(
+      TableColumn column, Expression expression, Relation table, Binding binding) {
     Scope scope = Scope.root(binding).overRowOf(table).in(Clause.GENERATED);
     RowExpression value =
         RowExpression.of(
-            Coercions.assign(binding, scope.bind(expression(column)), column.name(), column.type()),
+            Coercions.assign(binding, scope.bind(expression), column.name(), column.type()),
             table,
             scope);
     for (TableColumn other : value.columns()) {

@@ -1,15 +1,14 @@
 package turntable.sql.bind;
 
-import turntable.sql.type.Environment;
-import turntable.sql.pack.FixedZone;
-import turntable.sql.SqlException;
-import org.jspecify.annotations.Nullable;
 import java.time.ZoneOffset;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
-import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.SqlException;
 import turntable.sql.function.ScalarFunction;
+import turntable.sql.pack.FixedZone;
 import turntable.sql.parse.Parser;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
@@ -19,6 +18,7 @@ import turntable.sql.schema.Definition;
 import turntable.sql.schema.Namespace;
 import turntable.sql.schema.Relation;
 import turntable.sql.syntax.Expression;
+import turntable.sql.type.Environment;
 import turntable.sql.type.SqlType;
 
 /**

@@ -1,5 +1,7 @@
 package turntable.sql.bind;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -9,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.sql.parse.Parser;
 import turntable.sql.parse.TokenEdits;
 import turntable.sql.plan.Expr;
+import turntable.sql.schema.Definition;
 import turntable.sql.schema.Namespace;
 import turntable.sql.schema.Relation;
 import turntable.sql.syntax.Expression;
@@ -17,6 +20,7 @@ import turntable.sql.syntax.Spelling;
 import turntable.sql.type.Environment;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
+import turntable.sql.type.Types;
 
 /**
  * Gives the text of a view, a default, a check or an index in a form that keeps its meaning. Such a
@@ -57,7 +61,7 @@ public record StoredText(Namespace namespace, Environment session) {
    */
   public String ofExpression(String text, @Nullable Relation table, @Nullable SqlType type) {
     TimeLiterals literals = new TimeLiterals(session);
-    Expression tree = Parser.parseExpression(text);
+    Expression tree = Parser.parseWrittenExpression(text);
     Scope root = root(literals);
     Expr value = (table == null ? root : root.overRowOf(table)).in(Clause.CHECK).bind(tree);
     if (type != null) {
@@ -72,7 +76,30 @@ public record StoredText(Namespace namespace, Environment session) {
     }
     edits.putAll(literals.fixed((position, _) -> !underCasts.contains(position)));
     return TypeMentions.qualify(
-        TokenEdits.replace(text, edits), Parser::parseExpression, namespace);
+        TokenEdits.replace(text, edits), Parser::parseWrittenExpression, namespace);
+  }
+
+  /** Checks a generated column, which has its expression as it was written. */
+  public String ofGenerated(Definition.TableColumn column, Relation table) {
+    String text = requireNonNull(column.defaultExpression());
+    GeneratedColumns.check(
+        column, Parser.parseWrittenExpression(text), table, new Binding(namespace, List.of()));
+    return ofExpression(text, table, column.type());
+  }
+
+  /** Puts a cast on each literal that takes its type from its place. */
+  public String withLiteralsTyped(String text, Relation table) {
+    TimeLiterals literals = new TimeLiterals(session);
+    Expression tree = Parser.parseWrittenExpression(text);
+    root(literals).overRowOf(table).in(Clause.CHECK).bind(tree);
+    Map<Integer, SqlType> types = literals.converted();
+    types.keySet().removeAll(underCasts(tree));
+    return TokenEdits.append(
+        text, position -> types.containsKey(position) ? castTo(types.get(position)) : "");
+  }
+
+  private static String castTo(SqlType type) {
+    return "::" + Types.sqlNameOfAnyLength(type);
   }
 
   private Scope root(TimeLiterals literals) {

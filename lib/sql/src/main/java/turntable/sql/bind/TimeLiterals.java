@@ -21,6 +21,7 @@ import turntable.sql.type.Types;
 final class TimeLiterals {
   private final IdentityHashMap<Expr, Integer> positions = new IdentityHashMap<>();
   private final Map<Integer, Expr.Constant> values = new HashMap<>();
+  private final Map<Integer, SqlType> converted = new HashMap<>();
   private final Environment session;
 
   TimeLiterals(Environment session) {
@@ -29,6 +30,18 @@ final class TimeLiterals {
 
   void written(Expr literal, int position) {
     positions.put(literal, position);
+  }
+
+  /** Notes that a value, which may be a literal, is given another type. */
+  void convert(Expr value, SqlType type) {
+    Integer position = positions.get(value);
+    if (position != null && value instanceof Expr.Constant && !value.type().equals(type)) {
+      converted.putIfAbsent(position, type);
+    }
+  }
+
+  Map<Integer, SqlType> converted() {
+    return new HashMap<>(converted);
   }
 
   void read(Expr literal, String text, SqlType type) {

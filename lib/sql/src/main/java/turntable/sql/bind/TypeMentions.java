@@ -8,6 +8,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import turntable.sql.pack.FixedZone;
 import turntable.sql.parse.Identifiers;
+import turntable.sql.parse.Parser;
 import turntable.sql.parse.TokenEdits;
 import turntable.sql.schema.Namespace;
 import turntable.sql.syntax.Expression;
@@ -32,6 +33,26 @@ public final class TypeMentions {
       if (part instanceof TypeName name && TypeNames.resolve(name, namespace).named() != null) {
         SqlType type = TypeNames.resolve(name, namespace);
         edits.put(name.name().position(), Types.sqlName(name.array() ? type.element() : type));
+      }
+    }
+    return TokenEdits.replace(text, edits);
+  }
+
+  /** A statement that was put together from stored texts, as any session may be given it. */
+  public static String closeStatement(String text) {
+    return close(text, Parser.parseStatement(text));
+  }
+
+  /** A stored expression, as it may stand in a session's statement. */
+  public static String closeExpression(String text) {
+    return close(text, Parser.parseWrittenExpression(text));
+  }
+
+  private static String close(String text, Object tree) {
+    Map<Integer, String> edits = new HashMap<>();
+    for (Object part : Spelling.parts(tree)) {
+      if (part instanceof TypeName type && type.name().schema() == null) {
+        edits.put(type.name().position(), Identifiers.quote("pg_catalog", type.name().name()));
       }
     }
     return TokenEdits.replace(text, edits);

@@ -19,9 +19,17 @@ final class TypeNames {
 
   private TypeNames() {}
 
-  /** The statement then depends on the type, if that is a declared one. */
+  /**
+   * The statement then depends on the type, if that is a declared one. A view's text names those
+   * with their schemas, so no type of the session's can take a built-in one's place there.
+   */
   static SqlType resolve(TypeName name, Binding binding) {
-    SqlType type = resolve(name, binding.slots().namespace());
+    TypeName meant =
+        binding.slots().inView()
+            ? new TypeName(
+                name.name().orIn(CATALOG), name.modifiers(), name.intervalFields(), name.array())
+            : name;
+    SqlType type = resolve(meant, binding.slots().namespace());
     if (type.named() instanceof NamedType.Declared declared) {
       binding
           .slots()

@@ -190,7 +190,8 @@ final class OperandParser {
     if (in.at(Token.Kind.STRING)) {
       return new Cast(
           string(in),
-          new TypeName(in.qualified(parts, first.position()), List.of(), null, false),
+          new TypeName(
+              in.asTypeName(in.qualified(parts, first.position())), List.of(), null, false),
           first.position());
     }
     return indirections(
@@ -203,7 +204,7 @@ final class OperandParser {
     if (in.peek(1).kind() == Token.Kind.NUMBER
         && in.peek(2).is(")")
         && in.peek(3).kind() == Token.Kind.STRING) {
-      TypeName type = new TypeName(name, TypeParser.modifiers(in), null, false);
+      TypeName type = new TypeName(in.asTypeName(name), TypeParser.modifiers(in), null, false);
       return new Cast(string(in), type, name.position());
     }
     return CallParser.call(in, name);

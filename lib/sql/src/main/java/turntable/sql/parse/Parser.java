@@ -53,11 +53,17 @@ public final class Parser {
 
   /** Reads the text of a stored index. */
   public static IndexShape parseIndexShape(String text) {
-    return whole(text, SchemaParser::indexShape);
+    return whole(Tokens.ofStored(text), SchemaParser::indexShape);
   }
 
+  /** Reads a stored expression, in which a bare name of a type can only be a built-in one. */
   public static Expression parseExpression(String text) {
-    return whole(text, ExpressionParser::expression);
+    return whole(Tokens.ofStored(text), ExpressionParser::expression);
+  }
+
+  /** Reads an expression whose names are to be found on a session's path. */
+  public static Expression parseWrittenExpression(String text) {
+    return whole(new Tokens(text), ExpressionParser::expression);
   }
 
   public static TypeName parseTypeName(String text) {
@@ -93,10 +99,6 @@ public final class Parser {
       }
     }
     throw new SqlException(SqlState.INVALID_NAME, "invalid name syntax");
-  }
-
-  private static <T> T whole(String text, Function<Tokens, T> rule) {
-    return whole(new Tokens(text), rule);
   }
 
   private static <T> T whole(Tokens in, Function<Tokens, T> rule) {

@@ -2,6 +2,7 @@ package turntable.sql.parse;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntFunction;
 import turntable.sql.type.Texts;
 
 /** Changes single tokens of a text, found by their positions, and keeps the rest as written. */
@@ -25,6 +26,22 @@ public final class TokenEdits {
           copied = in.next().end();
         }
       }
+    }
+    return edited.append(text, copied, text.length()).toString();
+  }
+
+  /** Writes after each literal what {@code suffix} gives for its position, which is its sign's. */
+  public static String append(String text, IntFunction<String> suffix) {
+    StringBuilder edited = new StringBuilder();
+    int copied = 0;
+    for (Tokens in = new Tokens(text); !in.at(Token.Kind.END); ) {
+      Token token = in.next();
+      String added = suffix.apply(token.position());
+      while (!added.isEmpty() && (token.is("-") || token.is("+") || token.is("("))) {
+        token = in.next();
+      }
+      edited.append(text, copied, token.end()).append(added);
+      copied = token.end();
     }
     return edited.append(text, copied, text.length()).toString();
   }

@@ -27,6 +27,7 @@ final class Tokens {
   private int @Nullable [] closers;
   private int index;
   private int nesting;
+  private boolean stored;
 
   Tokens(String source) {
     this(source, null);
@@ -45,6 +46,17 @@ final class Tokens {
       }
       tokens.add(lexer.next());
     } while (tokens.getLast().kind() != Kind.END);
+  }
+
+  /** A cursor over stored text, which names every type but a built-in one with its schema. */
+  static Tokens ofStored(String source) {
+    Tokens in = new Tokens(source);
+    in.stored = true;
+    return in;
+  }
+
+  QualifiedName asTypeName(QualifiedName name) {
+    return stored ? name.orIn("pg_catalog") : name;
   }
 
   /** A cursor over other text of the same session. */

@@ -52,7 +52,7 @@ final class TypeParser {
     do {
       parts.add(in.label());
     } while (in.accept("."));
-    return new TypeName(in.qualified(parts, position), modifiers(in), null, false);
+    return new TypeName(in.asTypeName(in.qualified(parts, position)), modifiers(in), null, false);
   }
 
   /**

@@ -1,11 +1,11 @@
 package turntable.sql.plan;
 
-import turntable.sql.type.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
 
 /**

@@ -7,6 +7,7 @@ import java.util.function.Function;
 import turntable.sql.SqlException;
 import turntable.sql.bind.Binder;
 import turntable.sql.bind.RowExpression;
+import turntable.sql.bind.TypeMentions;
 import turntable.sql.parse.Parser;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.schema.Definition;
@@ -46,7 +47,7 @@ public record Definitions(Style style) {
           Layout.finish(
               new QueryPrinter(new Level(style, sources), 0)
                   .print(
-                      (Query) Parser.parseStatement(view.query()),
+                      (Query) Parser.parseStatement(TypeMentions.closeStatement(view.query())),
                       new QueryPrinter.Header(true, names, List.of()))
                   .text());
       BoundStatement shown =
@@ -86,7 +87,7 @@ public record Definitions(Style style) {
       String text = Layout.finish(new ExpressionPrinter(level, 0).as(tree, type));
       // A bare literal is the same by the way it is shown.
       return tree instanceof Expression.Literal
-              || meaning(tree, table).equals(meaning(Parser.parseExpression(text), table))
+              || meaning(tree, table).equals(meaning(Parser.parseWrittenExpression(text), table))
           ? Optional.of(text)
           : Optional.empty();
     } catch (SqlException _) {

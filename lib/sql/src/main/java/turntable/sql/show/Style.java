@@ -105,9 +105,13 @@ public record Style(boolean pretty, Environment session, Namespace namespace) {
     if (type.named() instanceof NamedType.Declared declared) {
       return Binder.isVisible(declared, namespace) ? Types.displayName(type) : Types.sqlName(type);
     }
-    return type.element().equals(SqlType.of(TypeKind.BPCHAR))
-        ? "bpchar" + (type.array() ? "[]" : "")
-        : Types.displayName(type);
+    String name =
+        type.element().equals(SqlType.of(TypeKind.BPCHAR))
+            ? "bpchar" + (type.array() ? "[]" : "")
+            : Types.displayName(type);
+    return type.named() != null || Binder.namesBuiltIn(name, namespace)
+        ? name
+        : "pg_catalog." + name;
   }
 
   Shown compound(String text, SqlType type, Form form) {

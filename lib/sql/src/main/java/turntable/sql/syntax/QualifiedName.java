@@ -15,4 +15,9 @@ public record QualifiedName(@Nullable String schema, String name, int position, 
   public String toString() {
     return schema == null ? name : schema + "." + name;
   }
+
+  /** The name in this schema, unless it states one. */
+  public QualifiedName orIn(String other) {
+    return schema == null ? new QualifiedName(other, name, position) : this;
+  }
 }

@@ -162,6 +162,13 @@ public final class Types {
         : displayName(type);
   }
 
+  /** As {@link #sqlName}, without a modifier. A bare "character" would have a length of one. */
+  public static String sqlNameOfAnyLength(SqlType type) {
+    return type.kind() == TypeKind.BPCHAR && type.named() == null
+        ? "bpchar" + (type.array() ? "[]" : "")
+        : sqlName(type.unmodified());
+  }
+
   /** The modifier as the catalogs show it. That of a domain's base belongs to the domain. */
   public static int modifier(SqlType type) {
     return type.named() == null ? Math.max(-1, type.typmod()) : -1;

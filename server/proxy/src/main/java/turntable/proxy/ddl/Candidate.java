@@ -9,6 +9,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.metadata.Item;
+import turntable.sql.bind.TypeMentions;
 import turntable.sql.schema.Definition;
 import turntable.sql.syntax.IndexShape;
 import turntable.sql.syntax.SchemaChange.CreateIndex;
@@ -52,8 +53,9 @@ public record Candidate(
     return table != null && table.table().indexes().contains(index) ? table : null;
   }
 
-  /** Throws if a row stops the index. {@code anyRow} runs a query over the table. */
-  public void check(Editor editor, Predicate<String> anyRow) {
+  /** Throws if a row stops the index. {@code hasRow} runs a query over the table. */
+  public void check(Editor editor, Predicate<String> hasRow) {
+    Predicate<String> anyRow = query -> hasRow.test(TypeMentions.closeStatement(query));
     Item table = editor.get(tableId);
     Constraints constraints = new Constraints(editor);
     String computed = new Indexes(editor).computation(shape, table);

@@ -16,6 +16,7 @@ import turntable.metadata.PartitionTree;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.Binder;
+import turntable.sql.bind.TypeMentions;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.parse.Parser;
 import turntable.sql.plan.BoundStatement;
@@ -23,8 +24,6 @@ import turntable.sql.schema.Definition;
 import turntable.sql.schema.Definition.Identity;
 import turntable.sql.schema.Definition.TableColumn;
 import turntable.sql.schema.Relation;
-import turntable.sql.show.Definitions;
-import turntable.sql.show.Style;
 import turntable.sql.syntax.SchemaChange;
 import turntable.sql.syntax.SchemaChange.*;
 import turntable.sql.type.NamedType;
@@ -56,10 +55,11 @@ final class Columns {
       return;
     }
     TableColumn column = draft.addColumn(add.column());
-    String expression = column.effectiveDefault();
+    String stored = column.generated() ? null : column.effectiveDefault();
+    String expression = stored == null ? null : TypeMentions.closeExpression(stored);
     draft.checkGeneratedColumns();
     BoundStatement bound =
-        expression == null || column.generated()
+        expression == null
             ? null
             : Binder.bindDefault(
                 Parser.parseExpression(expression),
@@ -212,7 +212,7 @@ final class Columns {
     for (SetType set : changes) {
       if (set.using() != null) {
         Binder.checkConstraint(
-                Parser.parseExpression("(" + set.using().text() + "\n) IS NULL"),
+                Parser.parseWrittenExpression("(" + set.using().text() + "\n) IS NULL"),
                 editor.entries().asRelation(table()),
                 editor.workspace().names())
             .forEach(column -> names.add(column.name()));
@@ -234,6 +234,14 @@ final class Columns {
 
   /** Rewrites the table once, so that every USING expression reads the old row. */
   void setTypes(List<SetType> changes) {
+    Indexes indexes = new Indexes(editor);
+    List<Item> affected =
+        changes.stream()
+            .flatMap(set -> indexes.using(table(), column(set.column())).stream())
+            .distinct()
+            .toList();
+    affected.forEach(index -> indexes.stateTypes(index, table()));
+    Relation old = editor.entries().asRelation(table());
     TableDraft draft = TableDraft.of(editor, table());
     Set<Integer> seen = new HashSet<>();
     Map<Integer, String> computed = new HashMap<>();
@@ -249,7 +257,7 @@ final class Columns {
           draft.removeConstraint(check.name());
           draft.addCheck(
               new Definition.Check(
-                  check.name(), withTypesStated(check.expression(), SqlType.BOOL)));
+                  check.name(), new StatedTypes(editor).in(check.expression(), SqlType.BOOL, old)));
         }
       }
       draft.put(retyped(column, set));
@@ -257,17 +265,15 @@ final class Columns {
         computed.put(column.id(), "(" + set.using().text() + "\n)");
       }
     }
-    draft.checkGeneratedColumns();
-    Indexes indexes = new Indexes(editor);
-    List<Item> affected =
-        changes.stream()
-            .flatMap(set -> indexes.using(table(), column(set.column())).stream())
-            .toList();
+    draft.definition().columns().stream()
+        .filter(column -> column.generated() && seen.contains(column.id()))
+        .forEach(
+            column -> Binder.checkGenerated(column, draft.relation(), editor.workspace().names()));
     Item before = table();
     if (!affected.isEmpty()) {
-      draft.save();
+      indexes.recheck(affected, draft.save());
+      indexes.putComputations(draft, table());
     }
-    affected.forEach(index -> indexes.recheck(index, table()));
     constraints.rewrite(before, draft, computed);
     new ForeignKeys(editor).recheck(tableId, seen);
   }
@@ -302,16 +308,6 @@ final class Columns {
       return column.withDefault(kept, Identity.NONE).withType(type, null);
     }
     return column.withType(type, null);
-  }
-
-  /** Writes out the types that an expression has now, which a column's new type must not change. */
-  private String withTypesStated(String expression, SqlType type) {
-    Relation table = editor.entries().asRelation(table());
-    return new Definitions(
-            new Style(false, editor.workspace().environment(), editor.workspace().names()))
-        .expression(expression, type, table)
-        .map(text -> editor.storedText().ofExpression(text, table, type))
-        .orElse(expression);
   }
 
   void addIdentity(AddIdentity add) {

@@ -1,7 +1,7 @@
 package turntable.proxy.ddl;
 
 import static java.util.Objects.requireNonNull;
-import turntable.sql.bind.RowExpression;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +13,7 @@ import turntable.metadata.Item;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.Binder;
+import turntable.sql.bind.RowExpression;
 import turntable.sql.parse.ColumnRenamer;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.parse.Parser;

@@ -14,7 +14,6 @@ import turntable.sql.schema.Relation;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.Sourced;
 import turntable.sql.type.SqlType;
-import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
 
 /** Stores a column's default so that it means in every session what it meant in this one. */
@@ -27,11 +26,7 @@ final class Defaults {
   static String typed(String stored, SqlType type) {
     return Parser.parseExpression(stored) instanceof Expression.Literal literal
             && literal.kind() == Expression.LiteralKind.STRING
-        ? Identifiers.literal(literal.text())
-            + "::"
-            + (type.kind() == TypeKind.BPCHAR && !type.array()
-                ? "bpchar"
-                : Types.sqlName(type.unmodified()))
+        ? Identifiers.literal(literal.text()) + "::" + Types.sqlNameOfAnyLength(type)
         : stored;
   }
 

@@ -22,6 +22,7 @@ import turntable.sql.schema.Access;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Definition.TableColumn;
 import turntable.sql.schema.Namespace;
+import turntable.sql.schema.Relation;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.schema.StoredObject.IndexKind;
 import turntable.sql.syntax.Expression;
@@ -156,10 +157,7 @@ public final class Indexes {
                 shape.labels(),
                 "idx",
                 candidate -> editor.isTaken(table.parent(), candidate));
-    List<Integer> ids =
-        shape.keys().stream()
-            .map(key -> key.column() == null ? 0 : Editor.column(table, key.column()).id())
-            .toList();
+    List<Integer> ids = columnIds(shape, table);
     Item made =
         editor.create(
             Editor.relationName(table.parent(), name),
@@ -184,6 +182,12 @@ public final class Indexes {
     }
     // This also makes a concurrent DROP TABLE that has not seen the index find the table changed.
     saveComputations(table.id());
+  }
+
+  private static List<Integer> columnIds(IndexShape shape, Item table) {
+    return shape.keys().stream()
+        .map(key -> key.column() == null ? 0 : Editor.column(table, key.column()).id())
+        .toList();
   }
 
   void drop(Item item) {
@@ -239,13 +243,40 @@ public final class Indexes {
     }
   }
 
-  /** Checks that an index still makes sense, now that a column's type has changed. */
-  void recheck(Item index, Item table) {
-    checked(shape(index), table);
+  /** Writes out the types in an index, so that it keeps them when a column's type changes. */
+  void stateTypes(Item item, Item table) {
+    Relation row = editor.entries().asRelation(table);
+    StatedTypes stated = new StatedTypes(editor);
+    StoredObject.Index index = index(item);
+    IndexShape shape = shape(item);
+    String text =
+        shape.text(
+            key ->
+                key.tree() instanceof Expression.ColumnName
+                    ? key.text()
+                    : "(" + stated.in(key.text(), SqlType.TEXT, row) + ")",
+            where -> stated.in(where.text(), SqlType.BOOL, row),
+            UnaryOperator.identity());
+    if (shape.computes()) {
+      // A cast that did nothing has gone, and may have left a plain column.
+      List<Integer> ids = columnIds(Parser.parseIndexShape(text), table);
+      editor.replace(item, new StoredObject.Index(table.id(), index.kind(), ids, text));
+    }
+  }
+
+  /** Checks that indexes still make sense, now that a column's type has changed. */
+  void recheck(List<Item> indexes, Item table) {
+    indexes.forEach(index -> requireSound(shape(editor.get(index.id())), table));
   }
 
   /** The shape as it is to be stored. */
   private IndexShape checked(IndexShape shape, Item table) {
+    requireSound(shape, table);
+    Function<Sourced<Expression>, String> stored = part -> stored(part, table);
+    return Parser.parseIndexShape(shape.text(stored, stored, UnaryOperator.identity()));
+  }
+
+  private void requireSound(IndexShape shape, Item table) {
     TableDraft.requireFewKeys(shape);
     for (IndexShape.Key key : shape.keys()) {
       SqlType type = immutable(key.value(), false, table).value().type();
@@ -258,8 +289,6 @@ public final class Indexes {
     if (shape.where() != null) {
       immutable(shape.where(), true, table);
     }
-    Function<Sourced<Expression>, String> stored = part -> stored(part, table);
-    return Parser.parseIndexShape(shape.text(stored, stored, UnaryOperator.identity()));
   }
 
   /** Storage binds it with no more than the table's definition. */
@@ -311,15 +340,19 @@ public final class Indexes {
 
   private void saveComputations(long tableId) {
     Item table = editor.get(tableId);
+    TableDraft draft = TableDraft.of(editor, table);
+    putComputations(draft, table);
+    draft.save();
+  }
+
+  void putComputations(TableDraft draft, Item table) {
     String all =
         sound(table)
             .flatMap(item -> Stream.ofNullable(computation(shape(item), table)))
             .collect(Collectors.joining(" AND "));
-    TableDraft draft = TableDraft.of(editor, table);
     draft.removeConstraint(Definition.Check.OF_INDEXES);
     if (!all.isEmpty()) {
       draft.addCheck(new Definition.Check(Definition.Check.OF_INDEXES, all));
     }
-    draft.save();
   }
 }

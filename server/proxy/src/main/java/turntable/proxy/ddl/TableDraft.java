@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -48,6 +49,10 @@ final class TableDraft {
   private final List<TableColumn> columns;
   private final List<Key> uniqueKeys;
   private final List<Check> checks;
+
+  /** The ids of the generated columns whose texts are still as the client wrote them. */
+  private final Set<Integer> unstored = new HashSet<>();
+
   private @Nullable Key primaryKey;
   private int nextColumnId;
 
@@ -134,6 +139,7 @@ final class TableDraft {
     }
     if (written.generated() != null) {
       column = column.withDefault(written.generated().text(), Identity.GENERATED);
+      unstored.add(column.id());
     } else if (written.identity() != null) {
       column = withIdentity(column, written.identity());
     } else if (written.serial()) {
@@ -159,13 +165,11 @@ final class TableDraft {
 
   /** They may read later columns, so this waits until all are there. */
   void checkGeneratedColumns() {
-    for (TableColumn column : columns.stream().filter(TableColumn::generated).toList()) {
-      Binder.checkGenerated(column, relation(), editor.workspace().names());
-      String text =
-          editor
-              .storedText()
-              .ofExpression(requireNonNull(column.defaultExpression()), relation(), column.type());
-      put(column.withDefault(text, Identity.GENERATED));
+    for (TableColumn column : List.copyOf(columns)) {
+      if (unstored.remove(column.id())) {
+        String text = editor.storedText().ofGenerated(column, relation());
+        put(column.withDefault(text, Identity.GENERATED));
+      }
     }
   }
 

@@ -11,6 +11,7 @@ import turntable.proxy.plan.PlanCache;
 import turntable.proxy.wire.Replies.Field;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.bind.TypeMentions;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Program;
 import turntable.sql.schema.Relation;
@@ -28,6 +29,11 @@ final class Planned implements Prepared {
   record Recipe(StatementText.Form form, List<SqlType> declared, List<Relation> aliases) {
     static Recipe of(String text, List<SqlType> declared) {
       return new Recipe(new StatementText.Plain(text), declared, List.of());
+    }
+
+    /** For a text of the proxy's own, which may quote stored ones. */
+    static Recipe ofGenerated(String text) {
+      return of(TypeMentions.closeStatement(text), List.of());
     }
 
     /** With the declared enums and domains as they now are. */

@@ -31,6 +31,7 @@ import turntable.proxy.wire.Replies.Field;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.Binder;
+import turntable.sql.bind.TypeMentions;
 import turntable.sql.memory.WorkMemory;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.schema.Definition;
@@ -227,7 +228,7 @@ final class SessionWorkspace implements Workspace {
     return onNewestRows(
         List.of(table),
         () -> {
-          Planned check = planning.plan(Recipe.of(query, List.of()));
+          Planned check = planning.plan(Recipe.ofGenerated(query));
           try (Answer answer = queries.run(check, new Call(List.of(), null, false))) {
             return answer.rows().next() != null;
           }
@@ -253,7 +254,9 @@ final class SessionWorkspace implements Workspace {
 
   @Override
   public void copy(List<Item> from, Item table, String query) {
-    onNewestRows(Stream.concat(from.stream(), Stream.of(table)).toList(), () -> fill(table, query));
+    onNewestRows(
+        Stream.concat(from.stream(), Stream.of(table)).toList(),
+        () -> fill(table, TypeMentions.closeStatement(query)));
   }
 
   @Override
@@ -267,7 +270,7 @@ final class SessionWorkspace implements Workspace {
   /** Runs a query whatever the role's rights. */
   private Result runUnchecked(String query) {
     Planning.Confirmed confirmed =
-        planning.confirm(planning.plan(Recipe.of(query, List.of())), false);
+        planning.confirm(planning.plan(Recipe.ofGenerated(query)), false);
     return queries.dispatch(
         confirmed, confirmed.plan().statement(), queries.invocation(List.of(), List.of(), null));
   }

@@ -1,7 +1,5 @@
 package turntable.table.index;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -11,9 +9,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -111,7 +109,8 @@ public final class TableIndex {
     Scope scope = new Scope();
     Compiler compiler =
         new Compiler(
-            read, scope,
+            read,
+            scope,
             (_, _) -> {
               throw SqlException.unsupported("a subquery in an index");
             });

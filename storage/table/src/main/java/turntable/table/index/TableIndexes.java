@@ -1,7 +1,5 @@
 package turntable.table.index;
 
-import turntable.sql.type.NamedType;
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -18,6 +16,7 @@ import java.util.Map;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +28,7 @@ import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
 import turntable.sql.schema.Definition;
+import turntable.sql.type.NamedType;
 import turntable.sql.type.TypeKind;
 import turntable.table.format.Schema;
 import turntable.table.format.Values;
@@ -39,11 +39,13 @@ import turntable.table.layer.Run;
 public final class TableIndexes {
   private static final Logger LOG = LoggerFactory.getLogger(TableIndexes.class);
 
-  /** Disowns the files of earlier releases, which could hold the wrong columns for such an index. */
+  /**
+   * Disowns the files of earlier releases, which could hold the wrong columns for such an index.
+   */
   private static final String OVER_DOMAIN = "domain";
 
   private final List<TableIndex> all = new ArrayList<>();
-  
+
   /** Those of {@link #all} that reads may use. The others only enforce unique keys. */
   private final List<TableIndex> serving = new ArrayList<>();
 

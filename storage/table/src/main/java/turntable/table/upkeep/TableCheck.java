@@ -1,10 +1,5 @@
 package turntable.table.upkeep;
 
-import turntable.table.format.Checkpoint;
-import turntable.sql.schema.Definition;
-import turntable.table.read.LayeredSnapshot;
-import turntable.table.read.Base;
-import turntable.table.layer.Contents;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -21,11 +16,13 @@ import turntable.catalog.api.TableLog;
 import turntable.net.Transport;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.schema.Definition;
 import turntable.sql.schema.StoredObject;
 import turntable.table.TableHistory;
 import turntable.table.cache.DataFile;
 import turntable.table.cache.FileStore;
 import turntable.table.cache.SharedCache;
+import turntable.table.format.Checkpoint;
 import turntable.table.format.Edits;
 import turntable.table.format.FileIndex;
 import turntable.table.format.FileName;
@@ -36,7 +33,10 @@ import turntable.table.format.Schema;
 import turntable.table.format.Segment;
 import turntable.table.index.IndexCheck;
 import turntable.table.layer.Chunk;
+import turntable.table.layer.Contents;
 import turntable.table.layer.Run;
+import turntable.table.read.Base;
+import turntable.table.read.LayeredSnapshot;
 import turntable.table.read.PageReader;
 import turntable.table.read.Projection;
 

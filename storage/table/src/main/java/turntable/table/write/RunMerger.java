@@ -88,7 +88,8 @@ public record RunMerger(FileStore store, long tableId, long position, Schema sch
     Run merged = writer.finish();
     return merged == null
         ? List.of()
-        : List.of(new IndexBuilder(store, tableId, position, schema).completeMerged(merged, layers));
+        : List.of(
+            new IndexBuilder(store, tableId, position, schema).completeMerged(merged, layers));
   }
 
   /** The files, in key order, among whose keys no other layer has one. */

@@ -114,9 +114,7 @@ public final class LayoutBenchmark {
     List<Run> runs = new ArrayList<>();
     List<Run> files = new ArrayList<>();
     for (int from = 0; from < rows; from += RunWriter.FILE_ROWS) {
-      Run added =
-          builder.complete(
-              write(store, from, Math.min(rows, from + RunWriter.FILE_ROWS)), List.of());
+      Run added = builder.complete(write(store, from, Math.min(rows, from + RunWriter.FILE_ROWS)));
       files.add(added);
       runs.addFirst(added);
       List<Run> merged = runs.subList(0, RunMerger.countToMerge(runs));

@@ -1,0 +1,20 @@
+package turntable.proxy.ddl;
+
+import turntable.sql.bind.TypeMentions;
+import turntable.sql.schema.Relation;
+import turntable.sql.show.Definitions;
+import turntable.sql.show.Style;
+import turntable.sql.type.SqlType;
+
+/** Writes out the types that a stored expression has now, which a column's new type must keep. */
+record StatedTypes(Editor editor) {
+  /** An expression that is only an untyped literal takes {@code type}. */
+  String in(String stored, SqlType type, Relation table) {
+    Workspace workspace = editor.workspace();
+    return new Definitions(new Style(false, workspace.environment(), workspace.names()))
+        .expression(stored, type, table)
+        .map(shown -> editor.storedText().ofExpression(shown, table, null))
+        .orElseGet(() ->
+            editor.storedText().withLiteralsTyped(TypeMentions.closeExpression(stored), table));
+  }
+}
