@@ -103,7 +103,7 @@ public final class CatalogNode implements AutoCloseable {
     return startup.stopped();
   }
 
-  /** Writes nothing, so it leaves the disk as a crash would. */
+  /** Adds nothing to the log, so it leaves that as a crash would. */
   @Override
   public void close() {
     // On the member's own thread, so that the library is not stopped in the middle of a step.

@@ -101,7 +101,7 @@ public final class StoredTables implements Tables, AutoCloseable {
       contents = Objects.requireNonNullElse(recent.find(version), contents);
     }
     Base base =
-        new Base(tableId, version, contents, () -> versions.reload(tableId, version, position));
+        new Base(tableId, version, contents, () -> versions.reload(tableId, version));
     recent.noteSeen(version, position, definition);
     return new LayeredSnapshot(store, base, schema, Contents.EMPTY);
   }

@@ -18,6 +18,9 @@ final class FramedFile {
   private static final int VERSION = 1;
   private static final int HEADER_BYTES = 3 * Integer.BYTES;
 
+  /** The size of a file that has only its first frame. */
+  static final int EMPTY_BYTES = HEADER_BYTES + 3 * Integer.BYTES;
+
   /**
    * A large file is synced as it is written, so that the log's own syncs never queue behind much.
    */

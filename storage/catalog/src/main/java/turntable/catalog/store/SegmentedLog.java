@@ -23,12 +23,13 @@ public final class SegmentedLog implements Closeable {
   }
 
   private final Disk disk;
+  private final LogMarks marks;
   private final long segmentBytes;
 
   /** For each file, the highest index that it speaks of. */
   private final NavigableMap<String, Long> highestIndexes;
 
-  /** Held while the files are used. It guards these three, and the map above. */
+  /** Held while the files are used. It guards these three, the marks and the map above. */
   private final ReentrantLock files = new ReentrantLock();
 
   private Disk.@Nullable Output output;
@@ -43,11 +44,12 @@ public final class SegmentedLog implements Closeable {
   private volatile long flushed;
 
   SegmentedLog(
-      Disk disk,
+ Disk disk, LogMarks marks,
       long segmentBytes,
       NavigableMap<String, Long> highestIndexes,
       LogRecord.Vote vote) {
     this.disk = disk;
+this.marks = marks;
     this.segmentBytes = segmentBytes;
     this.highestIndexes = highestIndexes;
     this.vote = vote;
@@ -112,13 +114,20 @@ public final class SegmentedLog implements Closeable {
     file.append(frame);
     file.sync();
     written += frame.length;
+ marks.advance(end());
     highestIndexes.merge(highestIndexes.lastKey(), highestIndex(records), Math::max);
   }
 
+  private LogMarks.Mark end() {
+    return new LogMarks.Mark(numberOf(highestIndexes.lastKey()), FramedFile.EMPTY_BYTES + written);
+  }
+
   private Disk.Output nextSegment() throws IOException {
-    close();
+    if (output != null) {
+      output.close();
+    }
     long number = highestIndexes.isEmpty() ? 1 : numberOf(highestIndexes.lastKey()) + 1;
-    String name = PREFIX + String.format(Locale.ROOT, "%020d", number);
+    String name = nameOf(number);
     output = FramedFile.create(disk, name);
     highestIndexes.put(name, 0L);
     written = 0;
@@ -145,6 +154,10 @@ public final class SegmentedLog implements Closeable {
     return released;
   }
 
+  static String nameOf(long number) {
+    return PREFIX + String.format(Locale.ROOT, "%020d", number);
+  }
+
   static long numberOf(String name) {
     return Long.parseLong(name.substring(PREFIX.length()));
   }
@@ -162,9 +175,12 @@ public final class SegmentedLog implements Closeable {
   @Override
   public void close() throws IOException {
     files.lock();
-    try {
+    try (marks) {
       if (output != null) {
         output.close();
+        if (!failed) {
+          marks.reset(end());
+        }
       }
     } finally {
       files.unlock();

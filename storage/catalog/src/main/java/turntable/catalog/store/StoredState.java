@@ -29,6 +29,17 @@ public final class StoredState {
     unusable.addAll(disk.list(FramedFile.UNFINISHED));
     readSnapshot();
     readLog();
+    LogMarks.Mark known = LogMarks.furthest(disk).orElse(end());
+    if (damagedFile == null && end().compareTo(known) < 0) {
+      damagedFile = SegmentedLog.nameOf(known.file());
+    }
+  }
+
+  /** How far the log could be read. */
+  private LogMarks.Mark end() {
+    return new LogMarks.Mark(
+        highestIndexes.isEmpty() ? 0 : SegmentedLog.numberOf(highestIndexes.lastKey()),
+        lastGoodBytes);
   }
 
   private void readSnapshot() throws IOException {
@@ -148,6 +159,8 @@ public final class StoredState {
       // written.
       FramedFile.rewrite(disk, highestIndexes.lastKey(), lastGoodBytes);
     }
-    return new SegmentedLog(disk, segmentBytes, highestIndexes, vote());
+    LogMarks marks = new LogMarks(disk);
+    marks.reset(end());
+    return new SegmentedLog(disk, marks, segmentBytes, highestIndexes, vote());
   }
 }

@@ -1,5 +1,6 @@
 package turntable.catalog.store;
 
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -97,5 +98,58 @@ class StoredStateTest {
     byte[] first = Arrays.copyOfRange(disk.open(name).readAllBytes(), 12, 20);
     disk.create(name).append(FramedFile.frame(ByteBuffer.wrap(first).putInt(4, 2).array()));
     assertThatThrownBy(() -> new StoredState(disk)).hasMessageContaining("format version 2");
+  }
+
+  @Test
+  void aLogThatHasLostAnySyncedByteIsDamaged() throws IOException {
+    write(5);
+    String name = disk.list("log-").getLast();
+    for (int length = 0; length < disk.length(name); length++) {
+      SimulatedDisk cut = disk.copy();
+      cut.truncate(name, length);
+      assertThat(new StoredState(cut).damagedFile()).contains(name);
+    }
+  }
+
+  @Test
+  void aLogThatHasLostItsLastFilesIsDamaged() throws IOException {
+    write(14);
+    for (String name : disk.list("log-").reversed()) {
+      disk.delete(name);
+      assertThat(new StoredState(disk).damagedFile()).isPresent();
+    }
+  }
+
+  @Test
+  void aCleanStopIsRememberedThoughEveryFileIsCut() throws IOException {
+    write(2).close();
+    for (String name : disk.list("")) {
+      disk.truncate(name, disk.length(name) / 2);
+    }
+    assertThat(new StoredState(disk).damagedFile()).isPresent();
+  }
+
+  @Test
+  void aCrashAtAnyWriteIsNoDamageAndKeepsWhatWasFlushed() throws IOException {
+    for (int seed = 0; seed < 600; seed++) {
+      SimulatedDisk failing = new SimulatedDisk();
+      failing.failAfter(seed % 60);
+      int flushed = 0;
+      try {
+        while (true) {
+          try (SegmentedLog log = new StoredState(failing).openLog(150)) {
+            for (int i = 0; i < 6; i++, flushed++) {
+              log.add(item(flushed + 1));
+              log.flush();
+            }
+          }
+        }
+      } catch (SimulatedDisk.Failure _) {
+        failing.losePower(new Random(seed));
+      }
+      StoredState stored = new StoredState(failing);
+      assertThat(stored.damagedFile()).isEmpty();
+      assertThat(stored.entries()).hasSizeBetween(flushed, flushed + 1);
+    }
   }
 }

@@ -59,7 +59,9 @@ public final class VersionCache {
   }
 
   /** A version's contents under the catalog's present checkpoint, whatever is cached. */
-  public Contents reload(long tableId, long version, long position) {
+  public Contents reload(long tableId, long version) {
+    // At an older position, a member that has missed the swap of the files could answer.
+    long position = history.position();
     cache.remove(new OldKey(tableId, version));
     refresh(tableId, position);
     return history.contentsAt(tableId, version, position);

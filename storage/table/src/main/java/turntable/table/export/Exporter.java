@@ -127,7 +127,7 @@ public final class Exporter {
     return Failures.translate(() -> {
       long horizon = 0;
       for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
-        TableLog log = history.log(tableId, 0, position);
+        TableLog log = history.log(tableId, 0, attempt == 0 ? position : history.position());
         Definition.Table definition = StoredObject.tableDefinition(log.definition());
         check.accept(definition);
         List<Layer> layers = layersOf(log);
@@ -165,8 +165,9 @@ public final class Exporter {
       return true;
     }
     new Lease(runs, List.of()).store(blobs, newName(log, FileName.Kind.LEASE));
-    Set<FileName> needed =
-        new Reachable(store, history.log(log.head().id(), 0, log.position()), log.position())
+    // Only a position taken after the lease shows every swap that a sweep can have acted on.
+    TableLog now = history.log(log.head().id(), 0, history.position());
+    Set<FileName> needed = new Reachable(store, now, log.position())
             .runs().stream().map(run -> run.root().file()).collect(Collectors.toSet());
     return runs.stream().allMatch(run -> needed.contains(run.root().file()));
   }

@@ -98,7 +98,7 @@ public final class IndexUpkeep implements AutoCloseable {
    */
   private Optional<TableLog> flushed(long tableId, long position) {
     while (true) {
-      Optional<TableLog> log = history.findLog(tableId, 0, position);
+      Optional<TableLog> log = history.findLog(tableId, 0, Math.max(position, history.position()));
       if (log.isEmpty() || log.get().tail().isEmpty()) {
         return log;
       }
@@ -157,7 +157,7 @@ public final class IndexUpkeep implements AutoCloseable {
 
     /** False if nothing was left to do. */
     private boolean buildNext() {
-      Optional<TableLog> log = flushed(tableId, Math.max(position, history.position()));
+      Optional<TableLog> log = flushed(tableId, position);
       List<Run> runs = unfitRuns(log);
       if (runs.isEmpty()) {
         return false;

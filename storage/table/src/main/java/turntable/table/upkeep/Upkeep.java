@@ -1,5 +1,8 @@
 package turntable.table.upkeep;
 
+import turntable.table.format.Segment;
+import java.util.stream.Collectors;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -158,13 +161,13 @@ public record Upkeep(TableHistory history, FileStore store) {
     for (int attempt = 0; attempt < MAX_SWAP_ATTEMPTS; attempt++) {
       TableLog log = history.log(tableId, Long.MAX_VALUE, start.position());
       Checkpoint current = Checkpoint.of(log);
-      int index = Collections.indexOfSubList(roots(current.runs()), roots(inputs));
+      int index = Collections.indexOfSubList(files(current.runs()), files(inputs));
       if (index < 0) {
         return false;
       }
       List<Run> runs = new ArrayList<>(current.runs());
       runs.subList(index, index + inputs.size()).clear();
-      runs.addAll(index, merged);
+      runs.addAll(index, merged.stream().map(Run::withoutGuides).toList());
       // Writing guides takes time, in which a flush may get in again and again.
       if (swap(
           log,
@@ -180,8 +183,14 @@ public record Upkeep(TableHistory history, FileStore store) {
     return false;
   }
 
-  private static List<FileName> roots(List<Run> runs) {
-    return runs.stream().map(run -> run.root().file()).toList();
+  /**
+   * Indexes count too: a new run takes over its inputs' files, and clean-up may have deleted those
+   * of an index that an input has lost. Guides change at every swap, and are never taken over.
+   */
+  private static List<Set<FileName>> files(List<Run> runs) {
+    return runs.stream()
+        .map(run -> run.withoutGuides().roots().stream().map(Segment::file).collect(Collectors.toSet()))
+        .toList();
   }
 
   private RunMerger merger(TableLog log) {
