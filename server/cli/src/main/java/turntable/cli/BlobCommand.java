@@ -22,7 +22,7 @@ final class BlobCommand {
   int add(@Parameters(paramLabel = "NAME") String name, @Mixin DirectoryOption where)
       throws IOException {
     Member member = where.directory().description().node(name).member(0);
-    return move(where, repair -> repair.add(member), name + " has its share.");
+    return move(where, name, repair -> repair.add(member), name + " has its share.");
   }
 
   @Command(
@@ -31,7 +31,7 @@ final class BlobCommand {
           "Move the data off a blob node, which may be dead. Then stop it and delete it from cluster.json.")
   int remove(@Parameters(paramLabel = "NAME") String name, @Mixin DirectoryOption where)
       throws IOException {
-    return move(where, repair -> repair.remove(name), name + " is no longer needed.");
+    return move(where, name, repair -> repair.remove(name), name + " is no longer needed.");
   }
 
   @Command(
@@ -54,7 +54,8 @@ final class BlobCommand {
   }
 
   /** The controller runs the same rounds, so the move goes on if this command is interrupted. */
-  private static int move(DirectoryOption where, Consumer<BlobRepair> change, String done)
+  private static int move(
+      DirectoryOption where, String name, Consumer<BlobRepair> change, String done)
       throws IOException {
     if (where.directory().description().s3() != null) {
       throw new IllegalArgumentException(
@@ -65,15 +66,17 @@ final class BlobCommand {
         .withCatalog((transport, catalog) -> {
           BlobRepair repair = new BlobRepair(transport, catalog);
           change.accept(repair);
-          for (BlobRepair.Report report = repair.repair();
-              report.movingGroups() > 0;
-              report = repair.repair()) {
-            System.out.println(
-                report.movingGroups()
-                    + " groups are moving"
-                    + (report.nodesDown().isEmpty() ? "" : "; down: " + report.nodesDown()));
-            LockSupport.parkNanos(ROUND_PAUSE.toNanos());
-          }
+          repair.finishMoving(
+              name,
+              report -> {
+                System.out.println(
+                    report.movingGroups()
+                        + " groups are moving, and "
+                        + report.shortGroups()
+                        + " lack a copy"
+                        + (report.nodesDown().isEmpty() ? "" : "; down: " + report.nodesDown()));
+                LockSupport.parkNanos(ROUND_PAUSE.toNanos());
+              });
           System.out.println(done);
           return 0;
         });

@@ -10,6 +10,7 @@ import turntable.cli.cluster.ClusterDirectory;
 import turntable.cli.cluster.HeapGrowth;
 import turntable.cli.cluster.LocalCluster;
 import turntable.cli.cluster.Node;
+import turntable.cli.cluster.NodeDescription;
 import turntable.cli.cluster.NodeLauncher;
 import turntable.cli.cluster.NodeLock;
 import turntable.cli.cluster.TimeSlices;
@@ -23,11 +24,17 @@ final class NodeCommand {
   int start(@Parameters(paramLabel = "NAME") String name, @Mixin DirectoryOption where)
       throws IOException {
     LocalCluster cluster = where.cluster();
-    System.out.println(
-        name
-            + (cluster.start(cluster.description().node(name))
-                ? " is up."
-                : " is running, and waits for the catalog's members."));
+    NodeDescription node = cluster.description().node(name);
+    if (!cluster.start(node)) {
+      System.out.println(name + " is running, and waits for the catalog's members.");
+    } else if (cluster.awaitRefill(
+        node, () -> System.out.println(name + " is copying the files that it lacks."))) {
+      System.out.println(name + " is up.");
+    } else {
+      System.out.println(
+          name
+              + " is running, and waits for other blob nodes or for room on its disk. It may lack files, so replace no other disk.");
+    }
     return 0;
   }
 
@@ -67,6 +74,7 @@ final class NodeCommand {
       HeapGrowth.start();
       node.start();
       lock.markReady();
+      node.awaitRefill(lock);
       LoggerFactory.getLogger(NodeCommand.class).info("{} is up", name);
       node.awaitStop();
     }

@@ -17,6 +17,7 @@ import turntable.catalog.api.Member;
 import turntable.cli.cluster.ClusterDirectory;
 import turntable.cli.cluster.LocalCluster;
 import turntable.cli.cluster.NodeDescription;
+import turntable.cli.cluster.NodeLock;
 
 @Command(name = "status", description = "Show the nodes, and the state of the catalog.")
 final class StatusCommand implements Callable<Integer> {
@@ -48,18 +49,19 @@ final class StatusCommand implements Callable<Integer> {
     List<NodeStatus> nodes = new ArrayList<>();
     for (NodeDescription node : cluster.nodes()) {
       Long pid = cluster.process(node).map(ProcessHandle::pid).orElse(null);
+      boolean refilling = NodeLock.isRefilling(where.directory(), node);
       String health =
           catalog.members().stream()
               .filter(seat -> seat.address().equals(node.address()))
               .map(seat -> lowerCase(seat.health()))
               .findFirst()
-              .orElse(null);
+              .orElse(refilling ? "refilling" : null);
       nodes.add(
           new NodeStatus(
               node.name(),
               node.role(),
               pid,
-              pid != null,
+              pid != null && !refilling,
               where.directory().dataDirectory(node).toString(),
               where.directory().logFile(node).toString(),
               node.address().toString(),
@@ -83,7 +85,10 @@ final class StatusCommand implements Callable<Integer> {
       nodes.forEach(node ->
           System.out.printf(
               "%-14s %-21s %-5s %s%n",
-              node.name(), node.address(), node.up() ? "up" : "down", detail(node)));
+              node.name(),
+              node.address(),
+              node.up() ? "up" : node.pid() == null ? "down" : "wait",
+              detail(node)));
       if (where.directory().machine().isPresent()) {
         catalog
             .members()
@@ -112,7 +117,7 @@ final class StatusCommand implements Callable<Integer> {
   }
 
   private static String detail(NodeStatus node) {
-    return !node.up()
+    return node.pid() == null
         ? ""
         : "pid "
             + node.pid()

@@ -57,6 +57,7 @@ public final class BlobNode implements AutoCloseable {
   private final Settings settings;
   private final ObjectDirectory directory;
   private final PlacementEntry placement;
+  private final BlobRepair repair;
   private final ExecutorService writers =
       Executors.newFixedThreadPool(
           WRITER_THREADS, Thread.ofPlatform().daemon().name("blob-writer-", 0).factory());
@@ -82,6 +83,7 @@ public final class BlobNode implements AutoCloseable {
       throw new UncheckedIOException("cannot use " + settings.directory() + " for blobs", e);
     }
     placement = new PlacementEntry(catalog);
+    repair = new BlobRepair(transport, catalog);
     transport.serve(
         BlobProtocol.PUT, put -> CompletableFuture.supplyAsync(() -> put(put), writers));
     transport.serveBlocking(
@@ -126,9 +128,17 @@ public final class BlobNode implements AutoCloseable {
             new Puller(
                     transport,
                     fetching,
+                    directory::contains,
                     put -> Transport.await(CompletableFuture.supplyAsync(() -> put(put), writers)))
                 .pull(pull));
     starting = Thread.ofVirtual().name("blob-start").start(() -> found(catalog));
+  }
+
+  /** Starts to copy what this node lacks. It must have joined the fleet under this name. */
+  public Refill refill(String name) {
+    Refill refill = new Refill();
+    Thread.ofVirtual().name("blob-refill").start(() -> refill.run(name, repair, directory));
+    return refill;
   }
 
   /** Makes the placement if this is a new cluster. */

@@ -4,11 +4,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -32,6 +36,8 @@ public final class BlobRepair {
    * @param shortGroups groups that still have a member that is down, full or lacks an object
    * @param movingGroups groups that are changing nodes
    * @param unfinished whether copying stopped only because the round was over
+   * @param settled whether the placement needed no change, and every node that answered has its
+   *     files
    */
   public record Report(
       long objects,
@@ -40,7 +46,8 @@ public final class BlobRepair {
       int movingGroups,
       List<String> nodesDown,
       int nodes,
-      boolean unfinished) {
+      boolean unfinished,
+      boolean settled) {
     public boolean healthy() {
       return shortGroups == 0 && movingGroups == 0;
     }
@@ -65,7 +72,8 @@ public final class BlobRepair {
   public static final int GROUPS = Placement.LEAST_GROUPS;
 
   /** The members that are now known to hold everything that was acknowledged before the round. */
-  private record Outcome(List<String> complete, long copied, boolean unfinished) {}
+  private record Outcome(
+      List<String> heard, List<String> complete, long copied, boolean unfinished) {}
 
   private final Nodes nodes;
   private final PlacementEntry entry;
@@ -81,24 +89,19 @@ public final class BlobRepair {
     PlacementEntry.Found found = entry.require();
     Placement map = found.placement();
     Map<String, BlobProtocol.Digests> digests = digests(map);
-    Map<Integer, Map<String, BlobProtocol.Digest>> held = new HashMap<>();
-    digests.forEach((node, own) ->
-        own.groups()
-            .forEach((group, digest) ->
-                held.computeIfAbsent(group, _ -> new TreeMap<>()).put(node, digest)));
+    Map<Integer, Map<String, BlobProtocol.Digest>> held = byGroup(digests);
     List<Outcome> outcomes =
         each(
             map.groups().size(),
             Math.max(LEAST_GROUPS_AT_ONCE, digests.size()),
             group -> repairGroup(map, group, digests.keySet(), held.getOrDefault(group, Map.of())));
     // A move may end with one member down or full: the other two then hold as much as any put left.
-    Placement next =
+    Optional<Placement> wanted =
         map.advance(group ->
-                !outcomes.get(group).unfinished()
-                    && outcomes.get(group).complete().size()
-                        >= map.groups().get(group).acknowledgements())
-            .filter(changed -> entry.replace(found, changed))
-            .orElse(map);
+            !outcomes.get(group).unfinished()
+                && outcomes.get(group).complete().size()
+                    >= map.groups().get(group).acknowledgements());
+    Placement next = wanted.filter(changed -> entry.replace(found, changed)).orElse(map);
     return new Report(
         held.values().stream()
             .mapToLong(group ->
@@ -114,46 +117,117 @@ public final class BlobRepair {
         (int) next.groups().stream().filter(Placement.Group::isMoving).count(),
         next.names().stream().filter(node -> !digests.containsKey(node)).toList(),
         map.nodes().size(),
-        outcomes.stream().anyMatch(Outcome::unfinished));
+        outcomes.stream().anyMatch(Outcome::unfinished),
+        wanted.isEmpty()
+            && IntStream.range(0, outcomes.size())
+                .allMatch(group ->
+                    isSettled(map.groups().get(group), outcomes.get(group), digests.keySet())));
+  }
+
+  private static boolean isSettled(Placement.Group group, Outcome outcome, Set<String> up) {
+    return !group.isMoving()
+        && group.members().stream().filter(up::contains).allMatch(outcome.complete()::contains);
+  }
+
+  private static Map<Integer, Map<String, BlobProtocol.Digest>> byGroup(
+      Map<String, BlobProtocol.Digests> digests) {
+    Map<Integer, Map<String, BlobProtocol.Digest>> held = new HashMap<>();
+    digests.forEach((node, own) ->
+        own.groups()
+            .forEach((group, digest) ->
+                held.computeIfAbsent(group, _ -> new TreeMap<>()).put(node, digest)));
+    return held;
+  }
+
+  /** What a round for one node did: {@code complete} has the groups of which it now has all. */
+  record Refilled(Set<Integer> complete, long copied, boolean done) {}
+
+  /**
+   * A round for one node's groups, apart from those that are known to be {@code complete}. A node
+   * with a {@code newDisk} must hear from all of a group, since any one may share a put with its
+   * old disk alone.
+   */
+  Refilled refill(String node, boolean newDisk, Set<Integer> complete) {
+    Placement map = entry.require().placement();
+    List<Integer> due =
+        IntStream.range(0, map.groups().size())
+            .filter(group ->
+                map.groups().get(group).members().contains(node) && !complete.contains(group))
+            .boxed()
+            .toList();
+    Map<String, BlobProtocol.Digests> digests = digests(map);
+    Map<Integer, Map<String, BlobProtocol.Digest>> held = byGroup(digests);
+    List<Outcome> outcomes =
+        each(
+            due.size(),
+            LEAST_GROUPS_AT_ONCE,
+            i ->
+                fill(
+                    map,
+                    due.get(i),
+                    digests.keySet(),
+                    held.getOrDefault(due.get(i), Map.of()),
+                    node::equals));
+    Set<Integer> found = new HashSet<>(complete);
+    for (int i = 0; i < due.size(); i++) {
+      Placement.Group group = map.groups().get(due.get(i));
+      List<String> heard = outcomes.get(i).heard();
+      if (outcomes.get(i).complete().contains(node)
+          && (!newDisk || heard.containsAll(group.holders()))) {
+        found.add(due.get(i));
+      }
+    }
+    return new Refilled(
+        found, outcomes.stream().mapToLong(Outcome::copied).sum(), found.containsAll(due));
   }
 
   private Outcome repairGroup(
       Placement map, int number, Set<String> up, Map<String, BlobProtocol.Digest> held) {
     Placement.Group group = map.groups().get(number);
-    List<String> heard =
-        Stream.concat(group.holders().stream().filter(up::contains), held.keySet().stream())
-            .distinct()
-            .toList();
-    Outcome outcome = new Outcome(group.members().stream().filter(up::contains).toList(), 0, false);
-    BlobProtocol.InGroup request =
-        new BlobProtocol.InGroup(map.version(), number, map.groups().size());
-    if (heard.stream()
-            .map(node -> held.getOrDefault(node, BlobProtocol.Digest.EMPTY))
-            .distinct()
-            .count()
-        > 1) {
-      Map<String, BlobProtocol.Names> inventories =
-          nodes.ask(map, heard, BlobProtocol.INVENTORY, request, WAIT);
-      heard = List.copyOf(inventories.keySet());
-      outcome = copyMissing(map, group, inventories);
-    }
-    if (!group.isCoveredBy(heard)) {
-      return new Outcome(List.of(), outcome.copied(), outcome.unfinished());
-    }
+    Outcome outcome = fill(map, number, up, held, _ -> true);
     if (outcome.complete().size() == group.members().size()) {
       nodes.ask(
           map,
-          heard.stream().filter(node -> !group.holders().contains(node)).toList(),
+          outcome.heard().stream().filter(node -> !group.holders().contains(node)).toList(),
           BlobProtocol.RELEASE,
-          request,
+          new BlobProtocol.InGroup(map.version(), number, map.groups().size()),
           WAIT);
     }
     return outcome;
   }
 
+  /** Has the {@code chosen} members of a group copy what any node has of it. */
+  private Outcome fill(
+      Placement map,
+      int number,
+      Set<String> up,
+      Map<String, BlobProtocol.Digest> held,
+      Predicate<String> chosen) {
+    Placement.Group group = map.groups().get(number);
+    List<String> heard =
+        Stream.concat(group.holders().stream().filter(up::contains), held.keySet().stream())
+            .distinct()
+            .toList();
+    List<String> members = group.members().stream().filter(up::contains).filter(chosen).toList();
+    Outcome outcome = new Outcome(heard, members, 0, false);
+    if (heard.stream()
+            .map(node -> held.getOrDefault(node, BlobProtocol.Digest.EMPTY))
+            .distinct()
+            .count()
+        > 1) {
+      BlobProtocol.InGroup request =
+          new BlobProtocol.InGroup(map.version(), number, map.groups().size());
+      outcome =
+          copyMissing(map, members, nodes.ask(map, heard, BlobProtocol.INVENTORY, request, WAIT));
+    }
+    return group.isCoveredBy(outcome.heard())
+        ? outcome
+        : new Outcome(outcome.heard(), List.of(), outcome.copied(), outcome.unfinished());
+  }
+
   /** Has each member fetch what it lacks of the inventories. */
   private Outcome copyMissing(
-      Placement map, Placement.Group group, Map<String, BlobProtocol.Names> inventories) {
+      Placement map, List<String> members, Map<String, BlobProtocol.Names> inventories) {
     Map<String, List<String>> holders = new TreeMap<>();
     inventories.forEach((node, held) ->
         held.names()
@@ -161,7 +235,7 @@ public final class BlobRepair {
     List<String> complete = new ArrayList<>();
     long copied = 0;
     boolean unfinished = false;
-    for (String member : group.members().stream().filter(inventories::containsKey).toList()) {
+    for (String member : members.stream().filter(inventories::containsKey).toList()) {
       List<BlobProtocol.Wanted> lacking =
           holders.entrySet().stream()
               .filter(object -> !object.getValue().contains(member))
@@ -187,7 +261,7 @@ public final class BlobRepair {
         }
       }
     }
-    return new Outcome(complete, copied, unfinished);
+    return new Outcome(List.copyOf(inventories.keySet()), complete, copied, unfinished);
   }
 
   /** The holders take turns at being asked first. */
@@ -284,6 +358,23 @@ public final class BlobRepair {
               + " blob nodes; add another first");
     }
     change(found, new Placement.Node(name, node.zone(), node.address(), true));
+  }
+
+  /**
+   * Runs rounds until every group is at rest and every running node has its files. If {@code node}
+   * has left and still runs, the nodes that are down must have theirs too: its disk may hold the
+   * third copy.
+   */
+  public void finishMoving(String node, Consumer<Report> unfinished) {
+    boolean alive = true;
+    while (true) {
+      Report report = repair();
+      alive &= !report.nodesDown().contains(node);
+      if (report.settled() && (report.healthy() || !alive || nodes().contains(node))) {
+        return;
+      }
+      unfinished.accept(report);
+    }
   }
 
   /**

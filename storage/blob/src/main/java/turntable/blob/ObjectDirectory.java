@@ -40,6 +40,10 @@ final class ObjectDirectory {
   private final Path objects;
   private final Path incoming;
   private final Path damaged;
+
+  /** Exists from when this disk has been filled until it loses a directory. */
+  private final Path filled;
+
   private final List<NavigableSet<String>> names = new ArrayList<>();
   private final AtomicLongArray hashes = new AtomicLongArray(Placement.MOST_GROUPS);
   private final AtomicIntegerArray counts = new AtomicIntegerArray(Placement.MOST_GROUPS);
@@ -49,11 +53,15 @@ final class ObjectDirectory {
     objects = Files.createDirectories(root.resolve("objects"));
     incoming = Files.createDirectories(root.resolve("incoming"));
     damaged = Files.createDirectories(root.resolve("damaged"));
+    filled = root.resolve("filled");
     for (Path unfinished : filesIn(incoming)) {
       Files.delete(unfinished);
     }
     for (int group = 0; group < Placement.LEAST_GROUPS; group++) {
       names.add(new ConcurrentSkipListSet<>());
+      if (!Files.isDirectory(directory(group))) {
+        Files.deleteIfExists(filled);
+      }
       List<Path> files = filesIn(Files.createDirectories(directory(group)));
       for (Path file : files) {
         String name = file.getFileName().toString().replace('+', '/');
@@ -73,6 +81,14 @@ final class ObjectDirectory {
 
   static boolean isValid(String name) {
     return NAME.matcher(name).matches();
+  }
+
+  boolean isNew() {
+    return !Files.exists(filled);
+  }
+
+  void markFilled() throws IOException {
+    Files.write(filled, new byte[0]);
   }
 
   long usableBytes() {
@@ -163,6 +179,7 @@ final class ObjectDirectory {
     for (int group = 0; group < Placement.LEAST_GROUPS; group++) {
       if (!Files.isDirectory(directory(group))) {
         names.get(group).forEach(this::forget);
+        Files.deleteIfExists(filled);
         Files.createDirectories(directory(group));
         sync(objects);
         sync(requireNonNull(objects.getParent()));

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import turntable.blob.BlobProtocol.Pulled;
 import turntable.blob.BlobProtocol.Stored;
@@ -25,6 +26,7 @@ final class Puller {
 
   private final Transport transport;
   private final Throttle throttle;
+  private final Predicate<String> held;
   private final Function<BlobProtocol.Put, Stored> store;
   private final Deadline end = Deadline.after(WORKING_TIME);
   private final Set<Address> silent = new HashSet<>();
@@ -32,9 +34,14 @@ final class Puller {
   private boolean refused;
   private boolean late;
 
-  Puller(Transport transport, Throttle throttle, Function<BlobProtocol.Put, Stored> store) {
+  Puller(
+      Transport transport,
+      Throttle throttle,
+      Predicate<String> held,
+      Function<BlobProtocol.Put, Stored> store) {
     this.transport = transport;
     this.throttle = throttle;
+    this.held = held;
     this.store = store;
   }
 
@@ -48,6 +55,11 @@ final class Puller {
   }
 
   private byte @Nullable [] copy(long map, BlobProtocol.Wanted wanted) {
+    // Another round may have brought it.
+    if (held.test(wanted.name())) {
+      copied++;
+      return null;
+    }
     late = end.passed();
     // An object that cannot be fetched may just have been deleted. The next round will tell.
     byte[] contents = late ? null : fetch(wanted);

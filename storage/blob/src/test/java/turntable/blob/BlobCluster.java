@@ -87,6 +87,16 @@ final class BlobCluster implements AutoCloseable {
     repair.add(catalog.fleet().members().getLast());
   }
 
+  Refill refill(String name) {
+    return running.get(name).node().refill(name);
+  }
+
+  /** Stops the node, and gives it an empty disk. */
+  void wipe(String name) throws IOException {
+    stop(name);
+    Files.move(root.resolve(name), Files.createTempDirectory(root, "old").resolve(name));
+  }
+
   void stop(String name) {
     Running node = running.remove(name);
     node.node().close();

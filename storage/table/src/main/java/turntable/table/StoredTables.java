@@ -100,8 +100,7 @@ public final class StoredTables implements Tables, AutoCloseable {
       Failures.run(() -> versions.refresh(tableId, position));
       contents = Objects.requireNonNullElse(recent.find(version), contents);
     }
-    Base base =
-        new Base(tableId, version, contents, () -> versions.reload(tableId, version));
+    Base base = new Base(tableId, version, contents, () -> versions.reload(tableId, version));
     recent.noteSeen(version, position, definition);
     return new LayeredSnapshot(store, base, schema, Contents.EMPTY);
   }

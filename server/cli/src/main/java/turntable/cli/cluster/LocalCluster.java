@@ -28,6 +28,7 @@ public final class LocalCluster {
   /** A proxy with thousands of clients takes 35 s to hand them over. */
   private static final Duration STOP_WAIT = Duration.ofSeconds(45);
 
+  private static final Duration SHORT_REFILL = Duration.ofSeconds(10);
   private static final Duration STATUS_WAIT = Duration.ofSeconds(3);
   private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
   private static final Path SETSID = Path.of("/usr/bin/setsid");
@@ -80,6 +81,12 @@ public final class LocalCluster {
       started.values().forEach(Process::destroyForcibly);
       throw e;
     }
+    // The cluster answers meanwhile, so a long refill is not waited for.
+    Deadline patience = Deadline.after(SHORT_REFILL);
+    await(
+        started,
+        node -> !NodeLock.isCopying(directory, node) || patience.passed(),
+        Deadline.after(START_WAIT));
   }
 
   /**
@@ -107,6 +114,26 @@ public final class LocalCluster {
           node.name() + " cannot join the catalog at " + conflict.get());
     }
     return false;
+  }
+
+  /**
+   * Waits for as long as a node that serves is copying files, and returns whether it then has them
+   * all. {@code ifLong} runs once if that takes a while.
+   */
+  public boolean awaitRefill(NodeDescription node, Runnable ifLong) throws IOException {
+    Deadline notice = Deadline.after(SHORT_REFILL);
+    for (boolean told = false; NodeLock.isCopying(directory, node); ) {
+      if (!told && notice.passed()) {
+        told = true;
+        ifLong.run();
+      }
+      LockSupport.parkNanos(POLL_NANOS);
+    }
+    boolean refilled = !NodeLock.isRefilling(directory, node);
+    if (process(node).isEmpty()) {
+      throw failure(node, "stopped");
+    }
+    return refilled;
   }
 
   private Optional<String> versionConflict() throws IOException {

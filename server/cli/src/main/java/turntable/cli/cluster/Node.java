@@ -13,10 +13,12 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import turntable.blob.BlobNode;
 import turntable.blob.BlobStore;
+import turntable.blob.Refill;
 import turntable.catalog.CatalogClient;
 import turntable.catalog.CatalogNode;
 import turntable.catalog.api.Catalog;
@@ -69,6 +71,8 @@ public final class Node implements AutoCloseable {
   private final Monitor monitor = new Monitor();
   private final Deque<AutoCloseable> parts = new ConcurrentLinkedDeque<>();
   private final CompletableFuture<Method.Nothing> stopped = new CompletableFuture<>();
+
+  private volatile @Nullable Refill refill;
 
   /** Starts listening. {@code wrapper} lets a test stand between the node and the network. */
   public Node(ClusterDirectory directory, String name, UnaryOperator<Transport> wrapper)
@@ -132,12 +136,16 @@ public final class Node implements AutoCloseable {
         monitor.add(page -> Metrics.ofCatalog(page, catalog, member.address()));
       }
       case BLOB -> {
-        own(
-            new BlobNode(
-                transport,
-                catalog,
-                new BlobNode.Settings(data, cluster.withRole(Member.Role.BLOB).size())));
+        BlobNode node =
+            own(
+                new BlobNode(
+                    transport,
+                    catalog,
+                    new BlobNode.Settings(data, cluster.withRole(Member.Role.BLOB).size())));
         catalog.join(member, () -> Long.MAX_VALUE);
+        Refill started = own(node.refill(member.name()));
+        refill = started;
+        monitor.refillingUntil(started.done());
       }
       case ENGINE_A, ENGINE_B -> {
         if (self.engine() == null) {
@@ -279,6 +287,14 @@ public final class Node implements AutoCloseable {
     return own(
         new StoredTables(
             catalog, store, StoredTables.Settings.defaults(tableCacheBytes(self.memoryMb()))));
+  }
+
+  /** Waits until a blob node has its files, or has stopped. Other nodes have none to wait for. */
+  public void awaitRefill(NodeLock lock) throws IOException {
+    Refill running = refill;
+    if (running != null) {
+      lock.follow(running, stopped);
+    }
   }
 
   /** Waits until the node is closed, or has stopped itself, as on a full disk. */

@@ -9,6 +9,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import turntable.blob.Refill;
+import turntable.catalog.api.Member;
+import turntable.net.Transport;
 
 /**
  * Says whether a node runs, by locks on a file that has its process id. The system drops them when
@@ -21,7 +25,12 @@ public final class NodeLock implements AutoCloseable {
   private static final int RUNNING = 1;
   private static final int READY = 2;
 
+  // A blob node has the first from its start until it has its files.
+  private static final int REFILLING = 3;
+  private static final int STALLED = 4;
+
   private final FileChannel file;
+  private final Optional<FileLock> refilling;
 
   public NodeLock(ClusterDirectory directory, NodeDescription node) throws IOException {
     file =
@@ -32,11 +41,27 @@ public final class NodeLock implements AutoCloseable {
       throw new IllegalStateException(node.name() + " is already running");
     }
     file.truncate(0).write(UTF_8.encode(String.valueOf(ProcessHandle.current().pid())));
+    refilling =
+        node.memberRole() == Member.Role.BLOB
+            ? Optional.of(file.lock(REFILLING, 1, false))
+            : Optional.empty();
     file.lock(RUNNING, 1, false);
   }
 
   public void markReady() throws IOException {
     file.lock(READY, 1, false);
+  }
+
+  /** Shows the refill's progress. Returns when it is done, or the node has stopped. */
+  public void follow(Refill refill, CompletableFuture<?> stopped) throws IOException {
+    Transport.await(CompletableFuture.anyOf(refill.done(), refill.stalled(), stopped));
+    if (!refill.done().isDone()) {
+      file.lock(STALLED, 1, false);
+      Transport.await(CompletableFuture.anyOf(refill.done(), stopped));
+    }
+    if (refill.done().isDone()) {
+      refilling.orElseThrow().release();
+    }
   }
 
   @Override
@@ -55,6 +80,16 @@ public final class NodeLock implements AutoCloseable {
   public static boolean isReady(ClusterDirectory directory, NodeDescription node)
       throws IOException {
     return isHeld(directory.lockFile(node), READY);
+  }
+
+  public static boolean isRefilling(ClusterDirectory directory, NodeDescription node)
+      throws IOException {
+    return isHeld(directory.lockFile(node), REFILLING);
+  }
+
+  /** Whether it is refilling, and waiting for that is of use. */
+  static boolean isCopying(ClusterDirectory directory, NodeDescription node) throws IOException {
+    return isRefilling(directory, node) && !isHeld(directory.lockFile(node), STALLED);
   }
 
   private static synchronized boolean isHeld(Path path, int which) throws IOException {

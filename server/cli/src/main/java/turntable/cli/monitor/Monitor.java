@@ -13,6 +13,8 @@ import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -33,6 +35,7 @@ public final class Monitor implements AutoCloseable {
   private final List<Consumer<Exposition>> sources = new CopyOnWriteArrayList<>();
   private volatile Supplier<Optional<String>> trouble = () -> Optional.of("starting");
   private volatile @Nullable HttpServer server;
+  private volatile BooleanSupplier refilling = () -> false;
 
   /** As many as the server's limit on connections. */
   private final ExecutorService threads =
@@ -70,6 +73,10 @@ public final class Monitor implements AutoCloseable {
     sources.add(source);
   }
 
+  public void refillingUntil(Future<?> done) {
+    refilling = () -> !done.isDone();
+  }
+
   public void serving(Catalog catalog, Member self) {
     add(page -> Metrics.ofFleet(page, catalog.fleet()));
     accepting =
@@ -83,6 +90,9 @@ public final class Monitor implements AutoCloseable {
             Transport.await(catalog.readPoint(new long[0], Deadline.after(MAX_CATALOG_WAIT)));
           } catch (RpcException _) {
             return Optional.of("no majority of the catalog answers");
+          }
+          if (refilling.getAsBoolean()) {
+            return Optional.of("refilling");
           }
           return catalog.fleet().members().contains(self)
               ? Optional.empty()

@@ -44,12 +44,13 @@ public final class SegmentedLog implements Closeable {
   private volatile long flushed;
 
   SegmentedLog(
- Disk disk, LogMarks marks,
+      Disk disk,
+      LogMarks marks,
       long segmentBytes,
       NavigableMap<String, Long> highestIndexes,
       LogRecord.Vote vote) {
     this.disk = disk;
-this.marks = marks;
+    this.marks = marks;
     this.segmentBytes = segmentBytes;
     this.highestIndexes = highestIndexes;
     this.vote = vote;
@@ -114,7 +115,7 @@ this.marks = marks;
     file.append(frame);
     file.sync();
     written += frame.length;
- marks.advance(end());
+    marks.advance(end());
     highestIndexes.merge(highestIndexes.lastKey(), highestIndex(records), Math::max);
   }
 

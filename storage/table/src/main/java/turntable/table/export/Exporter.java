@@ -167,7 +167,8 @@ public final class Exporter {
     new Lease(runs, List.of()).store(blobs, newName(log, FileName.Kind.LEASE));
     // Only a position taken after the lease shows every swap that a sweep can have acted on.
     TableLog now = history.log(log.head().id(), 0, history.position());
-    Set<FileName> needed = new Reachable(store, now, log.position())
+    Set<FileName> needed =
+        new Reachable(store, now, log.position())
             .runs().stream().map(run -> run.root().file()).collect(Collectors.toSet());
     return runs.stream().allMatch(run -> needed.contains(run.root().file()));
   }

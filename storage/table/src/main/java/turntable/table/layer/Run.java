@@ -46,7 +46,10 @@ public record Run(List<Integer> keyIds, Segment root, @Since(2) List<Index> inde
   }
 
   public Run withoutGuides() {
-    return new Run(keyIds, root, indexes.stream().map(index -> new Index(index.fingerprint, index.root)).toList());
+    return new Run(
+        keyIds,
+        root,
+        indexes.stream().map(index -> new Index(index.fingerprint, index.root)).toList());
   }
 
   /** The top of its rows and of each index. All its files are under these. */

@@ -1,12 +1,11 @@
 package turntable.table.upkeep;
 
-import turntable.table.format.Segment;
-import java.util.stream.Collectors;
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import turntable.blob.BlobException;
 import turntable.catalog.api.TableLog;
 import turntable.net.Transport;
@@ -19,6 +18,7 @@ import turntable.table.format.Edits;
 import turntable.table.format.FileName;
 import turntable.table.format.History;
 import turntable.table.format.Schema;
+import turntable.table.format.Segment;
 import turntable.table.index.IndexGuides;
 import turntable.table.layer.Layer;
 import turntable.table.layer.MemoryLayer;
@@ -189,7 +189,8 @@ public record Upkeep(TableHistory history, FileStore store) {
    */
   private static List<Set<FileName>> files(List<Run> runs) {
     return runs.stream()
-        .map(run -> run.withoutGuides().roots().stream().map(Segment::file).collect(Collectors.toSet()))
+        .map(run ->
+            run.withoutGuides().roots().stream().map(Segment::file).collect(Collectors.toSet()))
         .toList();
   }
 

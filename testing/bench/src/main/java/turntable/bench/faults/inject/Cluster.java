@@ -106,8 +106,9 @@ public final class Cluster implements AutoCloseable {
     return Objects.requireNonNull(volumes.get(site));
   }
 
+  /** Whether its process runs, as that of a blob node does while it refills. */
   boolean isUp(Site site) {
-    return statusOf(site).path("up").asBoolean();
+    return statusOf(site).path("pid").isNumber();
   }
 
   public Endpoint endpoint() throws IOException {

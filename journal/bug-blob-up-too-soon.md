@@ -1,0 +1,13 @@
+# Blob nodes were "up", and "no longer needed", too soon (B94, B100)
+
+**Seen.** Three disks replaced in turn, each after `node start` had said "is up", lost a table. `blob remove` ended while files had two copies elsewhere.
+
+**Cause.** A blob node was ready once it had joined the fleet; only the controller refilled it, and the node never learnt of that. `blob remove` ended
+at the first round with no moving group, which is also what a round reports when it loses the race to store the first step.
+
+**Fix.** A starting node refills itself (`Refill`), and `node start`, `status` and `/health` wait for that. A new disk must hear from all the other nodes of
+each group. `blob add` and `blob remove` end only after a round that changes nothing and finds every running node complete.
+
+**Cost.** `node start` of an empty node takes as long as the copy. Removing a live node waits while another is dead.
+
+**Test.** `ReplacingNodesTest`.

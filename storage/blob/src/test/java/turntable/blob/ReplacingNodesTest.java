@@ -1,0 +1,106 @@
+package turntable.blob;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import turntable.catalog.api.Catalog;
+
+/** Once a node is said to be refilled or removed, the next disk may go. */
+@Timeout(60)
+final class ReplacingNodesTest {
+  private static final int FILES = 40;
+
+  @TempDir Path root;
+
+  private static void write(BlobCluster cluster) {
+    for (int i = 0; i < FILES; i++) {
+      cluster.store.put("tables/" + i, new byte[] {(byte) i});
+    }
+  }
+
+  @Test
+  void everyDiskIsReplacedInTurnWithNoRepairRunning() throws IOException {
+    try (BlobCluster cluster = new BlobCluster(root, 3)) {
+      write(cluster);
+      for (String name : List.of("b0", "b1", "b2")) {
+        cluster.wipe(name);
+        cluster.start(name);
+        cluster.refill(name).done().join();
+        assertThat(cluster.files(name)).hasSize(FILES);
+      }
+    }
+  }
+
+  @Test
+  void aNewDiskWaitsForTheNodeThatSharedItsPuts() throws IOException {
+    try (BlobCluster cluster = new BlobCluster(root, 3)) {
+      cluster.stop("b2");
+      write(cluster);
+      cluster.start("b2");
+      cluster.stop("b1");
+      cluster.wipe("b0");
+      cluster.start("b0");
+      assertThat(cluster.repair.refill("b0", true, Set.of()).done()).isFalse();
+      Refill refill = cluster.refill("b0");
+      cluster.start("b1");
+      refill.done().join();
+      assertThat(cluster.files("b0")).hasSize(FILES);
+
+      // With its own disk, it and one other node cover every put.
+      cluster.stop("b1");
+      cluster.stop("b0");
+      cluster.start("b0");
+      cluster.refill("b0").done().join();
+    }
+  }
+
+  @Test
+  void aRemovalThatLosesARaceStillWaitsForItsFiles() {
+    try (BlobCluster cluster = new BlobCluster(root, 4)) {
+      write(cluster);
+      cluster.repair.remove("b0");
+      AtomicBoolean first = new AtomicBoolean(true);
+      Catalog overtaken =
+          (Catalog)
+              Proxy.newProxyInstance(
+                  getClass().getClassLoader(),
+                  new Class<?>[] {Catalog.class},
+                  (_, method, arguments) -> {
+                    if (method.getName().equals("commit") && first.getAndSet(false)) {
+                      cluster.repair.repair();
+                    }
+                    return method.invoke(cluster.catalog, arguments);
+                  });
+      new BlobRepair(cluster.client, overtaken).finishMoving("b0", _ -> {});
+      assertThat(cluster.repair.nodes()).doesNotContain("b0");
+      List.of("b1", "b2", "b3").forEach(name -> assertThat(cluster.files(name)).hasSize(FILES));
+    }
+  }
+
+  @Test
+  void aRunningNodeIsNeededUntilItsFilesHaveThreeOtherCopies() {
+    try (BlobCluster cluster = new BlobCluster(root, 4)) {
+      cluster.stop("b3");
+      write(cluster);
+      cluster.repair.remove("b0");
+      AtomicInteger rounds = new AtomicInteger();
+      cluster.repair.finishMoving(
+          "b0",
+          _ -> {
+            if (rounds.incrementAndGet() == 8) {
+              cluster.start("b3");
+            }
+          });
+      assertThat(cluster.files("b3")).hasSize(FILES);
+    }
+  }
+}
