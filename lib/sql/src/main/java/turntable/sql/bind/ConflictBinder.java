@@ -17,7 +17,9 @@ import turntable.sql.plan.Program;
 import turntable.sql.plan.Source;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Definition;
+import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.Modification;
+import turntable.sql.type.SqlType;
 
 /** ON CONFLICT: which key it watches, and what it does to the row that is in the way. */
 final class ConflictBinder {
@@ -26,6 +28,10 @@ final class ConflictBinder {
   static Program.OnConflict<Plan> bind(
       Modification.ConflictClause clause, WriteTarget target, CommonTables tables) {
     List<Integer> arbiter = arbiter(clause, target);
+    if (arbiter != null) {
+      // Whether a row conflicts tells what the key's columns hold.
+      target.need(Access.Privilege.SELECT);
+    }
     if (clause.updates().isEmpty()) {
       return new Program.OnConflict<>(arbiter, null);
     }
@@ -57,8 +63,24 @@ final class ConflictBinder {
             WriteTarget.action(Program.Action.UPDATE),
             old,
             UpdateBinder.newRow(target, old, clause.updates(), scope));
-    return new Program.OnConflict<>(
-        arbiter, tables.around(binding.project(scope.filter(conflicts, clause.where()), changes)));
+    Plan chosen =
+        target
+            .requireVisible(old.columns())
+            .map(visible -> filterAfter(visible, conflicts, clause.where(), scope))
+            .orElseGet(() -> scope.filter(conflicts, clause.where()));
+    return new Program.OnConflict<>(arbiter, tables.around(binding.project(chosen, changes)));
+  }
+
+  /** The clause's own condition must not see a row that fails the first test. */
+  private static Plan filterAfter(Expr first, Plan rows, @Nullable Expression where, Scope scope) {
+    return new Plan.Filter(
+        rows,
+        where == null
+            ? first
+            : new Expr.Case(
+                List.of(new Expr.When(first, scope.in(Clause.WHERE).condition(where))),
+                new Expr.Constant(false, SqlType.BOOL),
+                SqlType.BOOL));
   }
 
   private static @Nullable List<Integer> arbiter(

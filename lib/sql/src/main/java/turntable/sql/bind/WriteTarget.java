@@ -111,6 +111,19 @@ final class WriteTarget {
                     SqlType.TEXT)));
   }
 
+  /** A test that fails the statement if the view that is written hides this row. */
+  Optional<Expr> requireVisible(List<Column> row) {
+    List<Expr> conditions = through == null ? List.of() : through.over(row).conditions();
+    return through == null || conditions.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            binding.call(
+                VisibleRow.REQUIRE,
+                List.of(
+                    Exprs.and(conditions),
+                    new Expr.Constant(through.view().name(), SqlType.TEXT))));
+  }
+
   static WriteTarget named(FromItem.Named name, Binding binding) {
     return new WriteTarget(binding.slots().find(name.name()), name.alias(), binding);
   }

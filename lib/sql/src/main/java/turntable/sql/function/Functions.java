@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.DomainCast;
+import turntable.sql.bind.VisibleRow;
 import turntable.sql.function.AggregateFunction.Accumulator;
 import turntable.sql.function.ScalarFunction.Intrinsic;
 import turntable.sql.function.ScalarFunction.Volatility;
@@ -185,6 +186,9 @@ public final class Functions {
     }
     if (name.equals(DomainCast.NAME)) {
       return DomainCast.to(result);
+    }
+    if (name.equals(VisibleRow.REQUIRE.name())) {
+      return VisibleRow.REQUIRE;
     }
     if (name.equals("field")) {
       return field(result);
