@@ -33,6 +33,12 @@ public final class SqlException extends RuntimeException {
     return new SqlException(state, getMessage(), more);
   }
 
+  public SqlException without(char field) {
+    Map<Character, String> fewer = new HashMap<>(fields);
+    fewer.remove(field);
+    return new SqlException(state, getMessage(), fewer);
+  }
+
   /**
    * Points at a character of the statement, counted from one, unless a place is already known or
    * {@code position} is zero.

@@ -1,7 +1,6 @@
 package turntable.iceberg;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
@@ -18,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.ReadPoint;
+import turntable.metadata.DatabaseRights;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.Mirror;
@@ -25,7 +25,8 @@ import turntable.metadata.Rights;
 import turntable.metadata.Verifier;
 import turntable.net.Deadline;
 import turntable.net.Transport;
-import turntable.sql.schema.Access.Privilege;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
 
 /**
  * Says who a request is from. Tokens and keys are signed together with the role's verifier, so a
@@ -48,8 +49,25 @@ final class Logins {
     }
 
     void requireReader(Item table) {
-      rights().require(requireNonNull(entries.byId(table.parent())), Privilege.USAGE);
-      rights().require(table, Privilege.SELECT);
+      forbidding(() -> rights().requireReader(table));
+    }
+
+    /** Call it only once the role has proved itself, as a stranger must learn nothing. */
+    private Caller admitted() {
+      forbidding(() -> DatabaseRights.requireEntry(role, entries, "of this catalog"));
+      return this;
+    }
+
+    private static void forbidding(Runnable check) {
+      try {
+        check.run();
+      } catch (SqlException refused) {
+        throw new Refusal(
+            refused.state() == SqlState.INVALID_AUTHORIZATION_SPECIFICATION
+                ? Refusal.Kind.NOT_LOGGED_IN
+                : Refusal.Kind.FORBIDDEN,
+            refused.getMessage());
+      }
     }
   }
 
@@ -97,7 +115,7 @@ final class Logins {
       throw new Refusal(
           Refusal.Kind.NOT_LOGGED_IN, "password authentication failed for user \"" + user + "\"");
     }
-    return caller;
+    return caller.admitted();
   }
 
   String newToken(Caller caller) {
@@ -112,7 +130,8 @@ final class Logins {
         .filter(claim -> claim.tableId() == 0 && halves.length == 2)
         .flatMap(claim -> holder(claim).filter(caller -> same(halves[1], sign(claim, caller))))
         .orElseThrow(
-            () -> new Refusal(Refusal.Kind.NOT_LOGGED_IN, "the token is wrong or has expired"));
+            () -> new Refusal(Refusal.Kind.NOT_LOGGED_IN, "the token is wrong or has expired"))
+        .admitted();
   }
 
   Key newKey(Caller caller, Item table) {
@@ -132,7 +151,8 @@ final class Logins {
     Caller caller =
         holder(claim)
             .filter(holder -> request.isSignedWith(sign(claim, holder), clock.instant()))
-            .orElseThrow(wrong);
+            .orElseThrow(wrong)
+            .admitted();
     Item table = caller.entries().byId(claim.tableId());
     if (table == null) {
       throw new Refusal(Refusal.Kind.FORBIDDEN, "the table has been dropped");
@@ -152,7 +172,7 @@ final class Logins {
     ReadPoint point = Transport.await(catalog.readPoint(new long[0], deadline));
     Entries entries = mirror.atLeast(point, deadline);
     return Optional.ofNullable(find.apply(entries))
-        .filter(role -> role.kind() == Entry.Kind.ROLE && role.role().login())
+        .filter(role -> role.kind() == Entry.Kind.ROLE)
         .map(
             role -> new Caller(role, entries, Math.max(point.position(), entries.definitionsAt())));
   }

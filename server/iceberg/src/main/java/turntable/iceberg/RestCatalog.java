@@ -103,9 +103,8 @@ final class RestCatalog implements Requests.Service {
             caller
                 .entries()
                 .relationsFrom(schema.id(), "")
-                .filter(table ->
-                    table.kind() == Entry.Kind.TABLE
-                        && caller.rights().allows(table, Privilege.SELECT))
+                .filter(
+                    table -> table.kind() == Entry.Kind.TABLE && caller.rights().readsAllOf(table))
                 .map(table -> Map.of("namespace", namespace, "name", table.name()))
                 .toList());
   }

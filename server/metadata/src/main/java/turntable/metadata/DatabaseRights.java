@@ -55,6 +55,26 @@ public final class DatabaseRights {
                 || !database.access().grants().contains(revokedFromPublic(privilege))));
   }
 
+  /** For a role that has proved its password, at whichever port. */
+  public static void requireEntry(Item role, Entries entries, String database) {
+    if (!role.role().login()) {
+      throw new SqlException(
+          SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+          "role \"" + role.name() + "\" is not permitted to log in");
+    }
+    requireRoom(role, 0);
+    require(new Rights(entries, role.id()), Privilege.CONNECT, database);
+  }
+
+  /** Whether a role that has so many connections may have another. */
+  public static void requireRoom(Item role, int open) {
+    int limit = role.role().connectionLimit();
+    if (!role.role().administrator() && limit >= 0 && open >= limit) {
+      throw new SqlException(
+          SqlState.TOO_MANY_CONNECTIONS, "too many connections for role \"" + role.name() + "\"");
+    }
+  }
+
   public static void require(Rights rights, Privilege privilege, String database) {
     if (!allow(rights, privilege)) {
       throw Rights.denied("permission denied for database " + database)

@@ -36,6 +36,8 @@ public final class Entries {
   /** The database that a cluster starts with, which has no entry. */
   public static final long FIRST_DATABASE = 0;
 
+  public static final String ADVISORY_SCHEMA = "pg_advisory";
+
   public static final Entries EMPTY =
       new Entries(
           0,
@@ -94,9 +96,9 @@ public final class Entries {
     return byName(schemaEntry(name));
   }
 
-  /** The schemas that Turntable makes for sessions and locks belong to no one database. */
+  /** The schema that Turntable makes for advisory locks belongs to no one database. */
   public Entry.Name schemaEntry(String name) {
-    return new Entry.Name(Entry.Space.SCHEMA, name.startsWith("pg_") ? 0 : database, name);
+    return new Entry.Name(Entry.Space.SCHEMA, name.equals(ADVISORY_SCHEMA) ? 0 : database, name);
   }
 
   /** The same entries, with the names of schemas looked up in this database. */
@@ -113,6 +115,10 @@ public final class Entries {
 
   public @Nullable Item database(String name) {
     return byName(new Entry.Name(Entry.Space.DATABASE, 0, name));
+  }
+
+  public boolean databaseIsDropped() {
+    return database != FIRST_DATABASE && byId(database) == null;
   }
 
   /** Whether a schema, or what lies in one, can be named from this database. */
@@ -282,6 +288,25 @@ public final class Entries {
         .filter(item -> item.kind() == Entry.Kind.INDEX && names.contains(item.name()))
         .findFirst()
         .orElse(null);
+  }
+
+  /** Whether a staged change is to an entry that has since changed, so that it can never commit. */
+  public boolean overtakes(EntryChange staged) {
+    return switch (staged) {
+      case EntryChange.Replace(Entry entry, long expected) -> hasChanged(entry.id(), expected);
+      case EntryChange.Drop(long id, long expected) -> hasChanged(id, expected);
+      case EntryChange.Create _,
+          EntryChange.Require _,
+          EntryChange.RequireNoChildren _,
+          EntryChange.RequireUnchanged _,
+          EntryChange.KeepSequence _ ->
+          false;
+    };
+  }
+
+  private boolean hasChanged(long id, long definedAt) {
+    Item now = byId(id);
+    return definedAt != 0 && (now == null || now.entry().definedAt() != definedAt);
   }
 
   /** These entries with a transaction's changes laid on top. */

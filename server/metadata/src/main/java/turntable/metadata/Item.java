@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -113,6 +114,14 @@ public final class Item {
 
   public StoredObject.Role role() {
     return (StoredObject.Role) object();
+  }
+
+  /** This role's name and id, with none of its rights. */
+  public Item asDroppedRole() {
+    StoredObject bare = new StoredObject.Role(false, false, null, -1, List.of(), Map.of());
+    return new Item(
+        new Entry(entry.name(), id(), kind(), entry.definedAt(), bare.toBytes()),
+        UnaryOperator.identity());
   }
 
   /** For a schema, table, view or sequence. */

@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.plan.BoundStatement;
@@ -67,38 +68,84 @@ public record Rights(Entries entries, long roleId) {
   /** Checks all that a statement needs. What a view reads is checked against the view's owner. */
   public void requireAll(List<BoundStatement.Use> uses) {
     boolean administrator = administrator();
+    requireNames(uses);
     for (BoundStatement.Use use : uses) {
       Item object = administrator && use.viaViewId() == 0 ? null : entries.byId(use.relationId());
       if (object == null) {
         continue;
       }
       Item view = entries.byId(use.viaViewId());
-      if (view != null) {
-        new Rights(entries, view.access().owner()).requireOnRows(object, use.privilege());
+      if (isDraw(use)) {
+        requireDraw(object);
       } else {
-        require(requireNonNull(entries.byId(object.parent())), Privilege.USAGE);
-        requireOnRows(object, use.privilege());
+        (view == null ? this : new Rights(entries, view.access().owner()))
+            .requireOnRows(object, use.privilege());
       }
     }
   }
 
-  /** There are no policies, so a role that row security applies to gets at no row. */
+  /** What it takes merely to name a statement's relations, as in a view that is being defined. */
+  public void requireNames(List<BoundStatement.Use> uses) {
+    if (administrator()) {
+      return;
+    }
+    for (BoundStatement.Use use : uses) {
+      Item object = use.viaViewId() == 0 ? entries.byId(use.relationId()) : null;
+      if (object != null) {
+        require(requireNonNull(entries.byId(object.parent())), Privilege.USAGE);
+      }
+    }
+  }
+
+  /** Checks only a statement's calls of nextval. */
+  public void requireDraws(List<BoundStatement.Use> uses) {
+    uses.stream()
+        .filter(Rights::isDraw)
+        .flatMap(use -> Stream.ofNullable(entries.byId(use.relationId())))
+        .forEach(this::requireDraw);
+  }
+
+  private static boolean isDraw(BoundStatement.Use use) {
+    return use.privilege() == Privilege.USAGE;
+  }
+
+  /** A function runs with its caller's rights, even inside a view. */
+  private void requireDraw(Item sequence) {
+    if (!allows(sequence, Privilege.UPDATE)) {
+      require(sequence, Privilege.USAGE);
+    }
+  }
+
   private void requireOnRows(Item relation, Privilege privilege) {
     require(relation, privilege);
-    List<String> marks = relation.rel().options();
-    if (marks.contains(StoredObject.Rel.ROW_SECURITY)
-        && !administrator()
-        && (marks.contains(StoredObject.Rel.FORCED_ROW_SECURITY)
-            || !memberOf(relation.access().owner()))) {
+    if (isUnderPolicies(relation)) {
       throw SqlException.unsupported(
           "using table " + relation.name() + " under row security policies");
     }
   }
 
-  /** Whether an error may show the values of any of a table's rows. */
+  /** There are no policies, so a role that row security applies to gets at no row. */
+  private boolean isUnderPolicies(Item relation) {
+    List<String> marks = relation.rel().options();
+    return marks.contains(StoredObject.Rel.ROW_SECURITY)
+        && !administrator()
+        && (marks.contains(StoredObject.Rel.FORCED_ROW_SECURITY)
+            || !memberOf(relation.access().owner()));
+  }
+
+  /** What a query that names the table needs, for those that show its rows in another way. */
+  public void requireReader(Item table) {
+    requireAll(List.of(new BoundStatement.Use(table.id(), 0, Privilege.SELECT)));
+  }
+
+  /** Whether {@link #requireReader} passes. */
   public boolean readsAllOf(Item table) {
-    return allows(table, Privilege.SELECT)
-        && (administrator() || !table.rel().options().contains(StoredObject.Rel.ROW_SECURITY));
+    try {
+      requireReader(table);
+      return true;
+    } catch (SqlException _) {
+      return false;
+    }
   }
 
   public void requireOwner(Item object) {

@@ -35,6 +35,7 @@ import turntable.proxy.plan.PlanCache;
 import turntable.proxy.plan.ResultCache;
 import turntable.proxy.plan.Scope;
 import turntable.proxy.session.Admission;
+import turntable.proxy.session.DatabaseUsers;
 import turntable.proxy.session.Login;
 import turntable.proxy.session.Services;
 import turntable.proxy.session.Sessions;
@@ -111,6 +112,7 @@ public final class ProxyNode implements AutoCloseable {
             MemoryAccount.ofHeap(),
             new Admission(Admission.Limits.DEFAULT, catalog::roundTripNanos),
             new Sessions(transport, catalog, settings),
+            new DatabaseUsers(transport, catalog, mirror, records, settings.self().name()),
             new Tally(),
             Numbers.entryIds(catalog),
             Stream.of(
@@ -127,6 +129,7 @@ public final class ProxyNode implements AutoCloseable {
     ids.next();
     DeclaredIndexes.ensure(services, MAX_START_WAIT);
     TemporarySchema.discardOrphans(services);
+    services.databases().withdrawUnused();
     listener = new Listener(loops, tls, services.memory(), new Login(services)::serve);
     try {
       sqlPort = listener.listen(settings.host(), settings.sqlPort(), false);
@@ -173,6 +176,7 @@ public final class ProxyNode implements AutoCloseable {
     }
     services.sessions().endAll();
     listener.close();
+    services.databases().close();
     services.timer().shutdownNow();
     services.drift().close();
   }

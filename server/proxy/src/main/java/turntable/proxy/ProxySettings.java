@@ -11,6 +11,7 @@ import turntable.catalog.api.Member;
  * @param endpointPort shared with the other proxies on this machine, or 0 for none
  * @param sqlPort reaches this proxy alone; 0 picks a free port
  * @param administrator with its password, the first role, made only if the catalog has no role yet
+ * @param secret the cluster's, from which the salts of unknown roles are derived
  * @param tls the certificate for clients, or null to serve without TLS
  */
 public record ProxySettings(
@@ -21,6 +22,7 @@ public record ProxySettings(
     String database,
     String administrator,
     String password,
+    String secret,
     int maxConnections,
     @Nullable Tls tls) {
   /** Enough for one proxy to carry a fleet's 9,000 clients while the others restart. */

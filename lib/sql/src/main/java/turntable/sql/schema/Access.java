@@ -26,6 +26,16 @@ public record Access(long owner, List<Grant> grants) {
 
   public record Grant(long grantee, Privilege privilege) {}
 
+  /** What was granted to the former owner passes to the new one. */
+  public Access withOwner(long next) {
+    return new Access(
+        next,
+        grants.stream()
+            .map(grant -> grant.grantee() == owner ? new Grant(next, grant.privilege()) : grant)
+            .distinct()
+            .toList());
+  }
+
   public static Access ownedBy(long owner) {
     return new Access(owner, List.of());
   }

@@ -183,6 +183,7 @@ public final class Node implements AutoCloseable {
                         cluster.database(),
                         cluster.administrator(),
                         directory.firstPassword(),
+                        directory.read(ClusterDirectory.SECRET),
                         ProxySettings.DEFAULT_MAX_CONNECTIONS,
                         cluster.needsTls()
                             ? new ProxySettings.Tls(

@@ -11,6 +11,7 @@ import turntable.catalog.api.Entry;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.PartitionTree;
+import turntable.metadata.Rights;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.parse.RelationLiterals;
@@ -227,6 +228,7 @@ final class Alterations {
   /** Whether the alteration is one that means something else for a partition, and is now done. */
   private boolean alterPartition(Item partition, Alteration alteration) {
     switch (alteration) {
+      case SetRowSecurity set -> setRowSecurity(partition, set);
       case SetEngine _ -> apply(PartitionTree.of(partition, editor.entries()).table(), alteration);
       case AddConstraint(SchemaChange.KeyConstraint key) ->
           new PartitionUpkeep(editor)
@@ -372,14 +374,22 @@ final class Alterations {
 
   private void setOwner(Item item, Item owner) {
     Roles.requireMember(owner, editor);
-    editor.relyOn(owner);
+    if (item.kind() != Entry.Kind.INDEX
+        && item.access().owner() != owner.id()
+        && !editor.rights().administrator()) {
+      if (item.kind() == Entry.Kind.SCHEMA) {
+        Grants.requireCreateOnDatabase(editor);
+      } else {
+        new Rights(editor.entries(), owner.id())
+            .require(editor.get(item.parent()), Access.Privilege.CREATE);
+      }
+    }
     Stream.concat(
             Stream.of(item),
             item.kind() == Entry.Kind.TABLE
                 ? StoredSequences.ownedBy(item, editor).stream()
                 : Stream.empty())
         .filter(each -> each.kind() != Entry.Kind.INDEX && each.access().owner() != owner.id())
-        .forEach(
-            each -> Grants.setAccess(each, new Access(owner.id(), each.access().grants()), editor));
+        .forEach(each -> Grants.setAccess(each, each.access().withOwner(owner.id()), editor));
   }
 }

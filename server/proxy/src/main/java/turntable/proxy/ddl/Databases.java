@@ -8,8 +8,8 @@ import turntable.catalog.api.Entry;
 import turntable.metadata.DatabaseRights;
 import turntable.metadata.Item;
 import turntable.net.Deadline;
-import turntable.proxy.spi.Activity;
 import turntable.proxy.spi.SessionInfo;
+import turntable.proxy.spi.SessionInfo.DatabaseUse;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.schema.Access;
@@ -112,10 +112,8 @@ final class Databases {
       throw new SqlException(SqlState.OBJECT_IN_USE, "cannot drop the currently open database");
     }
     Item database = owned(drop.name());
-    if (drop.force()) {
-      sessionsOn(database).forEach(other -> session.signal(other.processId(), true));
-    }
-    requireUnused(database);
+    requireUnused(database, drop.force());
+    editor.entries().recordsUnder(database.id()).forEach(editor::drop);
     dropContents(database);
     editor.drop(database);
   }
@@ -144,8 +142,7 @@ final class Databases {
               Stream.of(database),
               Stream.ofNullable(editor.entries().in(database.id()).schema("public")))
           .filter(item -> item.access().owner() == database.access().owner())
-          .forEach(item ->
-              Grants.setAccess(item, new Access(owner.id(), item.access().grants()), editor));
+          .forEach(item -> Grants.setAccess(item, item.access().withOwner(owner.id()), editor));
     } else if (alter.alteration() instanceof SchemaChange.RenameTo rename) {
       editor.rights().requireAdministrator("rename a database");
       Entry.Name name = freeName(rename.newName());
@@ -153,23 +150,35 @@ final class Databases {
         throw new SqlException(
             SqlState.FEATURE_NOT_SUPPORTED, "current database cannot be renamed");
       }
-      requireUnused(database);
+      requireUnused(database, false);
       editor.replace(database, name, database.object());
     }
   }
 
-  private Stream<Activity> sessionsOn(Item database) {
-    return session.activity().stream().filter(other -> other.databaseId() == database.id());
-  }
-
-  private void requireUnused(Item database) {
+  /** With {@code force}, the sessions of a silent proxy end when it next hears of the drop. */
+  private void requireUnused(Item database, boolean force) {
     for (Deadline deadline = Deadline.after(MAX_WAIT);
-        sessionsOn(database).findAny().isPresent();
+        ;
         editor.workspace().environment().sleep(POLL)) {
+      DatabaseUse use = session.useOf(database.id());
+      if (use == DatabaseUse.NONE || (force && use == DatabaseUse.UNKNOWN)) {
+        return;
+      }
       if (deadline.passed()) {
-        throw new SqlException(
-            SqlState.OBJECT_IN_USE,
-            "database \"" + database.name() + "\" is being accessed by other users");
+        SqlException inUse =
+            new SqlException(
+                SqlState.OBJECT_IN_USE,
+                "database \"" + database.name() + "\" is being accessed by other users");
+        throw use == DatabaseUse.SOME
+            ? inUse
+            : inUse
+                .with('D', "A proxy that had sessions in it does not answer.")
+                .with('H', "Start that proxy, or drop the database WITH (FORCE).");
+      }
+      if (force) {
+        session.activity().stream()
+            .filter(other -> other.databaseId() == database.id())
+            .forEach(other -> session.signal(other.processId(), true));
       }
     }
   }

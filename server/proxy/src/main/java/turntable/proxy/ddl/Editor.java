@@ -171,6 +171,9 @@ public final class Editor {
     if (role == null) {
       throw new SqlException(SqlState.UNDEFINED_OBJECT, "role \"" + name + "\" does not exist");
     }
+    if (entries().byId(role.id()) == null) {
+      throw RoleUse.dropped(role.id());
+    }
     return role;
   }
 

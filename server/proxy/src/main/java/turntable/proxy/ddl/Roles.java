@@ -114,12 +114,12 @@ final class Roles {
           || role.id() == editor.workspace().session().sessionUser().id()) {
         throw new SqlException(SqlState.OBJECT_IN_USE, "current user cannot be dropped");
       }
-      requireUnused(role);
       editor
           .entries()
           .ofKind(Entry.Kind.ROLE)
           .filter(member -> member.role().memberOf().contains(role.id()))
           .forEach(member -> setMembership(member, role, false));
+      RoleUse.requireUnused(role, editor.entries());
       editor.drop(role);
     }
     keepAnAdministrator();
@@ -198,29 +198,6 @@ final class Roles {
           SqlState.INVALID_PARAMETER_VALUE, "invalid connection limit: " + limit);
     }
     return (int) limit;
-  }
-
-  private void requireUnused(Item role) {
-    Stream.of(
-            Entry.Kind.SCHEMA,
-            Entry.Kind.TABLE,
-            Entry.Kind.VIEW,
-            Entry.Kind.SEQUENCE,
-            Entry.Kind.TYPE,
-            Entry.Kind.DATABASE)
-        .flatMap(editor.entries()::ofKind)
-        .filter(item ->
-            item.access().owner() == role.id()
-                || item.access().grants().stream().anyMatch(grant -> grant.grantee() == role.id()))
-        .findFirst()
-        .ifPresent(item -> {
-          throw new SqlException(
-                  SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-                  "role \""
-                      + role.name()
-                      + "\" cannot be dropped because some objects depend on it")
-              .with('D', "It owns, or has rights on, " + item.noun() + " " + item.name() + ".");
-        });
   }
 
   /**

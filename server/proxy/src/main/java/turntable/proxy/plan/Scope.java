@@ -46,7 +46,7 @@ public record Scope(List<String> searchPath, @Nullable String tempSchema, long d
   /** A stored relation. Other sessions' temporary tables have no name here. */
   public @Nullable Item find(Entries entries, String schema, String name) {
     if (schema.equals(TEMP) || schema.equals(tempSchema)) {
-      return tempSchema == null ? null : entries.relation(tempSchema, name);
+      return tempSchema == null ? null : entries.in(database).relation(tempSchema, name);
     }
     return schema.startsWith(TEMP_PREFIX) ? null : entries.in(database).relation(schema, name);
   }

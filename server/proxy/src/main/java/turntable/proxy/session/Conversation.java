@@ -123,7 +123,8 @@ final class Conversation {
 
   /** Undoes the failed work, and gives the error that tells the truth about what remains. */
   private SqlException fail(Throwable failure) {
-    SqlException error = effect.explain(Errors.forClient(failure));
+    SqlException error =
+        effect.explain(Errors.withoutHiddenValues(Errors.forClient(failure), session));
     dropCancel();
     session.transaction().fail();
     return session.transaction().takeBackSessionLocks(error);

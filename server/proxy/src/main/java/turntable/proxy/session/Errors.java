@@ -1,7 +1,12 @@
 package turntable.proxy.session;
 
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import turntable.catalog.api.Entry;
+import turntable.metadata.Entries;
+import turntable.metadata.Item;
+import turntable.metadata.Rights;
 import turntable.net.RpcException;
 import turntable.proxy.dispatch.StalePlanException;
 import turntable.proxy.wire.ConnectionEnded;
@@ -11,6 +16,9 @@ import turntable.sql.SqlState;
 /** Keeps bad input, outages and our own bugs apart in what a client is told. */
 final class Errors {
   private static final Logger LOG = LoggerFactory.getLogger(Errors.class);
+
+  private static final Set<SqlState> SHOW_VALUES =
+      Set.of(SqlState.NOT_NULL_VIOLATION, SqlState.CHECK_VIOLATION, SqlState.UNIQUE_VIOLATION);
 
   private Errors() {}
 
@@ -31,6 +39,29 @@ final class Errors {
         yield new SqlException(SqlState.INTERNAL_ERROR, "internal error: " + failure);
       }
     };
+  }
+
+  /**
+   * An engine knows no roles, so it puts a row's values in each violation of a constraint. They
+   * stay only for a role that could have read them.
+   */
+  static SqlException withoutHiddenValues(SqlException error, Session session) {
+    if (!SHOW_VALUES.contains(error.state()) || !error.fields().containsKey('D')) {
+      return error;
+    }
+    Entries entries = session.transaction().entries();
+    Rights rights = session.roles().rights(entries);
+    Item table =
+        session
+            .scope()
+            .find(
+                entries,
+                error.fields().getOrDefault('s', ""),
+                error.fields().getOrDefault('t', ""));
+    return rights.administrator()
+            || (table != null && table.kind() == Entry.Kind.TABLE && rights.readsAllOf(table))
+        ? error
+        : error.without('D');
   }
 
   static SqlException definitionChanged() {

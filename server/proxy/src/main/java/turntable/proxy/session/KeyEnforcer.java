@@ -24,6 +24,8 @@ import turntable.proxy.session.KeyList.Sql;
 import turntable.proxy.session.Planning.Confirmed;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Program;
 import turntable.sql.schema.KeyRules.Action;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Types;
@@ -281,8 +283,8 @@ final class KeyEnforcer {
   }
 
   /**
-   * Runs a statement, whatever the role's rights, and returns its count of rows. The key cannot be
-   * dropped meanwhile, as the transaction has locked one of its tables, but the other can be
+   * Runs a statement, whatever the session's rights, and returns its count of rows. The key cannot
+   * be dropped meanwhile, as the transaction has locked one of its tables, but the other can be
    * renamed.
    */
   private long run(Keys keys, Function<KeyQueries, Sql> statement) {
@@ -293,7 +295,11 @@ final class KeyEnforcer {
         Confirmed confirmed =
             planning.confirm(planning.plan(Planned.Recipe.of(sql.text(), sql.types())), false);
         if (sameNames(link, link(keys, confirmed.entries()))) {
-          return count(confirmed, sql);
+          return changesRows(confirmed)
+              ? session
+                  .roles()
+                  .asOwnerOf(link.child().table(), confirmed.entries(), () -> act(confirmed, sql))
+              : count(confirmed, sql);
         }
       } catch (StalePlanException _) {
         // The statement had no effect.
@@ -305,6 +311,17 @@ final class KeyEnforcer {
       }
     }
     throw Errors.definitionChanged();
+  }
+
+  private static boolean changesRows(Confirmed confirmed) {
+    return confirmed.plan().bound().program() instanceof Program.Write<Plan> write
+        && !write.command().locksOnly();
+  }
+
+  /** An owner may always change its table, but a default may draw from another's sequence. */
+  private long act(Confirmed confirmed, Sql sql) {
+    session.roles().rights(confirmed.entries()).requireDraws(confirmed.plan().bound().uses());
+    return count(confirmed, sql);
   }
 
   private static Link link(Keys keys, Entries entries) {

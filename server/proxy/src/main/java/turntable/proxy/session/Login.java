@@ -15,7 +15,6 @@ import turntable.metadata.DatabaseRights;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.Numbers;
-import turntable.metadata.Rights;
 import turntable.net.Deadline;
 import turntable.proxy.ProxySettings;
 import turntable.proxy.auth.Authenticator;
@@ -26,7 +25,6 @@ import turntable.proxy.wire.Message;
 import turntable.proxy.wire.Replies;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
-import turntable.sql.schema.Access;
 
 /** Takes a new connection through its start-up, then serves it to its end. */
 public final class Login {
@@ -46,7 +44,7 @@ public final class Login {
 
   public Login(Services services) {
     this.services = services;
-    this.authenticator = new Authenticator(services.settings().password().getBytes(UTF_8));
+    this.authenticator = new Authenticator(services.settings().secret().getBytes(UTF_8));
     this.sessionIds = Numbers.sessionIds(services.catalog());
     this.loggingIn =
         new Semaphore(
@@ -62,7 +60,9 @@ public final class Login {
       Map<String, String> startup = new LinkedHashMap<>();
       Admitted admitted = identify(connection, startup);
       if (admitted != null) {
-        converse(connection, admitted, startup);
+        services
+            .databases()
+            .during(admitted.database(), () -> converse(connection, admitted, startup));
       }
     } catch (ConnectionEnded ended) {
       if (ended.reason() != null) {
@@ -134,14 +134,10 @@ public final class Login {
     Entries entries = RetryBudget.waitFor(services.mirror()::confirmed);
     Item role = entries.role(user);
     authenticator.authenticate(connection, user, role, deadline);
-    if (!requireNonNull(role).role().login()) {
-      throw refused("role \"" + user + "\" is not permitted to log in");
-    }
     String asked = startup.remove("database");
     String database = asked == null || asked.isEmpty() ? user : asked;
     long id = DatabaseRights.idOf(database, services.settings().database(), entries);
-    DatabaseRights.require(
-        new Rights(entries.in(id), role.id()), Access.Privilege.CONNECT, database);
+    DatabaseRights.requireEntry(requireNonNull(role), entries.in(id), database);
     return new Admitted(role, new Database(id, database));
   }
 

@@ -391,7 +391,7 @@ final class Session {
     transaction.unlockSessionLocks();
     portals.closeAll();
     statements.discard();
-    temporary.discard();
+    temporary.abandon();
   }
 
   /** Whatever follows the word might be a secret. */

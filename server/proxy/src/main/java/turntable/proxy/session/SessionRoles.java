@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.Rights;
@@ -22,6 +24,9 @@ final class SessionRoles {
    */
   private final Map<String, Item> assumed = new HashMap<>();
 
+  /** The owner on whose behalf a generated statement is running. */
+  private @Nullable Item owner;
+
   SessionRoles(Item authenticated, Settings settings) {
     this.authenticated = authenticated;
     this.settings = settings;
@@ -37,7 +42,33 @@ final class SessionRoles {
   }
 
   Item currentUser() {
-    return requireNonNull(assumed.get(currentName()));
+    return owner != null ? owner : requireNonNull(assumed.get(currentName()));
+  }
+
+  /**
+   * Runs what an object's owner wrote as that role, whoever set it off. It can neither change role
+   * nor leave a setting behind for the session.
+   */
+  <T> T asOwnerOf(Item object, Entries entries, Supplier<T> work) {
+    Item role = entries.byId(object.access().owner());
+    if (role == null) {
+      throw Rights.denied("the owner of " + object.noun() + " " + object.name() + " was dropped");
+    }
+    Item outer = owner;
+    Settings.State before = settings.save();
+    owner = role;
+    try {
+      return work.get();
+    } finally {
+      owner = outer;
+      settings.restore(before);
+    }
+  }
+
+  private void requireFreeToChange() {
+    if (owner != null) {
+      throw Rights.denied("cannot change role within security-restricted operation");
+    }
   }
 
   Rights rights(Entries entries) {
@@ -49,6 +80,7 @@ final class SessionRoles {
   }
 
   void setRole(String name, boolean local, Entries entries) {
+    requireFreeToChange();
     if (!name.equals(Settings.NO_ROLE)) {
       Item role = find(name, entries);
       if (!new Rights(entries, sessionUser().id()).actsAs(role.id())) {
@@ -61,6 +93,7 @@ final class SessionRoles {
   }
 
   void setSessionUser(String name, boolean local, Entries entries) {
+    requireFreeToChange();
     Item role = find(name, entries);
     if (role.id() != authenticated.id()
         && !new Rights(entries, authenticated.id()).administrator()) {

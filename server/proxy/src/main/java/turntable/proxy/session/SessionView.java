@@ -2,7 +2,6 @@ package turntable.proxy.session;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.ReadPoint;
 import turntable.metadata.Entries;
@@ -54,6 +53,14 @@ final class SessionView implements SessionInfo {
   @Override
   public Item currentUser() {
     return newest(session.roles().currentUser());
+  }
+
+  @Override
+  public Rights rights() {
+    if (entries == null) {
+      entries();
+    }
+    return session.roles().rights(session.transaction().entries());
   }
 
   @Override
@@ -138,23 +145,23 @@ final class SessionView implements SessionInfo {
   }
 
   @Override
+  public DatabaseUse useOf(long databaseId) {
+    return session.services().databases().useOf(databaseId, entries());
+  }
+
+  @Override
   public boolean signal(int processId, boolean terminate) {
     Sessions sessions = session.services().sessions();
     Rights rights = session.roles().rights(entries());
-    if (!rights.administrator()) {
-      Activity target =
-          sessions.everywhere().stream()
-              .filter(each -> each.processId() == processId)
-              .findAny()
-              .orElse(null);
-      if (target == null) {
-        return false;
-      }
-      if (!rights.memberOf(target.userId())
-          || new Rights(entries(), target.userId()).administrator()) {
-        throw Rights.denied(
-            "must be an administrator, or a member of the role whose session is signalled");
-      }
+    Activity target = sessions.find(processId);
+    if (target == null) {
+      return false;
+    }
+    if (!rights.administrator()
+        && (!rights.memberOf(target.userId())
+            || new Rights(entries(), target.userId()).administrator())) {
+      throw Rights.denied(
+          "must be an administrator, or a member of the role whose session is signalled");
     }
     return sessions.signal(new Sessions.Signal(processId, null, terminate));
   }
@@ -170,6 +177,7 @@ final class SessionView implements SessionInfo {
   }
 
   private Item newest(Item role) {
-    return Objects.requireNonNullElse(entries().byId(role.id()), role);
+    Item now = entries().byId(role.id());
+    return now != null ? now : role.asDroppedRole();
   }
 }

@@ -301,7 +301,7 @@ final class SessionWorkspace implements Workspace {
         () -> queries.write(insert, new Call(List.of(), null, false), null, true);
     // A refresh reads other tables, and does so at the transaction's snapshot.
     return before.definition() instanceof Definition.View
-        ? write.get()
+        ? session.roles().asOwnerOf(table, entries, write)
         : onNewestRows(List.of(table), write);
   }
 

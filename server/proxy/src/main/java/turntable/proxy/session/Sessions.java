@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Member;
+import turntable.metadata.DatabaseRights;
 import turntable.metadata.Item;
 import turntable.net.Deadline;
 import turntable.net.Method;
@@ -39,7 +40,7 @@ public final class Sessions {
       Method.of("proxy.sessions", Method.Nothing.class, Listing.class);
 
   /** A frozen proxy delays the others' answers by no more than this. */
-  private static final Duration MAX_PEER_WAIT = Duration.ofSeconds(2);
+  static final Duration MAX_PEER_WAIT = Duration.ofSeconds(2);
 
   /** Kept back so that an administrator can get into a full proxy. */
   private static final int RESERVED_CONNECTIONS = 3;
@@ -93,15 +94,12 @@ public final class Sessions {
       throw Session.proxyIsStopping();
     }
     boolean administrator = role.role().administrator();
-    int limit = role.role().connectionLimit();
+
     if (byProcessId.size()
         >= settings.maxConnections() + (administrator ? RESERVED_CONNECTIONS : 0)) {
       throw new SqlException(SqlState.TOO_MANY_CONNECTIONS, "sorry, too many clients already");
     }
-    if (!administrator && limit >= 0 && countByRole.getOrDefault(role.id(), 0) >= limit) {
-      throw new SqlException(
-          SqlState.TOO_MANY_CONNECTIONS, "too many connections for role \"" + role.name() + "\"");
-    }
+    DatabaseRights.requireRoom(role, countByRole.getOrDefault(role.id(), 0));
     countByRole.merge(role.id(), 1, Integer::sum);
     byProcessId.put(session.processId(), session);
   }
@@ -112,13 +110,32 @@ public final class Sessions {
   }
 
   boolean signal(Signal signal) {
-    return deliver(signal) || askPeers(SIGNAL, signal).anyMatch(Delivered::found);
+    return deliver(signal)
+        || askPeers(SIGNAL, signal).stream().flatMap(Optional::stream).anyMatch(Delivered::found);
   }
 
   List<Activity> everywhere() {
-    return Stream.concat(
-            local(), askPeers(LIST, Method.NOTHING).flatMap(listing -> listing.sessions().stream()))
-        .toList();
+    return Stream.concat(local(), listed(askPeers(LIST, Method.NOTHING))).toList();
+  }
+
+  /** Null only if every proxy in the fleet says that it has no such session. */
+  @Nullable Activity find(int processId) {
+    Session own = byProcessId.get(processId);
+    if (own != null) {
+      return own.describe();
+    }
+    List<Optional<Listing>> answers = askPeers(LIST, Method.NOTHING);
+    Optional<Activity> found =
+        listed(answers).filter(each -> each.processId() == processId).findAny();
+    if (found.isEmpty() && answers.stream().anyMatch(Optional::isEmpty)) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE, "a proxy that may have the session does not answer");
+    }
+    return found.orElse(null);
+  }
+
+  private static Stream<Activity> listed(List<Optional<Listing>> answers) {
+    return answers.stream().flatMap(Optional::stream).flatMap(each -> each.sessions().stream());
   }
 
   private Stream<Activity> local() {
@@ -138,8 +155,8 @@ public final class Sessions {
     return true;
   }
 
-  /** The answers of the other proxies that give one. */
-  private <Q, R> Stream<R> askPeers(Method<Q, R> method, Q request) {
+  /** The other proxies' answers, each empty if none came. */
+  private <Q, R> List<Optional<R>> askPeers(Method<Q, R> method, Q request) {
     Deadline deadline = Deadline.after(MAX_PEER_WAIT);
     List<CompletableFuture<Optional<R>>> calls =
         catalog.fleet().withRole(Member.Role.PROXY).stream()
@@ -149,6 +166,6 @@ public final class Sessions {
                     .call(peer.address(), method, request, deadline)
                     .handle((reply, _) -> Optional.ofNullable(reply)))
             .toList();
-    return calls.stream().flatMap(call -> call.join().stream());
+    return calls.stream().map(CompletableFuture::join).toList();
   }
 }

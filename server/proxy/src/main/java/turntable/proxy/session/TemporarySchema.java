@@ -1,5 +1,7 @@
 package turntable.proxy.session;
 
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,6 +28,8 @@ import turntable.sql.schema.StoredObject;
 public final class TemporarySchema {
   private static final Logger LOG = LoggerFactory.getLogger(TemporarySchema.class);
 
+  private static final int RETRY_SECONDS = 1;
+
   private final Services services;
   private final int processId;
   private @Nullable String name;
@@ -47,7 +51,7 @@ public final class TemporarySchema {
                     .self()
                     .name()
                     .equals(((StoredObject.Schema) schema.object()).comment()))
-        .forEach(schema -> drop(services, schema.name()));
+        .forEach(schema -> abandon(services.in(schema.parent()), schema.name()));
   }
 
   /** Null until the session first makes something temporary. */
@@ -69,18 +73,60 @@ public final class TemporarySchema {
                 .map(right -> new Access.Grant(Access.PUBLIC, right))
                 .toList());
     return editor.create(
-        new Entry.Name(Entry.Space.SCHEMA, 0, name),
+        editor.entries().schemaEntry(name),
         Entry.Kind.SCHEMA,
         new StoredObject.Schema(access, services.settings().self().name()));
   }
 
+  /** Fails unless the schema is gone: a pool's next client must not find its tables. */
   void discard() {
-    if (name != null && drop(services, name)) {
+    if (name != null) {
+      drop(services, name);
       name = null;
     }
   }
 
-  private static boolean drop(Services services, String name) {
+  /** For a session that has ended. */
+  void abandon() {
+    if (name != null) {
+      abandon(services, name);
+    }
+  }
+
+  /** If the schema cannot be dropped now, goes on trying for as long as the proxy runs. */
+  private static void abandon(Services services, String name) {
+    try {
+      drop(services, name);
+    } catch (SqlException | RpcException | StalePlanException failure) {
+      LOG.warn("Schema {} could not be dropped yet: {}", name, failure.getMessage());
+      try {
+        var _ =
+            services
+                .timer()
+                .schedule(
+                    () -> Thread.startVirtualThread(() -> abandon(services, name)),
+                    RETRY_SECONDS,
+                    TimeUnit.SECONDS);
+      } catch (RejectedExecutionException _) {
+        LOG.warn("Schema {} stays until this proxy starts again", name);
+      }
+    }
+  }
+
+  private static void drop(Services services, String name) {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        dropOnce(services, name);
+        return;
+      } catch (StalePlanException lostRace) {
+        if (attempt == SchemaCommands.MAX_ATTEMPTS) {
+          throw lostRace;
+        }
+      }
+    }
+  }
+
+  private static void dropOnce(Services services, String name) {
     Transaction work = services.dispatcher().begin(Transaction.Isolation.READ_COMMITTED);
     try {
       Entries entries = RetryBudget.waitFor(deadline -> services.mirror().confirmed(deadline));
@@ -99,10 +145,6 @@ public final class TemporarySchema {
             .forEach(item -> work.stage(new EntryChange.Drop(item.id(), item.entry().definedAt())));
         work.commit();
       }
-      return true;
-    } catch (SqlException | RpcException | StalePlanException failure) {
-      LOG.warn("Schema {} stays until this proxy restarts: {}", name, failure.getMessage());
-      return false;
     } finally {
       work.rollback();
     }

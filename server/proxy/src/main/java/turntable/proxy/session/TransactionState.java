@@ -19,11 +19,13 @@ import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.ReadPoint;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
+import turntable.proxy.ddl.RoleUse;
 import turntable.proxy.dispatch.Cancellation;
 import turntable.proxy.dispatch.Effect;
 import turntable.proxy.dispatch.RetryBudget;
 import turntable.proxy.dispatch.Runner;
 import turntable.proxy.dispatch.SequenceUse;
+import turntable.proxy.dispatch.StalePlanException;
 import turntable.proxy.dispatch.Transaction;
 import turntable.proxy.plan.CachedPlan;
 import turntable.proxy.settings.Settings;
@@ -119,6 +121,9 @@ final class TransactionState {
   private Entries overlay = Entries.EMPTY;
 
   private @Nullable Entries overlayBase;
+
+  /** Whether the overlay hides a change that another session has committed. */
+  private boolean overtaken;
 
   /** Under REPEATABLE READ, once a statement has taken the snapshot. */
   private @Nullable SnapshotDefinitions snapshot;
@@ -381,6 +386,7 @@ final class TransactionState {
     if (!committed.equals(overlayBase)) {
       overlayBase = committed;
       overlay = committed.with(staged, overlay);
+      overtaken = staged.stream().anyMatch(committed::overtakes);
     }
     return overlay;
   }
@@ -389,7 +395,17 @@ final class TransactionState {
     if (services.mirror().current().definitionsAt() < point.definitionsAt()) {
       RetryBudget.waitFor(deadline -> services.mirror().atLeast(point, deadline));
     }
-    return entries();
+    return soundEntries();
+  }
+
+  /** Rights are read from these, so nothing staged may stand in for a later revocation. */
+  private Entries soundEntries() {
+    Entries entries = entries();
+    Database.requireStillThere(services.mirror().current());
+    if (overtaken) {
+      throw new StalePlanException();
+    }
+    return entries;
   }
 
   /** Under REPEATABLE READ, makes this the snapshot unless there is one. */
@@ -489,7 +505,7 @@ final class TransactionState {
 
   Entries confirmedEntries() {
     RetryBudget.waitFor(deadline -> services.mirror().confirmed(deadline));
-    return entries();
+    return soundEntries();
   }
 
   /** For a statement that takes no read point of its own. Throws if a lock has been lost. */
@@ -516,6 +532,7 @@ final class TransactionState {
     }
     if (overlayBase != null) {
       overlay = overlay.with(List.of(change));
+      overtaken |= overlayBase.overtakes(change);
     }
   }
 
@@ -667,7 +684,7 @@ final class TransactionState {
   }
 
   private void commitStaged() {
-    recordTruncations();
+    completeChanges();
     if (Effect.committing(work()::commit) != 0) {
       Effect.noteMade();
     }
@@ -684,11 +701,14 @@ final class TransactionState {
     }
   }
 
-  private void recordTruncations() {
+  private void completeChanges() {
     List<Long> emptied =
         work().emptiedTables().stream().filter(id -> !refreshedInPlace.contains(id)).toList();
     if (!emptied.isEmpty() || !staged.isEmpty()) {
       Truncations.recording(emptied, staged, services).forEach(work()::stage);
+    }
+    if (!staged.isEmpty()) {
+      RoleUse.atCommit(staged, services.mirror()).forEach(work()::stage);
     }
   }
 
@@ -759,6 +779,7 @@ final class TransactionState {
     }
     staged.subList(count, staged.size()).clear();
     overlayBase = null;
+    overtaken = false;
     overlay = Entries.EMPTY;
   }
 

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.ReadPoint;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
+import turntable.metadata.Rights;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Namespace;
 import turntable.sql.type.SqlType;
@@ -21,6 +22,13 @@ public interface SessionInfo {
       String source,
       String builtIn,
       String afterReset) {}
+
+  /** Whether a database has sessions. It is unknown while a proxy that had some is silent. */
+  enum DatabaseUse {
+    NONE,
+    UNKNOWN,
+    SOME
+  }
 
   /** A named prepared statement. */
   record PreparedInfo(String name, String text, List<SqlType> parameters, boolean fromSql) {}
@@ -44,6 +52,9 @@ public interface SessionInfo {
 
   /** The role whose rights count, which SET ROLE changes. */
   Item currentUser();
+
+  /** The current role's, as they are now, even if {@link #entries} are an older snapshot's. */
+  Rights rights();
 
   /** Confirmed after the statement arrived, with the transaction's own changes on top. */
   Entries entries();
@@ -74,6 +85,9 @@ public interface SessionInfo {
 
   /** The sessions of every proxy that answers, with what this user may not see left out. */
   List<Activity> activity();
+
+  /** A drop that relies on the answer must also drop the records under the database's entry. */
+  DatabaseUse useOf(long databaseId);
 
   /** Cancels the statement of a session on any proxy, or ends it. False if there is none. */
   boolean signal(int processId, boolean terminate);

@@ -3,6 +3,7 @@ package turntable.proxy.spi;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.DataSource;
+import turntable.metadata.Entries;
 import turntable.sql.schema.Relation;
 
 /** The relations and services that a proxy computes itself. Safe for several threads. */
@@ -23,5 +24,5 @@ public interface SystemCatalog {
   <T> @Nullable T service(Class<T> type, SessionInfo session);
 
   /** Holds the table behind advisory locks, and is left out of the catalogs. */
-  String ADVISORY_SCHEMA = "pg_advisory";
+  String ADVISORY_SCHEMA = Entries.ADVISORY_SCHEMA;
 }

@@ -113,7 +113,7 @@ record Directory(SessionInfo session, Entries entries, Layouts layouts) {
   Stream<RelationInfo> dependents(RelationInfo relation, char kind) {
     return entries
         .dependents(relation.id())
-        .map(item -> requireNonNull(describe(item)))
+        .flatMap(item -> Stream.ofNullable(describe(item)))
         .filter(dependent -> dependent.kind() == kind);
   }
 
@@ -210,10 +210,22 @@ record Directory(SessionInfo session, Entries entries, Layouts layouts) {
     return tableOf(relation).item() instanceof Item item ? item.access() : Access.ownedBy(0);
   }
 
+  Rights rights() {
+    return session.rights();
+  }
+
+  /** Whether the role may now learn where a sequence stands. */
+  boolean showsValueOf(RelationInfo sequence) {
+    return !isOtherTemp(sequence.schema())
+        && rights().entries().byId(sequence.id()) instanceof Item now
+        && (rights().allows(now, Access.Privilege.SELECT)
+            || rights().allows(now, Access.Privilege.USAGE));
+  }
+
   /** Whether the standard views show it: the user must have some right on it. */
   boolean isDisclosed(RelationInfo relation) {
     Item item = tableOf(relation).item();
-    Rights rights = new Rights(entries, session.currentUser().id());
+    Rights rights = rights();
     return item == null
         || (!isOtherTemp(relation.schema())
             && Stream.of(Access.Privilege.values())
@@ -240,7 +252,7 @@ record Directory(SessionInfo session, Entries entries, Layouts layouts) {
   }
 
   static long ownerId(Access access) {
-    return access.owner() == 0 ? SYSTEM_ROLE : access.owner();
+    return access.owner() == 0 || access.owner() == Access.NO_ROLE ? SYSTEM_ROLE : access.owner();
   }
 
   String ownerName(RelationInfo relation) {

@@ -68,14 +68,22 @@ final class Grants {
     List<String> items = new ArrayList<>();
     byGrantee.forEach((grantee, privileges) -> {
       StringBuilder item =
-          new StringBuilder(grantee == Access.PUBLIC ? "" : directory.roleName(grantee))
+          new StringBuilder(grantee == Access.PUBLIC ? "" : quoted(directory.roleName(grantee)))
               .append('=');
       privileges.stream()
           .map(ORDER::indexOf)
           .sorted()
           .forEach(index -> item.append(LETTERS.charAt(index)));
-      items.add(item.append('/').append(directory.roleName(Directory.ownerId(access))).toString());
+      items.add(
+          item.append('/')
+              .append(quoted(directory.roleName(Directory.ownerId(access))))
+              .toString());
     });
     return items;
+  }
+
+  /** Unlike a statement, an access list leaves capitals and keywords bare. */
+  private static String quoted(String role) {
+    return role.matches("\\w+") ? role : '"' + role.replace("\"", "\"\"") + '"';
   }
 }

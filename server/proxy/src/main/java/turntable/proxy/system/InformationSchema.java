@@ -186,7 +186,7 @@ final class InformationSchema {
         .ofKind(Entry.Kind.CONSTRAINT)
         .map(key -> key.foreignKey().child().tableId())
         .distinct()
-        .map(id -> requireNonNull(directory.relation(id)))
+        .flatMap(id -> Stream.ofNullable(directory.relation(id)))
         .filter(directory::isDisclosed)
         .flatMap(table -> ForeignKeyCatalogs.of(table, directory));
   }

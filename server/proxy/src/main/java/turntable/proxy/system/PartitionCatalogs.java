@@ -83,6 +83,7 @@ final class PartitionCatalogs {
 
   static List<Long> ancestors(long id, Directory directory) {
     return directory.entries().byId(id) instanceof Item item
+            && directory.entries().isHere(item)
             && (item.partition() != null || item.partitioning() != null)
         ? tree(item, directory).ancestors(item).map(Item::id).toList()
         : List.of();
@@ -90,6 +91,7 @@ final class PartitionCatalogs {
 
   static @Nullable String key(long id, Directory directory) {
     return directory.entries().byId(id) instanceof Item item
+            && directory.entries().isHere(item)
             && item.partitioning() instanceof Partition.Key key
         ? tree(item, directory).key(item).stream()
             .map(column -> Identifiers.quote(column.name()))

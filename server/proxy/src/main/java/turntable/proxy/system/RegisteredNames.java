@@ -4,11 +4,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import turntable.metadata.Item;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.Binder;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.parse.Parser;
+import turntable.sql.schema.Access;
 import turntable.sql.schema.MissingRelations;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.TypeName;
@@ -66,7 +68,17 @@ record RegisteredNames(Directory directory) implements ObjectNames {
     return PartitionCatalogs.ancestors(oid, directory);
   }
 
+  /** A bare name needs no check, as the search path holds only schemas that the role may use. */
+  private void requireUsable(QualifiedName name) {
+    if (name.schema() != null
+        && directory.schema(name.schema()) instanceof SchemaInfo(_, _, Item schema)
+        && schema != null) {
+      directory.rights().require(schema, Access.Privilege.USAGE);
+    }
+  }
+
   private long typeId(TypeName name) {
+    requireUsable(name.name());
     RelationInfo relation =
         Types.exists(name.name().name())
             ? null
@@ -98,6 +110,7 @@ record RegisteredNames(Directory directory) implements ObjectNames {
 
   RelationInfo relation(String text) {
     QualifiedName name = Parser.parseRelationName(text, directory.session().namespace().database());
+    requireUsable(name);
     RelationInfo relation = directory.resolve(name.schema(), name.name());
     if (relation == null) {
       if (name.schema() != null) {

@@ -110,7 +110,7 @@ final class RelationCatalogs {
             .with(
                 "last_value",
                 (r, directory) ->
-                    directory.isDisclosed(r)
+                    directory.showsValueOf(r)
                         ? SequenceFunctions.lastDrawn(directory.session().sequences(), r)
                         : null)
             .constant("cycle", false)

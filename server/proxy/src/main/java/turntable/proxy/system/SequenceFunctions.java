@@ -91,8 +91,12 @@ record SequenceFunctions(Directory directory, SessionSequences session) {
               + (relation == null ? Long.toString(oid) : relation.name())
               + "\" is not a sequence");
     }
+    if (directory.isOtherTemp(relation.schema())) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED, "cannot access temporary tables of other sessions");
+    }
     Item item = requireNonNull(relation.item());
-    Rights rights = new Rights(directory.entries(), directory.session().currentUser().id());
+    Rights rights = directory.rights();
     if (Stream.of(alternatives).noneMatch(privilege -> rights.allows(item, privilege))) {
       rights.require(item, needed);
     }

@@ -49,14 +49,14 @@ record Sizes(Directory directory, Catalog catalog) {
 
   private long sum(ReadPoint point) {
     return point.tables().values().stream()
-        .mapToLong(head -> head.rows() * width(directory.relation(head.id())))
+        .mapToLong(head -> head.rows() * width(directory.entries().byId(head.id())))
         .sum();
   }
 
-  private static long width(@Nullable RelationInfo table) {
+  private static long width(@Nullable Item table) {
     return table == null
         ? 0
-        : table.columns().stream()
+        : table.table().columns().stream()
             .mapToLong(column -> Types.length(column.type()))
             .map(length -> length > 0 ? length : USUAL_WIDTH)
             .sum();

@@ -24,6 +24,7 @@ import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.BatchStream;
 import turntable.kernel.vector.Batches;
 import turntable.metadata.Entries;
+import turntable.metadata.Rights;
 import turntable.proxy.dispatch.Dispatcher;
 import turntable.proxy.spi.SessionInfo;
 import turntable.sql.bind.Binder;
@@ -69,6 +70,8 @@ class SystemViewsTest {
               List.of(),
               "preparedStatements",
               List.of(),
+              "rights",
+              new Rights(ENTRIES, ROLE),
               "entries",
               ENTRIES,
               "namespace",

@@ -179,7 +179,8 @@ final class LoginTest {
             network,
             network.loops(),
             catalog,
-            new ProxySettings(self, HOST, 0, 0, "books", "admin", "secret", MAX_CONNECTIONS, tls));
+            new ProxySettings(
+                self, HOST, 0, 0, "books", "admin", "secret", "cluster", MAX_CONNECTIONS, tls));
     opened.push(proxy);
     return proxy;
   }

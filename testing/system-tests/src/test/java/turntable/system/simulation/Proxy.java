@@ -45,6 +45,7 @@ final class Proxy {
                 ENDPOINT.database(),
                 ENDPOINT.user(),
                 ENDPOINT.password(),
+                "cluster",
                 100,
                 null));
     acceptor =
