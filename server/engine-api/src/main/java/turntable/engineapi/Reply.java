@@ -40,8 +40,10 @@ public sealed interface Reply {
   /**
    * A write was overtaken after it had applied so many more lots of its spooled draft. Its part has
    * all that was applied, and the rest of {@code done} tells of these lots only.
+   *
+   * @param saved as a draft's, with those that the lots have needed
    */
-  record PartlyWritten(Written done, long lots) implements Reply {}
+  record PartlyWritten(Written done, long lots, Map<Integer, Draft.Saved> saved) implements Reply {}
 
   /** The whole answer to an early read, and the version of each of its call's tables. */
   record Early(long[] versions, Rows rows) implements Reply {}

@@ -1,6 +1,7 @@
 package turntable.engineapi;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.CommitId;
 import turntable.catalog.api.LockTrace;
@@ -92,9 +93,10 @@ public record Request(
    *
    * @param lots how many of its spooled draft's have been applied
    * @param applied what those did, and their locks; null if there are none
+   * @param saved the rows of the SAVED slots that those have read
    */
-  public record Resume(long lots, @Nullable StagedPart applied) {
-    public static final Resume FROM_START = new Resume(0, null);
+  public record Resume(long lots, @Nullable StagedPart applied, Map<Integer, Draft.Saved> saved) {
+    public static final Resume FROM_START = new Resume(0, null, Map.of());
   }
 
   /**

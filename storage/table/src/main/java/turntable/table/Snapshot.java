@@ -38,6 +38,12 @@ public interface Snapshot extends DataSource {
   /** False only if no change that was laid on it writes this primary key. It reads no file. */
   boolean mayHaveStaged(List<Object> key);
 
+  /** Whether a change that was laid on it writes or deletes the row with this primary key. */
+  boolean hasStaged(List<Object> key);
+
+  /** The changes that were laid on it, over an empty table. */
+  Snapshot onlyStaged();
+
   /** The same rows under a definition that adds, drops or renames columns. */
   Snapshot as(Definition.Table definition);
 }

@@ -60,6 +60,9 @@ final class CommonTables {
     @Nullable Plan seed;
     Program.@Nullable Write<Plan> step;
 
+    /** In all of the statement's queries. */
+    int reads;
+
     Table(Query.CommonTable written, Binding binding) {
       this.written = written;
       this.id = binding.newId();
@@ -164,12 +167,6 @@ final class CommonTables {
     }
     hasWrite = true;
     write = Binder.write(modification, scope());
-    // The write and the query run apart, so each would compute a shared table for itself.
-    if (defined.stream()
-        .anyMatch(other -> outer.binding().isVolatile(requireNonNull(other.plan)))) {
-      throw SqlException.unsupported("a volatile WITH query before a write inside WITH");
-    }
-
     return write.returning() != null ? write.returning() : FromBinder.ONE_ROW;
   }
 
@@ -289,6 +286,7 @@ final class CommonTables {
             SqlState.FEATURE_NOT_SUPPORTED,
             "WITH query \"" + table.written.name() + "\" does not have a RETURNING clause");
       }
+      table.reads++;
       return scan(table, table.id, definition);
     }
     if (!open.getLast().equals(table)) {
@@ -321,7 +319,10 @@ final class CommonTables {
       Plan definition = requireNonNull(table.plan);
       int uses = uses(plan, table.id);
       Plan inlined =
-          uses == 1 && !table.written.materialized() && !outer.binding().isVolatile(definition)
+          uses == 1
+                  && table.reads == 1
+                  && !table.written.materialized()
+                  && !outer.binding().isVolatile(definition)
               ? inline(plan, table.id, definition)
               : plan;
       if (uses > 0) {

@@ -35,14 +35,14 @@ final class InsertBinder {
     Scope scope = tables.scope();
     WriteTarget target = WriteTarget.named(insert.target(), scope.binding());
     target.need(Access.Privilege.INSERT);
-    Plan changes = tables.around(changes(target, insert.rows(), scope));
+    Plan changes = changes(target, insert.rows(), scope);
     Program.OnConflict<Plan> onConflict =
         insert.onConflict() == null
             ? null
             : ConflictBinder.bind(insert.onConflict(), target, tables);
     ChangedRows changed = new ChangedRows(target);
     changed.bindReturning(insert.returning(), List.of(), tables, scope.nested());
-    return target.finish(Program.Command.INSERT, changes, onConflict, changed);
+    return target.finish(Program.Command.INSERT, tables.around(changes), onConflict, changed);
   }
 
   static Program.Write<Plan> supplied(Relation table, List<String> names, Scope scope) {

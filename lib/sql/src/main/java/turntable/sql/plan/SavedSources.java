@@ -1,33 +1,70 @@
 package turntable.sql.plan;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.schema.Relation;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 
 /**
- * Takes out of a write those subqueries that do not depend on its target's rows, and that are
- * costly or would not give the same rows twice. The writer computes each once and keeps its rows,
- * so that re-checking a row, even on the other engine after a flip, does not run them again.
+ * Takes out of a write those subqueries and WITH queries that do not depend on its target's rows,
+ * and that are costly or would not give the same rows twice. The writer computes each once and
+ * keeps its rows. So the write's queries all see the same ones, however often they run: for each
+ * conflict, for each chunk, or to re-check a row, even on the other engine after a flip.
  */
 public final class SavedSources {
+  /** What is saved of a plan. */
+  private enum Reach {
+    /** It runs once, so only the WITH queries that others read too. */
+    SHARED,
+    /** Also its subqueries. Its own rows are computed each time that it runs. */
+    SUBQUERIES,
+    ALL
+  }
+
   private final List<Source> sources;
   private final List<Plan> saved = new ArrayList<>();
 
-  private SavedSources(List<Source> sources) {
+  /** By id, how often each WITH query is read. */
+  private final Map<Integer, Integer> reads = new HashMap<>();
+
+  /** The WITH queries that read no outer row. Each comes after those that it reads. */
+  private final SequencedMap<Integer, Plan> definitions = new LinkedHashMap<>();
+
+  private final Map<Integer, Integer> slotsOfDefinitions = new HashMap<>();
+
+  private SavedSources(List<Source> sources, List<Plan> queries) {
     this.sources = new ArrayList<>(sources);
+    queries.forEach(query -> readsIn(query).forEach((id, n) -> reads.merge(id, n, Integer::sum)));
   }
 
   public static BoundStatement split(BoundStatement statement) {
-    if (!(statement.program() instanceof Program.Write<Plan> write)
-        || write.command() == Program.Command.INSERT) {
+    if (!(statement.program() instanceof Program.Write<Plan> write)) {
       return statement;
     }
-    SavedSources splitter = new SavedSources(statement.sources());
-    Plan changes = splitter.visit(write.changes());
+    SavedSources splitter = new SavedSources(statement.sources(), write.queries());
+    Plan changes =
+        splitter.query(
+            write.changes(), write.command() == Program.Command.INSERT ? Reach.SHARED : Reach.ALL);
+    Program.OnConflict<Plan> onConflict = write.onConflict();
+    if (onConflict != null) {
+      onConflict =
+          new Program.OnConflict<>(
+              onConflict.arbiter(), splitter.optional(onConflict.update(), Reach.SUBQUERIES));
+    }
+    Plan returning =
+        splitter.optional(write.returning(), write.enclosed() ? Reach.SHARED : Reach.SUBQUERIES);
     if (splitter.saved.isEmpty()) {
       return statement;
     }
@@ -38,9 +75,9 @@ public final class SavedSources {
             write.command(),
             write.target(),
             changes,
-            write.onConflict(),
+            onConflict,
             write.violations(),
-            write.returning(),
+            returning,
             List.copyOf(splitter.saved),
             write.claim(),
             write.strength(),
@@ -54,62 +91,147 @@ public final class SavedSources {
         statement.uses());
   }
 
-  /** What runs again for each outer row, or each round, is left as it is. */
-  private Plan visit(Plan plan) {
-    if (plan instanceof Plan.Recursive || !Plans.freeColumns(plan).isEmpty()) {
-      return plan;
-    }
-    if (isWorthSaving(plan)) {
-      return save(plan);
-    }
-    return Plans.mapExpressions(Plans.mapChildren(plan, this::visit), this::visit);
+  private @Nullable Plan optional(@Nullable Plan query, Reach reach) {
+    return query == null ? null : query(query, reach);
   }
 
-  private Expr visit(Expr expr) {
-    return Exprs.mapSubquery(Exprs.mapChildren(expr, this::visit), this::visit);
+  private Plan query(Plan query, Reach reach) {
+    return reach == Reach.SHARED && reads.isEmpty() ? query : visit(query, reach, readsIn(query));
+  }
+
+  /** {@code ownReads} are those of the whole query that the plan is in. */
+  private Plan visit(Plan plan, Reach outer, Map<Integer, Integer> ownReads) {
+    Reach reach =
+        outer == Reach.ALL && (plan instanceof Plan.Recursive || !Plans.freeColumns(plan).isEmpty())
+            ? Reach.SUBQUERIES
+            : outer;
+    if (plan instanceof Plan.SharedScan(int id, List<Column> output)) {
+      Plan definition = definitions.get(id);
+      boolean again =
+          reach != Reach.SHARED || !requireNonNull(reads.get(id)).equals(ownReads.get(id));
+      if (definition == null || !again || !isWorthSaving(definition)) {
+        return plan;
+      }
+      if (!slotsOfDefinitions.containsKey(id)) {
+        slotsOfDefinitions.put(id, save(definition));
+      }
+      return scan(requireNonNull(slotsOfDefinitions.get(id)), output);
+    }
+    // A join's conditions may be above it, so its rows could be many more than the write needs.
+    if (reach == Reach.ALL && !(plan instanceof Plan.Join) && isWorthSaving(plan)) {
+      return scan(save(plan), plan.output());
+    }
+    if (plan instanceof Plan.With(int id, Plan definition, Plan input)) {
+      if (Plans.freeColumns(definition).isEmpty()) {
+        definitions.putIfAbsent(id, definition);
+      }
+      Plan reader = visit(input, reach, ownReads);
+      return readsIn(reader).containsKey(id)
+          ? new Plan.With(id, visit(definition, reach, ownReads), reader)
+          : reader;
+    }
+    Reach inner = reach == Reach.SHARED ? reach : Reach.ALL;
+    return Plans.mapExpressions(
+        Plans.mapChildren(plan, child -> visit(child, reach, ownReads)),
+        expr -> visit(expr, inner, ownReads));
+  }
+
+  private Expr visit(Expr expr, Reach reach, Map<Integer, Integer> ownReads) {
+    return Exprs.mapSubquery(
+        Exprs.mapChildren(expr, child -> visit(child, reach, ownReads)),
+        query -> visit(query, reach, ownReads));
+  }
+
+  private static List<Plan> nodesOf(Plan plan) {
+    List<Plan> nodes = new ArrayList<>();
+    Plans.forEach(plan, nodes::add);
+    return nodes;
+  }
+
+  private static Map<Integer, Integer> readsIn(Plan plan) {
+    Map<Integer, Integer> counts = new HashMap<>();
+    for (Plan node : nodesOf(plan)) {
+      if (node instanceof Plan.SharedScan scan) {
+        counts.merge(scan.id(), 1, Integer::sum);
+      }
+    }
+    return counts;
+  }
+
+  /** The ids of the WITH queries that a plan reads and does not define. */
+  private static Set<Integer> undefinedIn(Plan plan) {
+    Set<Integer> ids = new HashSet<>(readsIn(plan).keySet());
+    for (Plan node : ids.isEmpty() ? List.<Plan>of() : nodesOf(plan)) {
+      if (node instanceof Plan.With with) {
+        ids.remove(with.id());
+      } else if (node instanceof Plan.Recursive recursive) {
+        ids.remove(recursive.id());
+      }
+    }
+    return ids;
+  }
+
+  private Plan withDefinitions(Plan plan) {
+    Plan whole = plan;
+    Set<Integer> needed = undefinedIn(plan);
+    for (Map.Entry<Integer, Plan> definition : definitions.reversed().entrySet()) {
+      if (needed.contains(definition.getKey())) {
+        whole = new Plan.With(definition.getKey(), definition.getValue(), whole);
+        needed.addAll(undefinedIn(definition.getValue()));
+      }
+    }
+    return whole;
   }
 
   private boolean isWorthSaving(Plan plan) {
-    List<Plan> nodes = new ArrayList<>();
-    Plans.forEach(plan, nodes::add);
-    // A join's conditions may be above it, so its rows could be many more than the write needs.
-    return !(plan instanceof Plan.Join)
-        && !plan.output().isEmpty()
-        && plan.output().stream().allMatch(column -> isStorable(column.type()))
-        && nodes.stream().allMatch(this::standsAlone)
-        && (nodes.stream()
+    Plan whole = withDefinitions(plan);
+    List<Plan> nodes = nodesOf(whole);
+    if (!undefinedIn(whole).isEmpty() || nodes.stream().anyMatch(this::readsTheWrite)) {
+      return false;
+    }
+    return Plans.anyExpression(whole, SavedSources::isVolatile)
+        || (!plan.output().isEmpty()
+            && plan.output().stream().allMatch(column -> isPlain(column.type()))
+            && nodes.stream()
                 .anyMatch(node ->
                     node instanceof Plan.Aggregate
                         || node instanceof Plan.Window
-                        || node instanceof Plan.Limit)
-            || Plans.anyExpression(
-                plan,
-                expr ->
-                    expr instanceof Expr.Call call
-                        && call.function().volatility() == ScalarFunction.Volatility.VOLATILE));
+                        || node instanceof Plan.Limit));
   }
 
-  private static boolean isStorable(SqlType type) {
+  private static boolean isVolatile(Expr expr) {
+    return expr instanceof Expr.Call call
+        && call.function().volatility() == ScalarFunction.Volatility.VOLATILE;
+  }
+
+  private static boolean isPlain(SqlType type) {
     return type.kind() != TypeKind.VOID
         && type.kind() != TypeKind.RECORD
         && type.kind() != TypeKind.UNKNOWN;
   }
 
-  private boolean standsAlone(Plan node) {
-    return !(node instanceof Plan.SharedScan)
-        && !(node instanceof Plan.Scan scan
-            && sources.get(scan.slot()).role() != Source.Role.TABLE);
+  private boolean readsTheWrite(Plan node) {
+    return node instanceof Plan.Scan scan && sources.get(scan.slot()).role() != Source.Role.TABLE;
   }
 
-  private Plan save(Plan plan) {
-    List<Integer> fields = IntStream.range(0, plan.output().size()).boxed().toList();
-    saved.add(plan);
+  /** Returns the slot. */
+  private int save(Plan plan) {
+    Plan query = query(withDefinitions(plan), Reach.SHARED);
+    saved.add(query);
     sources.add(
         new Source(
             Source.Role.SAVED,
-            fields.stream().map(field -> "saved" + field).toList(),
+            fieldsOf(plan.output()).stream().map(field -> "saved" + field).toList(),
             Plans.types(plan.output()),
             List.of()));
-    return new Plan.Scan(sources.size() - 1, fields, plan.output());
+    return sources.size() - 1;
+  }
+
+  private static Plan scan(int slot, List<Column> output) {
+    return new Plan.Scan(slot, fieldsOf(output), output);
+  }
+
+  private static List<Integer> fieldsOf(List<Column> output) {
+    return IntStream.range(0, output.size()).boxed().toList();
   }
 }

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
@@ -102,6 +103,11 @@ public final class Execution {
 
   public void restoreSaved(Map<Integer, Draft.Saved> exported) {
     exported.forEach((slot, rows) -> requireNonNull(saved.get(slot)).restore(rows));
+  }
+
+  /** For a write that ran elsewhere. A query that needs its saved rows then fails in this way. */
+  public void loseSaved(Supplier<SqlException> error) {
+    saved.values().forEach(rows -> rows.lose(error));
   }
 
   private DataSource rowsIn(int slot) {

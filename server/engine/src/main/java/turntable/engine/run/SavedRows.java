@@ -19,6 +19,7 @@ import turntable.kernel.Restriction;
 import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.BatchStream;
 import turntable.kernel.vector.Batches;
+import turntable.sql.SqlException;
 import turntable.sql.schema.Definition;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
@@ -61,9 +62,10 @@ final class SavedRows implements DataSource {
   /** Where files go: among those of the table being written, so that its clean-up takes them. */
   record Place(Tables tables, long tableId, long position) {}
 
-  private final Supplier<BatchStream> query;
   private final List<SqlType> types;
   private final Place place;
+
+  private Supplier<BatchStream> query;
 
   // At most one is set. Both are guarded by this.
   private @Nullable List<Batch> kept;
@@ -87,8 +89,15 @@ final class SavedRows implements DataSource {
       compute();
     }
     return kept != null
-        ? new MemorySource(kept).scan(fields, restrictions, maxStreams)
+        ? new MemorySource(kept).scan(fields, restrictions, 1)
         : List.of(read(fields, 0));
+  }
+
+  synchronized void lose(Supplier<SqlException> error) {
+    query =
+        () -> {
+          throw error.get();
+        };
   }
 
   private void compute() {

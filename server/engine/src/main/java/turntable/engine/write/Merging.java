@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 import turntable.engine.write.chain.Version;
 import turntable.engine.write.lock.Headroom;
 import turntable.engine.write.lock.Increment;
-import turntable.engine.write.lock.LockedRows;
 import turntable.engine.write.lock.Locking;
 import turntable.engine.write.lock.Locks;
 import turntable.engine.write.lock.RowKey;
@@ -111,7 +110,7 @@ final class Merging {
         : (merge.sharing() != Request.Sharing.IN_TURN_IF_BUSY
                 || locks.isBusy(locking.holder(), key))
             && !locks.keepsIncrementsOff(locking.holder(), key)
-            && LockedRows.ownViewAt(key, run.view()) == null;
+            && !run.hasWritten(key);
   }
 
   /** What the write does to the row. An upsert's own row must be valid too. */

@@ -1,5 +1,7 @@
 package turntable.engine.write;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -30,6 +32,7 @@ public final class RowWrite {
   private final Layout layout;
   private final LockedRows rows;
   private final List<@Nullable Object[]> changed = new ArrayList<>();
+  private final Set<Long> done = new HashSet<>();
 
   public RowWrite(WriteRun run, LockedRows rows) {
     this.run = run;
@@ -56,7 +59,7 @@ public final class RowWrite {
     if (!checksFirst || !proposals.equals(atReadPoint)) {
       Constraints.check(run, proposals);
     }
-    Set<Long> done = new HashSet<>();
+
     for (Proposal proposal : proposals) {
       run.job().checkCancelled();
       if (proposal.inserts()) {
@@ -76,21 +79,26 @@ public final class RowWrite {
     return changed;
   }
 
+  /** The ids of the stored rows that its proposals have changed. */
+  public Set<Long> done() {
+    return done;
+  }
+
   /** Each row stands or falls by itself, so only the changed ones are computed again. */
   private List<Proposal> lockEach(List<Proposal> proposals) {
     Set<Long> stale = new HashSet<>();
     Set<Long> missing = new HashSet<>();
     List<Row> newest = new ArrayList<>();
     for (Proposal proposal : proposals) {
-      if (proposal.inserts()) {
+      if (proposal.inserts() || missing.contains(proposal.id())) {
         continue;
       }
       LockMode mode = modeFor(proposal);
-      LockedRows.Slot slot = rows.take(proposal.oldKey(), mode);
-      Row row = slot.row();
+      LockedRows.Slot slot = rows.takeRow(proposal.oldKey(), proposal.id(), mode);
+      Row row = slot == null ? null : slot.row();
       if (!isAsRead(row, proposal) && stale.add(proposal.id())) {
         run.noteConcurrentChange();
-        if (row != null && row.id() == proposal.id()) {
+        if (slot != null && row != null) {
           slot.keep(withoutChange(mode));
           newest.add(row);
         } else {
@@ -183,7 +191,10 @@ public final class RowWrite {
               SqlState.LOCK_NOT_AVAILABLE,
               "could not obtain lock on row in relation \"" + run.table().name() + "\"");
         }
-        Row row = slot == null ? null : slot.row();
+        Row row =
+            slot == null || rows.ifRow(proposal.oldKey(), proposal.id(), slot) == null
+                ? null
+                : slot.row();
         if (slot == null) {
           hidden.add(proposal.oldKey());
 
@@ -191,7 +202,7 @@ public final class RowWrite {
             && (waitedForChange || !sharesKeys(row, proposal, mode))) {
           run.noteConcurrentChange();
 
-          if (row != null && row.id() == proposal.id()) {
+          if (row != null) {
             if (!skips) {
               slot.keep(withoutChange(mode));
             }
@@ -272,23 +283,22 @@ public final class RowWrite {
 
   /** The row with this key, which stays locked whether or not it is then updated. */
   private @Nullable Row lockOccupant(RowKey key) {
-    if (!key.primary()) {
-      // Whoever has the row may want its unique key next, so the row is locked first.
-      Row hint = rows.peek(key);
-      if (hint != null) {
-        rows.take(layout.primaryKey(hint), LockMode.CHANGE);
+    // Whoever has the row may want the key next, so only the row is waited for.
+    Row hint = rows.peek(key);
+    for (Set<Long> tried = new HashSet<>(); ; hint = null) {
+      hint = hint != null ? hint : rows.occupant(key);
+      if (hint == null) {
+        return null;
+      }
+      LockedRows.Slot slot = rows.takeRow(layout.primaryKey(hint), hint.id(), LockMode.CHANGE);
+      if (slot != null && key.equals(layout.key(key.constraint(), requireNonNull(slot.row())))) {
+        slot.keep(LockMode.FOR_NO_KEY_UPDATE);
+        return slot.row();
+      }
+      if (!tried.add(hint.stamp())) {
+        throw AgainException.overtaken();
       }
     }
-    Row occupant = rows.take(key, LockMode.CHANGE).row();
-    if (occupant == null) {
-      return null;
-    }
-    LockedRows.Slot slot = rows.take(layout.primaryKey(occupant), LockMode.CHANGE);
-    slot.keep(LockMode.FOR_NO_KEY_UPDATE);
-    if (slot.row() == null) {
-      throw AgainException.overtaken();
-    }
-    return slot.row();
   }
 
   private void updateOnConflict(PlannedQuery query, Row stored, Proposal proposed) {

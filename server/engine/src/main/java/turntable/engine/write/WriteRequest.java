@@ -89,8 +89,8 @@ final class WriteRequest {
   private Reply withKeyReports(Reply reply) {
     return switch (reply) {
       case Reply.Written written -> withKeyReports(written);
-      case Reply.PartlyWritten(Reply.Written written, long lots) ->
-          new Reply.PartlyWritten(withKeyReports(written), lots);
+      case Reply.PartlyWritten(Reply.Written written, long lots, var saved) ->
+          new Reply.PartlyWritten(withKeyReports(written), lots, saved);
       default -> reply;
     };
   }
@@ -109,6 +109,10 @@ final class WriteRequest {
     if (draft != null) {
       run.execution().restoreSaved(draft.saved());
     }
+    Request.Resume resume = run.request().resume();
+    if (resume != null) {
+      run.execution().restoreSaved(resume.saved());
+    }
     return switch (draft) {
       case null -> compute(BulkDraft.suits(run.program()) && !run.keyLog().watches());
       case Draft.Proposals proposals -> {
@@ -119,7 +123,6 @@ final class WriteRequest {
             : apply(rows);
       }
       case Draft.Spooled spooled -> {
-        Request.Resume resume = run.request().resume();
         long applied = resume == null ? 0 : resume.lots();
         try (BatchStream rows =
             run.execution().openSpooled(run.program(), spooled.rows(), applied)) {
@@ -183,7 +186,7 @@ final class WriteRequest {
 
   private Reply stream(List<Batch> first, BatchStream rest) {
     memory.close();
-    try (BulkDraft draft = new BulkDraft(run)) {
+    try (BulkDraft draft = new BulkDraft(run, locking)) {
       first.forEach(draft::add);
       for (Batch batch = rest.next(); batch != null; batch = rest.next()) {
         draft.add(batch);

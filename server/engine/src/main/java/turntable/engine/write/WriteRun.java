@@ -12,6 +12,7 @@ import turntable.engine.run.Job;
 import turntable.engine.run.PlannedQuery;
 import turntable.engine.run.Services;
 import turntable.engine.write.chain.Version;
+import turntable.engine.write.lock.RowKey;
 import turntable.engine.write.seal.Expectations;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.LockMode;
@@ -63,6 +64,11 @@ public record WriteRun(
     return request.supply() != null && error.state().code().startsWith("23")
         ? EngineProtocol.Supply.blame(error, row)
         : error;
+  }
+
+  /** Whether an earlier statement or chunk has written or deleted the row at a primary key. */
+  public boolean hasWritten(RowKey key) {
+    return view.staged() && view.own().hasStaged(key.values());
   }
 
   boolean locksOnly() {

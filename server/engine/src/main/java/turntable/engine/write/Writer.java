@@ -302,10 +302,9 @@ public final class Writer {
     if (types.size() != layout.columns()
         || (program.command() != Program.Command.INSERT
             && program.command() != Program.Command.UPDATE)) {
-      throw new SqlException(
-          SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
-          "the statement was committed, but the rows that it returned were lost");
+      throw answerLost();
     }
+    execution.loseSaved(Writer::answerLost);
     execution.loadTables();
     DataSource changed =
         MemorySource.ofRows(types, rows.values().stream().map(Row::values).toList());
@@ -314,6 +313,12 @@ public final class Writer {
         execution.answer(
             execution.open(returning, Source.Role.CHANGED, changed), returning.types()),
         null);
+  }
+
+  private static SqlException answerLost() {
+    return new SqlException(
+        SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+        "the statement was committed, but the rows that it returned were lost");
   }
 
   private Locking locking(

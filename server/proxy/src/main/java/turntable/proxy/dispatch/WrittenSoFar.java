@@ -21,7 +21,7 @@ final class WrittenSoFar {
   }
 
   void add(Reply.PartlyWritten piece, HeldResult rows) {
-    resume = new Request.Resume(resume.lots() + piece.lots(), piece.done().staged());
+    resume = new Request.Resume(resume.lots() + piece.lots(), piece.done().staged(), piece.saved());
     keyReports = keyReportsWith(piece.done());
     take(rows);
   }

@@ -90,6 +90,19 @@ public final class LayeredSnapshot implements Snapshot {
     return staged.truncated();
   }
 
+  @Override
+  public boolean hasStaged(List<Object> key) {
+    return staged.truncated()
+        || new LayerReader(store, Projection.all(schema), true).find(staged.layers(), key.toArray())
+            != null;
+  }
+
+  @Override
+  public Snapshot onlyStaged() {
+    return new LayeredSnapshot(
+        store, base, schema, new Contents(staged.layers(), true, staged.tailBytes()));
+  }
+
   private Staged findStagedKeys() {
     List<KeyRange> runs = new ArrayList<>();
     List<MemoryLayer> inMemory = new ArrayList<>();

@@ -15,8 +15,8 @@ import turntable.engine.write.Constraints;
 import turntable.engine.write.Layout;
 import turntable.engine.write.Proposal;
 import turntable.engine.write.WriteRun;
-import turntable.engine.write.chain.Version;
-import turntable.engine.write.lock.LockedRows;
+import turntable.engine.write.lock.Locking;
+import turntable.engine.write.lock.NewestRows;
 import turntable.engine.write.lock.RowKey;
 import turntable.engineapi.Request;
 import turntable.kernel.vector.Batch;
@@ -56,6 +56,7 @@ public final class BulkDraft implements AutoCloseable {
 
   private final WriteRun run;
   private final Layout layout;
+  private final NewestRows newest;
   private final ChangeWriter writer;
   private final boolean targetEmpty;
 
@@ -68,11 +69,12 @@ public final class BulkDraft implements AutoCloseable {
   private boolean sortsStoredValues;
   private long rows;
 
-  public BulkDraft(WriteRun run) {
+  /** Without {@code locking}, the transaction has the table to itself. */
+  public BulkDraft(WriteRun run, @Nullable Locking locking) {
     this.run = run;
     this.layout = run.layout();
-    this.met =
-        run.program().changes().joins() && !inserts() ? new MetRows(run.job().memory()) : null;
+    this.newest = new NewestRows(run, locking);
+    this.met = MetRows.ifJoined(run);
     this.targetEmpty = inserts() && isEmpty(run.view().own());
     this.writer = run.changes().writer(run.position());
   }
@@ -188,12 +190,10 @@ public final class BulkDraft implements AutoCloseable {
       for (RowKey key : layout.keys(layout.row(fields, i, false))) {
         if ((key.primary() ? layout.hasPrimaryKey() : !sortsStoredValues)
             && key.findIn(run.view().own()) != null) {
-          if (isBehind()
-              && LockedRows.ownViewAt(key, run.view()) == null
-              && key.findIn(run.changes().at(Version.of(run.request().target()))) == null) {
-            run.noteConcurrentChange();
+          if (newest.isTaken(key, true)) {
+            throw run.blame(Constraints.duplicate(run, key), rows + i);
           }
-          throw run.blame(Constraints.duplicate(run, key), rows + i);
+          run.noteConcurrentChange();
         }
       }
     }

@@ -21,6 +21,7 @@ import turntable.engine.write.chain.Head;
 import turntable.engine.write.chain.Version;
 import turntable.engine.write.lock.Locking;
 import turntable.engine.write.lock.Locks;
+import turntable.engine.write.lock.NewestRows;
 import turntable.engine.write.lock.RowKey;
 import turntable.engine.write.lock.WrittenRegion;
 import turntable.engine.write.seal.Expectations;
@@ -72,7 +73,8 @@ public final class CatchUp implements WrittenRegion {
     this.locking = locking;
     this.layout = run.layout();
     this.draft = draft;
-    this.before = run.view().own();
+    // An insert has all its keys, also those that other rows had at its snapshot.
+    this.before = inserts() ? run.changes().only(List.of()) : run.view().own();
     this.after = before.with(draft);
     this.caughtUpTo = run.view().committed().version();
     patched.add(draft);
@@ -85,7 +87,10 @@ public final class CatchUp implements WrittenRegion {
       for (int rounds = 0;
           rounds < MAX_ROUNDS && head.version().number() - caughtUpTo > SHORT_ROUND_VERSIONS;
           rounds++) {
-        round(head.version());
+        round(head.version(), true);
+      }
+      if (inserts()) {
+        round(head.version(), true);
       }
       // A round may find that rows have moved to keys which the claim did not have when it was
       // granted.
@@ -93,7 +98,7 @@ public final class CatchUp implements WrittenRegion {
       do {
         claimedMoves = movedTo.size();
         base = locking.claim(this);
-        round(base);
+        round(base, false);
       } while (movedTo.size() > claimedMoves);
     }
     // A patch that deletes where the base has no row would otherwise look like no write at all.
@@ -148,11 +153,12 @@ public final class CatchUp implements WrittenRegion {
     return run.changes().any(draft, row -> layout.keys(row).stream().anyMatch(other::covers));
   }
 
-  private void round(Version through) {
+  /** Under its claim it is not {@code patient}, as the holder of a row may want that row's keys. */
+  private void round(Version through, boolean patient) {
     if (through.number() <= caughtUpTo) {
       return;
     }
-    Snapshot newest = run.changes().at(through);
+
     Set<RowKey> keys = new HashSet<>();
     Predicate<Row> note =
         row -> {
@@ -165,15 +171,16 @@ public final class CatchUp implements WrittenRegion {
             ? run.changes().anyMeeting(draft, caughtUpTo, through, note)
             : run.changes().anyBetween(caughtUpTo, through, note);
     if (inserts()) {
+      NewestRows rows = new NewestRows(run, locking);
       keys.stream()
-          .filter(key -> key.findIn(newest) != null)
+          .filter(key -> rows.isTaken(key, patient))
           .findFirst()
           .ifPresent(key -> {
             throw Constraints.duplicate(run, key);
           });
     } else if (!keys.isEmpty()) {
       run.noteConcurrentChange();
-      patch(keys, newest, through);
+      patch(keys, run.changes().at(through), through);
     }
     if (emptied) {
       throw new SqlException(
@@ -188,7 +195,7 @@ public final class CatchUp implements WrittenRegion {
    * find.
    */
   private boolean isOwn(RowKey key) {
-    return run.view().staged() && key.differs(before, run.view().committed());
+    return key.primary() && run.hasWritten(key);
   }
 
   private void patch(Set<RowKey> keys, Snapshot newest, Version through) {

@@ -18,7 +18,6 @@ import turntable.engine.write.chain.Version;
 import turntable.engine.write.lock.LockedRows;
 import turntable.engine.write.lock.Locking;
 import turntable.engine.write.lock.RowKey;
-import turntable.engine.write.lock.StagedRegion;
 import turntable.engine.write.seal.Expectations;
 import turntable.engineapi.Draft;
 import turntable.engineapi.Grant;
@@ -53,6 +52,10 @@ public final class ChunkedWrite {
   private final RowMemory memory;
   private final @Nullable Locking locking;
   private final List<@Nullable Object[]> waiting = new ArrayList<>();
+
+  /** The rows changed so far, if a join can meet one again. */
+  private final @Nullable MetRows met;
+
   private long waitingBytes;
   private int waitingBatches;
   private int chunkRows;
@@ -72,16 +75,8 @@ public final class ChunkedWrite {
    * The locks of the finished chunks.
    *
    * @param part has a version at which they were all held
-   * @param written the keys of the change alone
    */
-  private record Held(Fold fold, StagedPart part, StagedRegion written) {
-    Held(TableWriter writer, Fold fold, StagedPart part) {
-      this(
-          fold,
-          part,
-          new StagedRegion(
-              writer, fold.change(), new Version(part.baseVersion(), part.basePosition())));
-    }
+  private record Held(Fold fold, StagedPart part) {
 
     Grant grant() {
       return requireNonNull(part.grant());
@@ -94,6 +89,7 @@ public final class ChunkedWrite {
     this.run = run;
     this.memory = memory;
     this.table = run.view().own();
+    this.met = MetRows.ifJoined(run);
     this.chunkRows = run.request().resume() == null ? CHUNK_ROWS : FIRST_RESUMED_ROWS;
   }
 
@@ -104,10 +100,10 @@ public final class ChunkedWrite {
 
   public Reply apply(List<Batch> first, BatchStream rest) {
     Request.Resume resume = run.request().resume();
-    if (resume != null && resume.applied() != null) {
-      continueFrom(resume.applied(), requireNonNull(locking));
-    }
     try {
+      if (resume != null && resume.applied() != null) {
+        continueFrom(resume.applied(), requireNonNull(locking));
+      }
       first.forEach(this::add);
       for (Batch batch = rest.next(); batch != null; batch = rest.next()) {
         add(batch);
@@ -118,7 +114,11 @@ public final class ChunkedWrite {
       if (again.why() != Reply.Why.OVERTAKEN || batches == 0 || !canResume()) {
         throw again;
       }
-      return new Reply.PartlyWritten(written(), batches);
+      return new Reply.PartlyWritten(written(), batches, run.execution().exportSaved());
+    } finally {
+      if (met != null) {
+        met.release();
+      }
     }
   }
 
@@ -137,9 +137,18 @@ public final class ChunkedWrite {
     }
     Fold fold = Fold.of(locks.writer(), applied);
     memory.require(fold.listed().size(), 0);
-    held = new Held(locks.writer(), fold, applied);
+    held = new Held(fold, applied);
     requireUnrivalledThrough(locks.writer().head().version());
     change = fold.change();
+    if (met != null) {
+      run.changes()
+          .any(
+              change,
+              row -> {
+                met.add(row.id());
+                return false;
+              });
+    }
     rowDelta = applied.rowDelta();
     table = run.view().own().with(change);
   }
@@ -159,7 +168,7 @@ public final class ChunkedWrite {
   private void applyWaiting(boolean last) {
     WorkMemory.expect(waitingBytes + (long) RowMemory.ROW_OVERHEAD_BYTES * waiting.size());
     WriteRun chunk = run.against(table);
-    LockedRows rows = new LockedRows(chunk, locking, this::ownViewAt);
+    LockedRows rows = new LockedRows(chunk, locking);
     List<Proposal> proposals =
         run.toProposals(waiting).stream().filter(this::isFirstForItsRow).toList();
     waiting.clear();
@@ -190,7 +199,12 @@ public final class ChunkedWrite {
       if (run.program().command() == Program.Command.MERGE) {
         requireAsRead(proposals, rows);
       }
-      return new RowWrite(chunk, rows).apply(proposals);
+      RowWrite write = new RowWrite(chunk, rows);
+      List<@Nullable Object[]> changed = write.apply(proposals);
+      if (met != null) {
+        write.done().forEach(met::add);
+      }
+      return changed;
     } catch (SqlException error) {
       // Even an error may tell of a change that is not committed.
       if (locking != null) {
@@ -199,17 +213,6 @@ public final class ChunkedWrite {
       }
       throw error;
     }
-  }
-
-  /**
-   * Earlier chunks changed the newest rows, which may have had other keys at the read point. So
-   * only a version at which they were locked tells which keys they took and freed.
-   */
-  private @Nullable Snapshot ownViewAt(RowKey key) {
-    if (LockedRows.ownViewAt(key, run.view()) != null) {
-      return table;
-    }
-    return held != null && held.written().covers(key) ? held.written().after() : null;
   }
 
   /** A changed row makes a MERGE run again as a whole, which only a lock on the table can end. */
@@ -260,7 +263,7 @@ public final class ChunkedWrite {
                 new Expectations(),
                 rowDelta + effect.rowDelta())
             .with(fold.grant(locks, writer.locks().tenureOf(locks.holder()), beyondRows, sawNewer));
-    Held next = new Held(writer, fold, part);
+    Held next = new Held(fold, part);
     int firstStep = held == null ? locks.step() : held.grant().step();
     locks.trade(firstStep, fold.region(), fold.listed(), passesOn ? part : null);
     held = next;
@@ -287,10 +290,7 @@ public final class ChunkedWrite {
 
   /** A join may meet a row again that an earlier chunk has changed. */
   private boolean isFirstForItsRow(Proposal proposal) {
-    boolean first =
-        proposal.inserts()
-            || !run.program().changes().joins()
-            || RowKey.stampOf(proposal.oldKey().findIn(table)) == proposal.stamp();
+    boolean first = proposal.inserts() || met == null || !met.contains(proposal.id());
     if (!first && run.program().command() == Program.Command.MERGE) {
       throw RowWrite.mergedTwice();
     }

@@ -1,7 +1,10 @@
 package turntable.engine.write.bulk;
 
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import org.jspecify.annotations.Nullable;
+import turntable.engine.write.WriteRun;
 import turntable.sql.memory.WorkMemory;
+import turntable.sql.plan.Program;
 
 /**
  * The ids of the rows that a join has met. Ids are given out in runs, so each mostly takes a bit.
@@ -16,8 +19,19 @@ final class MetRows {
   private final WorkMemory memory;
   private long held;
 
-  MetRows(WorkMemory memory) {
+  private MetRows(WorkMemory memory) {
     this.memory = memory;
+  }
+
+  /** Null if the write cannot meet a stored row twice. */
+  static @Nullable MetRows ifJoined(WriteRun run) {
+    return run.program().changes().joins() && run.program().command() != Program.Command.INSERT
+        ? new MetRows(run.job().memory())
+        : null;
+  }
+
+  boolean contains(long id) {
+    return (words.get(id / Long.SIZE) & (1L << (id % Long.SIZE))) != 0;
   }
 
   /** Whether this is the row's first meeting. It may wait for memory, or throw. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import turntable.engineapi.LockMode;
 import turntable.engineapi.StagedPart;
 import turntable.net.Address;
@@ -131,6 +132,16 @@ public final class Holder {
 
   private static long bytesOf(StagedPart part) {
     return (long) LOCK_GROWTH * requireNonNull(part.grant()).keys().length;
+  }
+
+  /** Takes out a step's latest use of a key. Null if it has none, as after the holder has ended. */
+  @Nullable Use removeLast(int step, RowKey key) {
+    for (int i = uses.size() - 1; i >= 0; i--) {
+      if (uses.get(i).step() == step && key.equals(uses.get(i).hold().lock.key)) {
+        return uses.remove(i);
+      }
+    }
+    return null;
   }
 
   /** Takes out the uses of steps {@code first} to {@code last}. */

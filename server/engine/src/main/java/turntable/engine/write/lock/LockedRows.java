@@ -12,10 +12,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.run.AgainException;
-import turntable.engine.run.Execution;
 import turntable.engine.write.Constraints;
 import turntable.engine.write.Layout;
 import turntable.engine.write.TableWriter;
@@ -31,26 +29,30 @@ import turntable.table.Snapshot;
 /** The keys that one statement has locked: what it found at each, and what it has put there. */
 public final class LockedRows {
   public static final class Slot {
-    private final @Nullable Row found;
+    private final NewestRows.Found found;
 
     /**
-     * Whether {@code found} must still be there at the commit. An earlier statement, or another
-     * key, may vouch for it.
+     * Whether what was committed there must still be at the commit. An earlier statement, or the
+     * row's primary key, may vouch for it.
      */
     private final boolean checked;
 
     private @Nullable Row row;
     private boolean written;
+
+    /** Whether it has a row that the statement was looking for. */
+    private boolean wanted;
+
     private LockMode held;
 
     /** How the transaction must go on holding it, if at all. */
     private @Nullable LockMode needed;
 
-    private Slot(@Nullable Row found, boolean checked, LockMode held) {
+    private Slot(RowKey key, NewestRows.Found found, LockMode held) {
       this.held = held;
       this.found = found;
-      this.checked = checked;
-      this.row = found;
+      this.checked = !found.own() && (key.primary() || found.row() == null);
+      this.row = found.row();
     }
 
     public @Nullable Row row() {
@@ -72,33 +74,23 @@ public final class LockedRows {
   private final WriteRun run;
   private final Layout layout;
   private final @Nullable Locking locking;
-  private final Head.@Nullable Sight sight;
+  private final NewestRows newest;
   private final Map<RowKey, Slot> slots = new LinkedHashMap<>();
-  private final Function<RowKey, @Nullable Snapshot> ownView;
+
   private boolean lookedUnlocked;
   private long busyThrough;
 
   /** Without {@code locking}, the transaction has the table to itself. */
   public LockedRows(WriteRun run, @Nullable Locking locking) {
-    this(run, locking, key -> ownViewAt(key, run.view()));
-  }
-
-  /**
-   * @param ownView gives a view that is right at a key which the transaction has written, and null
-   *     for any other key
-   */
-  public LockedRows(
-      WriteRun run, @Nullable Locking locking, Function<RowKey, @Nullable Snapshot> ownView) {
-    this.ownView = ownView;
     this.run = run;
     this.layout = run.layout();
     this.locking = locking;
     this.busyThrough = run.view().committed().version();
-    this.sight = locking == null ? null : locking.writer().head().new Sight();
+    this.newest = new NewestRows(run, locking);
   }
 
   public Head.Sight sight() {
-    return requireNonNull(sight);
+    return newest.sight();
   }
 
   public Slot take(RowKey key, LockMode mode) {
@@ -118,12 +110,40 @@ public final class LockedRows {
       return null;
     }
     if (slot == null) {
-      slot = look(key, mode);
+      slot = new Slot(key, newest.look(key), mode);
       slots.put(key, slot);
     } else {
       slot.held = slot.held.and(mode);
     }
     return slot;
+  }
+
+  /**
+   * Frees a key whose row the statement does not want after all. Whoever it waits for next may need
+   * that key. One that it has used stays locked.
+   */
+  private void leave(RowKey key) {
+    Slot slot = slots.get(key);
+    if (locking != null && slot != null && slot.needed == null && !slot.wanted) {
+      slots.remove(key);
+      locking.release(key);
+      lookedUnlocked = true;
+    }
+  }
+
+  /** Locks the row with this id, if the key still leads to it. Otherwise the key stays free. */
+  public @Nullable Slot takeRow(RowKey key, long id, LockMode mode) {
+    return ifRow(key, id, take(key, mode));
+  }
+
+  /** As {@link #takeRow}, for a key that has been taken. */
+  public @Nullable Slot ifRow(RowKey key, long id, Slot slot) {
+    if (slot.row != null && slot.row.id() == id) {
+      slot.wanted = true;
+      return slot;
+    }
+    leave(key);
+    return null;
   }
 
   /**
@@ -138,21 +158,13 @@ public final class LockedRows {
 
   /** What is at a key now, without a lock. */
   public @Nullable Row peek(RowKey key) {
-    return (slots.containsKey(key) ? slots.get(key) : look(key, LockMode.LOOK)).row;
-  }
-
-  private Slot look(RowKey key, LockMode held) {
-    Snapshot own = sight == null ? run.view().own() : ownView.apply(key);
-    if (own != null) {
-      return new Slot(key.findIn(own), false, held);
-    }
-    Row found = sight().find(key);
-    return new Slot(found, key.primary() || found == null, held);
+    Slot slot = slots.get(key);
+    return slot != null ? slot.row : newest.look(key).row();
   }
 
   /**
-   * The row that has a key which an insert wants, or null once the key is locked for the insert. As
-   * in PostgreSQL, this waits for one who is changing that row, but not for one who only locked it.
+   * The row that has a key which an insert wants, or null once the key is locked for the insert.
+   * See {@link NewestRows#awaitOccupant}.
    */
   public @Nullable Row occupant(RowKey key) {
     Slot slot = slots.get(key);
@@ -160,13 +172,19 @@ public final class LockedRows {
       return slot.row;
     }
     slot = take(key, LockMode.CHANGE_KEY, false);
-    if (slot != null) {
-      return slot.row;
+    if (slot == null) {
+      newest.awaitChanges(key);
     }
-    requireNonNull(locking).acquire(key, LockMode.LOOK, true);
-    Row row = peek(key);
-    lookedUnlocked = true;
-    return row != null ? row : take(key, LockMode.CHANGE_KEY).row;
+    while (slot == null || (slot.row != null && !slot.found.own())) {
+      leave(key);
+      lookedUnlocked = true;
+      Row row = newest.awaitOccupant(key);
+      if (row != null) {
+        return row;
+      }
+      slot = take(key, LockMode.CHANGE_KEY);
+    }
+    return slot.row;
   }
 
   /** The keys that others have locked against this mode, or have written since the last call. */
@@ -184,18 +202,13 @@ public final class LockedRows {
       run.changes().visitBetween(busyThrough, version, row -> busy.add(layout.primaryKey(row)));
       busyThrough = Math.max(busyThrough, version.number());
     }
-    busy.removeIf(key -> !key.primary() || slots.containsKey(key) || ownView.apply(key) != null);
+    busy.removeIf(key -> !key.primary() || slots.containsKey(key) || run.hasWritten(key));
     return busy;
   }
 
   /** Whether {@link #busyKeys} has met commits after the read point. */
   public boolean fellBehind() {
     return busyThrough > run.view().committed().version();
-  }
-
-  /** The transaction's view, if its earlier statements have written the key. */
-  public static @Nullable Snapshot ownViewAt(RowKey key, Execution.View view) {
-    return view.staged() && key.differs(view.own(), view.committed()) ? view.own() : null;
   }
 
   /** Whether the table has changes that the read point lacks. */
@@ -211,7 +224,7 @@ public final class LockedRows {
         && (lookedUnlocked
             || slots.entrySet().stream()
                 .anyMatch(each ->
-                    RowKey.stampOf(each.getValue().found)
+                    RowKey.stampOf(each.getValue().found.row())
                         != RowKey.stampOf(each.getKey().findIn(run.view().own()))));
   }
 
@@ -226,12 +239,11 @@ public final class LockedRows {
     for (boolean again = true; again && !sought.isEmpty(); ) {
       again = false;
       for (Row hint : lastWritten(sought)) {
-        Slot slot = take(layout.primaryKey(hint), mode);
-        Row row = slot.row();
-        if (row != null && row.id() == hint.id()) {
+        Slot slot = takeRow(layout.primaryKey(hint), hint.id(), mode);
+        if (slot != null) {
           slot.keep(mode);
-          moved.add(row);
-          sought.remove(row.id());
+          moved.add(requireNonNull(slot.row));
+          sought.remove(hint.id());
         } else {
           // It may have moved again while this statement waited for the lock.
           again |= triedStamps.add(hint.stamp());
@@ -267,7 +279,7 @@ public final class LockedRows {
     for (RowKey key : layout.keys(row)) {
       if (key.primary() && !layout.hasPrimaryKey()) {
         // No one else can want a new row id.
-        slots.put(key, new Slot(null, false, LockMode.CHANGE_KEY));
+        slots.put(key, new Slot(key, new NewestRows.Found(null, true, null), LockMode.CHANGE_KEY));
       }
       occupy(key, row);
     }
@@ -355,20 +367,21 @@ public final class LockedRows {
         continue;
       }
       locks.put(key, slot.needed);
-      if (!slot.written || (slot.found == null && slot.row == null)) {
+      Row found = slot.found.row();
+      if (!slot.written || (found == null && slot.row == null)) {
         beyondRows = true;
         continue;
       }
       // A key that an earlier statement added, and this one removes.
       beyondRows |=
-          slot.row == null && run.view().staged() && key.findIn(run.view().committed()) == null;
+          slot.row == null && slot.found.own() && locking != null && sight().find(key) == null;
       byKey.put(key, slot.row);
       if (slot.checked) {
-        expectations.expect(key, RowKey.stampOf(slot.found));
+        expectations.expect(key, RowKey.stampOf(slot.found.committed()));
       }
       if (key.primary()) {
-        rows.add(slot.row != null ? slot.row : deletionOf(requireNonNull(slot.found)));
-        rowDelta += (slot.row != null ? 1 : 0) - (slot.found != null ? 1 : 0);
+        rows.add(slot.row != null ? slot.row : deletionOf(requireNonNull(found)));
+        rowDelta += (slot.row != null ? 1 : 0) - (found != null ? 1 : 0);
       }
     }
     return new Effect(rows, byKey, expectations, rowDelta, locks, beyondRows);
@@ -395,9 +408,10 @@ public final class LockedRows {
   }
 
   private static boolean isAsFound(@Nullable Row row, Slot slot) {
-    return (slot.needed == LockMode.FOR_KEY_SHARE && row != null && slot.found != null)
-        ? row.id() == slot.found.id()
-        : RowKey.stampOf(row) == RowKey.stampOf(slot.found);
+    Row found = slot.found.committed();
+    return (slot.needed == LockMode.FOR_KEY_SHARE && row != null && found != null)
+        ? row.id() == found.id()
+        : RowKey.stampOf(row) == RowKey.stampOf(found);
   }
 
   public Row deletionOf(Row row) {

@@ -94,6 +94,11 @@ public record Locking(
     writer.locks().awaitPredecessors(holder, increment, waiting);
   }
 
+  /** Takes back the step's latest lock on a key. */
+  void release(RowKey key) {
+    writer.locks().release(holder, step, key);
+  }
+
   public void releaseStep() {
     writer.locks().release(holder, step, step);
   }

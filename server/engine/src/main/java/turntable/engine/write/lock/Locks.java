@@ -629,6 +629,14 @@ public final class Locks {
     withdraw(claim -> claim.holder == holder && claim.step >= first && claim.step <= last);
   }
 
+  /** Takes back a step's latest lock on a key. */
+  synchronized void release(Holder holder, int step, RowKey key) {
+    Holder.Use use = holder.removeLast(step, key);
+    if (use != null) {
+      release(use.hold());
+    }
+  }
+
   private void release(Lock.Hold hold) {
     hold.lock.release(hold);
     dropIfFree(hold.lock);

@@ -73,7 +73,7 @@ public final class RowKey {
   }
 
   @Override
-  public boolean equals(Object other) {
+  public boolean equals(@Nullable Object other) {
     if (!(other instanceof RowKey key) || key.hash != hash || key.constraint != constraint) {
       return false;
     }
