@@ -1,7 +1,6 @@
 package turntable.dialectb;
 
 import java.math.BigDecimal;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -25,16 +24,7 @@ import turntable.sql.type.Types;
 final class Aggregates {
   static final Set<String> NAMES =
       Set.of(
-          "count",
-          "sum",
-          "min",
-          "max",
-          "bool_and",
-          "bool_or",
-          "every",
-          "collect_list",
-          "pg_agg",
-          "pg_ordered_agg");
+          "count", "sum", "min", "max", "bool_and", "bool_or", "every", "pg_agg", "pg_ordered_agg");
 
   /** A decimal sum's type has this many more digits than its input's. */
   private static final int SUM_DIGITS = 10;
@@ -55,14 +45,6 @@ final class Aggregates {
       throw Coercions.unknownFunction(name, arguments);
     }
     Typed value = arguments.getFirst();
-    if (name.equals("collect_list") && value.type() instanceof SparkType.Struct(var fields, _)) {
-      return bound(
-          name,
-          List.of(value.expr()),
-          new SparkType.Struct(fields, true),
-          Intrinsic.NONE,
-          Collected::new);
-    }
     if (name.equals("sum")) {
       return sum(value);
     }
@@ -117,22 +99,6 @@ final class Aggregates {
     @Override
     public Object result(Environment environment) {
       return count;
-    }
-  }
-
-  private static final class Collected implements Accumulator {
-    private final List<Object> values = new ArrayList<>();
-
-    @Override
-    public void add(@Nullable Object[] arguments, Environment environment) {
-      if (arguments[0] != null) {
-        values.add(arguments[0]);
-      }
-    }
-
-    @Override
-    public Object result(Environment environment) {
-      return List.copyOf(values);
     }
   }
 

@@ -22,7 +22,7 @@ record QueryBinder(Compilation compilation, Scope outer) {
       case Query.Values values -> values(values.rows());
       case Query.Combined combined -> combine(combined);
       case Query.Arranged arranged -> arrange(arranged);
-      case Query.With with -> with(with);
+      case Query.With with -> with(Idioms.plainRecursion(with));
     };
   }
 
@@ -50,8 +50,7 @@ record QueryBinder(Compilation compilation, Scope outer) {
       case Query.Derived(var query, var alias) -> aliased(bind(query), alias);
       case Query.Generated(Term.Apply call, var alias) ->
           aliased(Pack.rows(call.name(), terms(outer).bind(call.arguments()), compilation), alias);
-      case Query.Generated(var rows, var alias) ->
-          aliased(StructArrays.inline(terms(outer).bind(rows), compilation), alias);
+      case Query.Generated(var rows, var alias) -> aliased(table(Idioms.lastRound(rows)), alias);
       case Query.Join join -> {
         Rows left = from(join.left());
         Rows right =

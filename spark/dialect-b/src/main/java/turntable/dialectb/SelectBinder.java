@@ -2,6 +2,7 @@ package turntable.dialectb;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,6 +35,10 @@ final class SelectBinder {
   private final TermBinder listTerms;
   private final List<Term> keyTerms = new ArrayList<>();
   private final List<Typed> keyValues = new ArrayList<>();
+
+  /** A key that is given by position is that item, and no other with the same text. */
+  private final Map<Integer, Typed> keysOfItems = new HashMap<>();
+
   private final List<Plan.Assignment> keys = new ArrayList<>();
   private final List<AggregateCall> calls = new ArrayList<>();
   private final Map<WindowKeys, List<WindowCall>> windows = new LinkedHashMap<>();
@@ -58,9 +63,7 @@ final class SelectBinder {
     List<Field> fields =
         select.items().isEmpty()
             ? input.fields()
-            : select.items().stream()
-                .map(item -> new Field("", item.name(), listTerms.bind(item.value())))
-                .toList();
+            : IntStream.range(0, select.items().size()).mapToObj(this::item).toList();
     List<Typed> values = new ArrayList<>(fields.stream().map(Field::value).toList());
     List<Integer> sortPositions =
         order.stream().map(key -> position(key.value(), fields, values)).toList();
@@ -99,6 +102,12 @@ final class SelectBinder {
             .toList());
   }
 
+  private Field item(int position) {
+    Query.Item item = select.items().get(position);
+    Typed key = keysOfItems.get(position);
+    return new Field("", item.name(), key != null ? key : listTerms.bind(item.value()));
+  }
+
   /** Finds a sort key in the list by its position or name, or else adds it as a hidden value. */
   private int position(Term key, List<Field> fields, List<Typed> values) {
     int listed = ordinal(key, fields.size());
@@ -131,6 +140,7 @@ final class SelectBinder {
     Column column = compilation.newColumn(value.type().inMemory());
     keyTerms.add(term);
     keyValues.add(new Typed(new Expr.Reference(column), value.type()));
+    keysOfItems.put(position, keyValues.getLast());
     keys.add(new Plan.Assignment(column, value.expr()));
   }
 
@@ -155,7 +165,10 @@ final class SelectBinder {
   /** The column for a key, an aggregate or a window function; null for any other term. */
   private @Nullable Typed computedEarlier(Term term) {
     int key = keyTerms.indexOf(term);
-    if (key >= 0) {
+    if (key >= 0
+        && !Exprs.any(
+            keys.get(key).value(),
+            node -> node instanceof Expr.Call call && call.function().runsEveryTime())) {
       return keyValues.get(key);
     }
     if (!(term instanceof Term.Apply call)) {

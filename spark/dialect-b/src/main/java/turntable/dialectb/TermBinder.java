@@ -56,6 +56,8 @@ record TermBinder(
       case Term.Apply(var name, var operands, _, _, _)
           when name.equals("not") && operands.getFirst() instanceof Term.InQuery in ->
           falseIfNull(new Expr.Not(in(in)));
+      case Term.Apply call when Idioms.isRowIn(call) ->
+          Typed.condition(in((Term.InQuery) call.arguments().getFirst()));
       case Term.Apply call -> {
         if (call.distinct() || call.filter() != null || call.over() != null) {
           throw Coercions.mismatch(call.name() + " cannot aggregate here");
@@ -141,8 +143,6 @@ record TermBinder(
       case "+", "-", "*", "/", "%", "div", "abs" -> Arithmetic.bind(name, arguments);
       case "greatest", "least" -> Arithmetic.extreme(name, arguments);
       case "||", "length", "replace", "startswith", "like" -> Strings.bind(name, arguments);
-      case "struct", "size", "concat", "array_distinct", "array_except" ->
-          StructArrays.bind(name, arguments);
       default -> new Times(compilation).bind(name, arguments);
     };
   }

@@ -10,7 +10,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import turntable.sql.SqlException;
 import turntable.sql.function.AggregateFunction;
 import turntable.sql.pack.Directions;
 import turntable.sql.pack.SparkType;
@@ -19,7 +18,6 @@ import turntable.sql.pack.SparkType.Packed;
 import turntable.sql.pack.SparkType.Simple;
 import turntable.sql.plan.AggregateCall;
 import turntable.sql.plan.Expr;
-import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
 import turntable.sql.plan.SortKey;
@@ -29,7 +27,13 @@ record Aggregates(PlanPrinter plans) {
   /** The digits that Spark adds to a decimal's type when it sums it. */
   private static final int SUM_DIGITS = 10;
 
-  Select print(Plan.Aggregate aggregate) {
+  Select print(Plan.Aggregate written) {
+    Context context = plans.context();
+    // The arguments of a DISTINCT are its sort keys too.
+    Plan.Aggregate aggregate =
+        written.calls().stream().anyMatch(AggregateCall::distinct)
+            ? context.hoisting(context.repeats()::mayVary).aggregate(written)
+            : written;
     if (!aggregate.sets().isEmpty()) {
       return groupingSets(aggregate);
     }
@@ -62,7 +66,18 @@ record Aggregates(PlanPrinter plans) {
     }
   }
 
-  private Select groupingSets(Plan.Aggregate aggregate) {
+  private Select groupingSets(Plan.Aggregate written) {
+    Context context = plans.context();
+    if (!written.sets().contains(List.<Integer>of()) || !context.repeats().mayVary(written)) {
+      return eachSet(written);
+    }
+    Plan.Aggregate aggregate = context.hoisting(context.repeats()::mayVary).aggregate(written);
+    Plan shared =
+        context.readingAgain(aggregate.input(), rows -> Plans.mapChildren(aggregate, _ -> rows));
+    return shared instanceof Plan.With ? plans.select(shared) : eachSet(aggregate);
+  }
+
+  private Select eachSet(Plan.Aggregate aggregate) {
     List<List<Integer>> keyed = aggregate.sets().stream().filter(set -> !set.isEmpty()).toList();
     List<Unions.Branch> branches = new ArrayList<>();
     if (!keyed.isEmpty()) {
@@ -104,9 +119,6 @@ record Aggregates(PlanPrinter plans) {
   }
 
   private Unions.Branch grandTotal(Plan.Aggregate aggregate) {
-    if (aggregate.sets().size() > 1 && Plans.anyExpression(aggregate, ExprPrinter::isVolatile)) {
-      throw SqlException.unsupported("a volatile function under a grand total on engine B");
-    }
     plans.context().use(Rule.GRAND_TOTAL);
     Select input = plans.openFor(aggregate, plans.select(aggregate.input()));
     Map<Integer, Sql> calls = new LinkedHashMap<>();
@@ -130,7 +142,8 @@ record Aggregates(PlanPrinter plans) {
       List<SortKey> statedOrder) {
     List<Sql> arguments = exprs.print(operands);
     String open = distinct ? "(DISTINCT " : "(";
-    Sql own = own(exprs.context(), function, open, arguments);
+    // Sort keys are computed, and may fail, even where the order does not matter.
+    Sql own = statedOrder.isEmpty() ? own(exprs.context(), function, open, arguments) : null;
     if (own != null) {
       return own;
     }
@@ -156,7 +169,6 @@ record Aggregates(PlanPrinter plans) {
                 .filter(operand ->
                     !ExprPrinter.isFoldable(operand)
                         && order.stream().noneMatch(key -> key.value().equals(operand)))
-                .filter(operand -> !Exprs.any(operand, ExprPrinter::isVolatile))
                 .map(operand -> new SortKey(operand, false, false)))
         .toList();
   }

@@ -9,14 +9,18 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import turntable.sql.SqlException;
 import turntable.sql.pack.SparkType;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
+import turntable.sql.plan.Hoisting;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
 import turntable.sql.plan.Source;
+import turntable.sql.plan.Ties;
 import turntable.sql.type.SqlType;
 
 /** What the printers of one statement share. */
@@ -29,6 +33,7 @@ final class Context {
   private final Set<Rule> used = EnumSet.noneOf(Rule.class);
   private final Map<Integer, Shared> shared = new HashMap<>();
   private final Set<Integer> columnsInUse = new HashSet<>();
+  private final Repeats repeats;
   private int aliases;
 
   /** Counts up from the least int, clear of a plan's own ids and of the printers' small ones. */
@@ -40,6 +45,33 @@ final class Context {
   Context(List<Source> sources, ZoneId zone) {
     this.sources = sources;
     this.zone = zone;
+    repeats = new Repeats(new Ties(sources));
+  }
+
+  Repeats repeats() {
+    return repeats;
+  }
+
+  /** Makes the picked operands of a node columns of its input. */
+  Hoisting hoisting(Predicate<Expr> picked) {
+    return new Hoisting(picked, value -> newColumn(value.type()));
+  }
+
+  /**
+   * The plan that {@code reader} makes of some rows, which it may read any number of times. Rows
+   * that could differ between two runs are computed once, in a WITH.
+   */
+  Plan readingAgain(Plan rows, UnaryOperator<Plan> reader) {
+    if (!repeats.mayVary(rows)) {
+      return reader.apply(rows);
+    }
+    use(Rule.SHARED_INPUT);
+    int id = addedColumn++;
+    List<Column> columns = rows.output().stream().filter(this::isInUse).toList();
+    return new Plan.With(
+        id,
+        new Plan.Project(rows, Plans.passOn(columns)),
+        reader.apply(new Plan.SharedScan(id, columns)));
   }
 
   Source source(int slot) {

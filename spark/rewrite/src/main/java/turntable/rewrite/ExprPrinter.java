@@ -2,8 +2,6 @@ package turntable.rewrite;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.StringJoiner;
-import java.util.function.Function;
 import turntable.sql.bind.DomainCast;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.pack.SparkType;
@@ -21,11 +19,11 @@ record ExprPrinter(Context context, Scope scope) {
       case Expr.Reference(var column) -> scope.find(column);
       case Expr.Constant(var value, var type) -> new Literals(context).print(value, type);
       case Expr.Parameter(int index, var type) -> Sql.atom(":p" + index, SparkType.computed(type));
-      case Expr.Call call -> new Calls(this).print(call);
+      case Expr.Call call -> context.repeats().marked(call, new Calls(this).print(call));
       case Expr.Compare(var comparison, var left, var right) ->
           compare(comparison, print(left), print(right));
-      case Expr.And(var terms) -> connect(terms, " AND ", "TRUE", this::print);
-      case Expr.Or(var terms) -> connect(terms, " OR ", "FALSE", this::print);
+      case Expr.And(var terms) -> Sql.and(print(terms));
+      case Expr.Or(var terms) -> Sql.or(print(terms));
       case Expr.Not(Expr.IsNull(var operand)) ->
           Sql.condition(print(operand).operand() + " IS NOT NULL");
       case Expr.Not(var operand) -> Sql.condition("NOT " + print(operand).operand());
@@ -50,8 +48,8 @@ record ExprPrinter(Context context, Scope scope) {
   /** Prints the condition of a WHERE clause, where NULL counts as false. */
   Sql filter(Expr condition) {
     return switch (condition) {
-      case Expr.And(var terms) -> connect(terms, " AND ", "TRUE", this::filter);
-      case Expr.Or(var terms) -> connect(terms, " OR ", "FALSE", this::filter);
+      case Expr.And(var terms) -> Sql.and(terms.stream().map(this::filter).toList());
+      case Expr.Or(var terms) -> Sql.or(terms.stream().map(this::filter).toList());
       case Expr.CompareSubquery compare -> new Quantifiers(this).filter(compare, false);
       case Expr.Not(Expr.CompareSubquery compare) -> new Quantifiers(this).filter(compare, true);
       default -> print(condition);
@@ -64,7 +62,7 @@ record ExprPrinter(Context context, Scope scope) {
    */
   Sql joinCondition(Expr condition) {
     return switch (condition) {
-      case Expr.And(var terms) -> connect(terms, " AND ", "TRUE", this::joinCondition);
+      case Expr.And(var terms) -> Sql.and(terms.stream().map(this::joinCondition).toList());
       case Expr.CompareSubquery compare when !compare.all() -> filter(compare);
       default -> print(condition);
     };
@@ -102,15 +100,6 @@ record ExprPrinter(Context context, Scope scope) {
       case DISTINCT -> "IS DISTINCT FROM";
       case NOT_DISTINCT -> "<=>";
     };
-  }
-
-  private static Sql connect(
-      List<Expr> terms, String operator, String whenEmpty, Function<Expr, Sql> print) {
-    StringJoiner text = new StringJoiner(operator).setEmptyValue(whenEmpty);
-    for (Expr term : terms) {
-      text.add(term instanceof Expr.Or ? print.apply(term).operand() : print.apply(term).text());
-    }
-    return Sql.condition(text.toString());
   }
 
   private Sql inList(Expr value, List<Expr> candidates) {
@@ -189,7 +178,7 @@ record ExprPrinter(Context context, Scope scope) {
   /** Whether Spark can work the value out before it reads any row. */
   static boolean isFoldable(Expr expr) {
     return !Exprs.any(
-        expr, part -> part instanceof Expr.Reference || !isRepeatable(part) || checksDomain(part));
+        expr, part -> part instanceof Expr.Reference || !isPlain(part) || checksDomain(part));
   }
 
   /** It may fail only if a row needs it, so the pack keeps Spark from folding it. */
@@ -197,8 +186,8 @@ record ExprPrinter(Context context, Scope scope) {
     return node instanceof Expr.Call call && call.function().name().equals(DomainCast.NAME);
   }
 
-  /** Whether printing this node twice changes nothing but the length. */
-  static boolean isRepeatable(Expr node) {
+  /** Whether it is neither a subquery nor a volatile call. */
+  static boolean isPlain(Expr node) {
     return Exprs.subquery(node) == null && !isVolatile(node);
   }
 

@@ -50,7 +50,17 @@ final class JoinSubqueries {
       case RIGHT -> keepingAll(join.right(), join.left(), join.condition());
       case FULL -> {
         Plan plain = nullableSideIsCorrelated ? null : subqueriesAsColumns(join, context);
-        yield plain != null ? plain : full(join, context);
+        yield plain != null
+            ? plain
+            : context.readingAgain(
+                join.left(),
+                left ->
+                    context.readingAgain(
+                        join.right(),
+                        right ->
+                            full(
+                                new Plan.Join(join.kind(), left, right, join.condition(), false),
+                                context)));
       }
     };
   }

@@ -95,7 +95,8 @@ record Literals(Context context) {
   }
 
   private static Sql number(String text, SparkType type) {
-    return new Sql(text, type, text.charAt(0) != '-');
+    return new Sql(
+        text, type, text.charAt(0) == '-' ? Sql.Precedence.OPERATOR : Sql.Precedence.ATOM);
   }
 
   private Sql packed(SqlType type, Sql text) {

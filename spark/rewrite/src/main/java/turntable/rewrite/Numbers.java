@@ -55,7 +55,7 @@ record Numbers(Context context) {
 
   private static @Nullable Sql unary(String name, Sql operand) {
     return switch (name) {
-      case "-" -> new Sql("-" + operand.operand(), operand.type(), false);
+      case "-" -> new Sql("-" + operand.operand(), operand.type(), Sql.Precedence.OPERATOR);
       case "+" -> operand;
       case "abs", "@" -> Sql.call("abs", List.of(operand), operand.type());
       default -> null;

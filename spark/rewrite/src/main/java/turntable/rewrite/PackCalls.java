@@ -22,7 +22,12 @@ record PackCalls(Context context) {
       throw blocker(function.name());
     }
     context.use(Rule.PACK_FUNCTION);
-    ZoneId zone = function.volatility() == Volatility.IMMUTABLE ? ZoneOffset.UTC : context.zone();
+    // No volatile function reads the zone, and with one the kernel would not know nextval.
+    ZoneId zone =
+        function.volatility() == Volatility.IMMUTABLE
+                || function.volatility() == Volatility.VOLATILE
+            ? ZoneOffset.UTC
+            : context.zone();
     Signature signature =
         new Signature(function.name(), function.parameters(), function.result(), zone);
     String name = function.volatility() == Volatility.VOLATILE ? "pg_volatile" : "pg_call";

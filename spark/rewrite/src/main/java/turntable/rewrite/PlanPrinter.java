@@ -25,6 +25,10 @@ record PlanPrinter(Context context, Scope outer) {
   }
 
   Select select(Plan plan) {
+    return node(plan).marked(context.repeats().markOf(plan));
+  }
+
+  private Select node(Plan plan) {
     return switch (plan) {
       case Plan.Scan scan -> scan(scan);
       case Plan.Values values -> new Unions(this).values(values);
@@ -32,9 +36,7 @@ record PlanPrinter(Context context, Scope outer) {
           subqueries(scan.arguments()).isEmpty() ? functionScan(scan) : argumentsFirst(scan);
       case Plan.Filter(var input, var condition) -> {
         Select select = openFor(plan, select(input));
-        yield select
-            .where(exprs(select).filter(condition), condition instanceof Expr.Or)
-            .keep(plan.output());
+        yield select.where(exprs(select).filter(condition)).keep(plan.output());
       }
       case Plan.Project project -> project(project);
       case Plan.Join join -> {

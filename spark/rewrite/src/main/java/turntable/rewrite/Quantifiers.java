@@ -36,11 +36,13 @@ record Quantifiers(ExprPrinter exprs) {
    * Apart from a row's IN, no subquery mentions the value, so each runs once and not for each row.
    */
   Sql print(Expr.CompareSubquery compare) {
+    Repeats repeats = exprs.context().repeats();
     if (Exprs.any(compare, ExprPrinter::isVolatile)) {
       throw SqlException.unsupported(
           "a volatile function under ANY, ALL or an IN outside WHERE on engine B");
     }
-    if (compare.values().size() > 1 && !PlanPrinter.subqueries(compare.values()).isEmpty()) {
+    if (repeats.mayVary(compare)
+        || (compare.values().size() > 1 && !PlanPrinter.subqueries(compare.values()).isEmpty())) {
       return exprs.print(valuesFirst(compare));
     }
     Comparison comparison = underAny(compare);
@@ -81,21 +83,28 @@ record Quantifiers(ExprPrinter exprs) {
   }
 
   /**
-   * A row's values are printed inside a subquery, from where their own subqueries could not see the
-   * outer query. So they become columns first.
+   * Makes the values columns first. They are printed twice, and a row's inside a subquery, from
+   * where their own subqueries could not see the outer query.
    */
-  private static Expr valuesFirst(Expr.CompareSubquery compare) {
+  private Expr valuesFirst(Expr.CompareSubquery compare) {
+    Context context = exprs.context();
     List<Column> values =
-        IntStream.range(0, compare.values().size())
-            .mapToObj(i -> new Column(-1 - i, "value", compare.values().get(i).type()))
-            .toList();
-    Plan.Assignment answer =
-        new Plan.Assignment(
-            new Column(-1 - values.size(), "answer", SqlType.BOOL),
-            new Expr.CompareSubquery(
-                compare.comparison(), compare.all(), Exprs.references(values), compare.query()));
+        compare.values().stream().map(value -> context.newColumn(value.type())).toList();
+    Column answer = context.newColumn(SqlType.BOOL);
     return new Expr.ScalarSubquery(
-        new Plan.Project(new Plan.Values(List.of(compare.values()), values), List.of(answer)),
+        context.readingAgain(
+            compare.query(),
+            rows ->
+                new Plan.Project(
+                    new Plan.Values(List.of(compare.values()), values),
+                    List.of(
+                        new Plan.Assignment(
+                            answer,
+                            new Expr.CompareSubquery(
+                                compare.comparison(),
+                                compare.all(),
+                                Exprs.references(values),
+                                rows))))),
         SqlType.BOOL);
   }
 

@@ -37,7 +37,9 @@ public final class Rewriter {
             .map(plan -> {
               outputs.add(Plans.types(plan.output()));
               context.findColumnsInUse(plan);
-              return new PlanPrinter(context, Scope.EMPTY).query(plan).text();
+              return context
+                  .repeats()
+                  .checked(plan, new PlanPrinter(context, Scope.EMPTY).query(plan).text());
             });
     return new Rewritten(
         program,

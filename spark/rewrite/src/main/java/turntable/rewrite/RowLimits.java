@@ -12,6 +12,7 @@ import turntable.sql.pack.RowCount;
 import turntable.sql.pack.SparkType.Simple;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
+import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
 import turntable.sql.plan.SortKey;
@@ -29,9 +30,7 @@ record RowLimits(PlanPrinter plans) {
     boolean correlatedOrder = isSorted(limit.input()) && !Plans.freeColumns(limit).isEmpty();
     if (correlatedOrder
         || !limit.ties().isEmpty()
-        || !Stream.of(limit.count(), limit.offset())
-            .filter(Objects::nonNull)
-            .allMatch(RowLimits::suitsClause)) {
+        || !counts(limit).allMatch(RowLimits::suitsClause)) {
       return numberedLimit(limit);
     }
     Select select = plans.select(limit.input()).limitable();
@@ -62,6 +61,47 @@ record RowLimits(PlanPrinter plans) {
 
   private Select numberedLimit(Plan.Limit limit) {
     plans.context().use(Rule.NUMBERED_LIMIT);
+    Select rows =
+        counts(limit)
+                .anyMatch(count ->
+                    Exprs.any(count, ExprPrinter::isVolatile)
+                        || plans.context().repeats().mayVary(count))
+            ? countsFirst(limit)
+            : numbered(limit);
+    Sql number = requireNonNull(rows.columns().get(NUMBER));
+    return rows.orderBy(List.of(new Select.Key(number, ""))).keep(limit.output());
+  }
+
+  private static Stream<Expr> counts(Plan.Limit limit) {
+    return Stream.of(limit.offset(), limit.count()).filter(Objects::nonNull);
+  }
+
+  /**
+   * A condition on the row numbers runs for each row, so counts that are drawn come from a row of
+   * their own.
+   */
+  private Select countsFirst(Plan.Limit limit) {
+    Context context = plans.context();
+    List<Column> columns = counts(limit).map(count -> context.newColumn(count.type())).toList();
+    Select drawn = plans.select(new Plan.Values(List.of(counts(limit).toList()), columns)).nest();
+    Plan.Limit byColumns =
+        new Plan.Limit(
+            limit.input(),
+            limit.count() == null ? null : new Expr.Reference(columns.getLast()),
+            limit.offset() == null ? null : new Expr.Reference(columns.getFirst()),
+            limit.ties());
+    Select rows =
+        new RowLimits(new PlanPrinter(context, plans.outer().with(drawn.columns())))
+            .numbered(byColumns)
+            .nest();
+    return new Select(
+        context,
+        drawn.fromClause() + " JOIN LATERAL " + rows.fromClause() + " ON TRUE",
+        rows.columns());
+  }
+
+  /** The rows that the limit keeps, with their numbers. */
+  private Select numbered(Plan.Limit limit) {
     Ordered input = ordered(limit.input());
     Select select = input.select();
     Map<Integer, Sql> columns = new LinkedHashMap<>(select.columns());
@@ -80,20 +120,21 @@ record RowLimits(PlanPrinter plans) {
     Select numbered = select.compute(columns, "").nest();
     Sql number = requireNonNull(numbered.columns().get(NUMBER));
     String offset = limit.offset() == null ? "0" : count("pg_long_offset", limit.offset());
-    numbered.where(Sql.condition(number.text() + " > " + offset), false);
+    numbered.where(Sql.condition(number.text() + " > " + offset));
     if (limit.count() != null) {
       String count = count("pg_long_limit", limit.count());
+      String last = count + (limit.offset() == null ? "" : " + " + offset);
+      // With ties the offset must be checked even if the count is 0.
+      String some = limit.ties().isEmpty() ? count + " > 0" : last + " > " + offset;
       numbered.where(
           Sql.condition(
-              count
-                  + " > 0 AND "
+              some
+                  + " AND "
                   + numbered.columns().getOrDefault(RANK, number).text()
                   + " <= "
-                  + count
-                  + (limit.offset() == null ? "" : " + " + offset)),
-          false);
+                  + last));
     }
-    return numbered.orderBy(List.of(new Select.Key(number, ""))).keep(limit.output());
+    return numbered;
   }
 
   Select distinctOn(Plan.DistinctOn distinct) {
@@ -110,8 +151,7 @@ record RowLimits(PlanPrinter plans) {
                 + ")",
             Simple.INT));
     Select numbered = select.compute(columns, "").nest();
-    numbered.where(
-        Sql.condition(requireNonNull(numbered.columns().get(NUMBER)).text() + " = 1"), false);
+    numbered.where(Sql.condition(requireNonNull(numbered.columns().get(NUMBER)).text() + " = 1"));
     return plans.sort(numbered, input.keys()).keep(distinct.output());
   }
 

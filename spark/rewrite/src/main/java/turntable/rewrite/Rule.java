@@ -78,6 +78,9 @@ public enum Rule {
   GRAND_TOTAL(
       "Over no rows, Spark's empty grouping set gives no row and PostgreSQL's gives one, so it is computed on its own.",
       "SELECT status, count(*) FROM payments GROUP BY ROLLUP (status)"),
+  SHARED_INPUT(
+      "Where another rule needs some rows twice, and they are a choice among ties or hold a sum of floats, they are computed once.",
+      "SELECT status, count(*) FROM (SELECT status FROM payments LIMIT 3) p GROUP BY ROLLUP (status)"),
   DEEP_RECURSION(
       "Spark stops a recursive query at 100 levels unless the query allows more.",
       "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 500) SELECT i FROM n");

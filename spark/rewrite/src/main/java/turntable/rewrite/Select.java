@@ -33,13 +33,14 @@ final class Select {
 
   private final Context context;
   private final String from;
-  private final List<String> conditions = new ArrayList<>();
+  private final List<Sql> conditions = new ArrayList<>();
   private Map<Integer, Sql> columns;
   private Stage stage;
   private boolean computed;
   private String grouping = "";
   private List<Key> order = List.of();
   private String limit = "";
+  private String marks = "";
 
   /** The FROM clause may be empty. */
   Select(Context context, String from, Map<Integer, Sql> columns) {
@@ -83,7 +84,7 @@ final class Select {
   }
 
   String fromClause() {
-    return from;
+    return from + marks;
   }
 
   /** Makes this a subquery. */
@@ -120,8 +121,14 @@ final class Select {
     return computed || (inSubquery && stage == Stage.LIMIT) ? nest() : this;
   }
 
-  Select where(Sql condition, boolean loose) {
-    conditions.add(loose ? condition.operand() : condition.text());
+  /** Has the text carry a mark of {@link Repeats}. */
+  Select marked(String mark) {
+    marks += mark;
+    return this;
+  }
+
+  Select where(Sql condition) {
+    conditions.add(condition);
     stage = Stage.WHERE;
     return this;
   }
@@ -180,8 +187,7 @@ final class Select {
       text.append(i == 0 ? "" : ", ").append(items.get(i).text()).append(" c").append(i);
     }
     text.append(from.isEmpty() ? "" : " FROM ").append(from);
-    text.append(conditions.isEmpty() ? "" : " WHERE ")
-        .append(String.join(" AND ", conditions))
+    text.append(conditions.isEmpty() ? "" : " WHERE " + Sql.and(conditions).text())
         .append(grouping);
     for (int i = 0; i < order.size(); i++) {
       Key key = order.get(i);
@@ -189,6 +195,6 @@ final class Select {
       text.append(i == 0 ? " ORDER BY " : ", ")
           .append(position < 0 ? key.text() : (position + 1) + key.direction());
     }
-    return text.append(limit).toString();
+    return text.append(limit).append(marks).toString();
   }
 }

@@ -233,8 +233,10 @@ record TimeSteps(ExprPrinter exprs) {
     Expr operand = call.arguments().get(1);
     Step clock = new Step(operand, zoneOf(operand)::toClock);
     String function = FIELDS.get(field);
+    // Unlike extract, date_part takes a date for a timestamp, and fails beyond their range.
     if (function != null
-        && !(operand.type().kind() == TypeKind.DATE && CLOCK_UNITS.contains(field))) {
+        && !(operand.type().kind() == TypeKind.DATE
+            && (CLOCK_UNITS.contains(field) || call.function().name().equals("date_part")))) {
       exprs.context().use(Rule.DATE_FIELD);
       Chain chain = chain(clock);
       boolean bareDate = operand.type().kind() == TypeKind.DATE;
@@ -307,7 +309,7 @@ record TimeSteps(ExprPrinter exprs) {
           && step.arguments().stream().anyMatch(argument -> isTime(argument.type()))) {
         steps += step.function().name().equals("+") ? 2 : 1;
       }
-      if (nodes == MAX_NODES || steps > MAX_STEPS || !ExprPrinter.isRepeatable(node)) {
+      if (nodes == MAX_NODES || steps > MAX_STEPS || !ExprPrinter.isPlain(node)) {
         return false;
       }
       pending.addAll(Exprs.children(node));

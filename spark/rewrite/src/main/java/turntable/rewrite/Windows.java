@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.function.AggregateFunction;
 import turntable.sql.function.ScalarFunction;
@@ -16,7 +17,9 @@ import turntable.sql.pack.TypeLabel;
 import turntable.sql.pack.WindowShape;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
+import turntable.sql.plan.Hoisting;
 import turntable.sql.plan.Plan;
+import turntable.sql.plan.Ties;
 import turntable.sql.plan.WindowCall;
 import turntable.sql.plan.WindowCall.Bound;
 import turntable.sql.plan.WindowCall.Edge;
@@ -25,8 +28,18 @@ import turntable.sql.type.SqlType;
 
 /** Prints window functions. */
 record Windows(PlanPrinter plans) {
-  Select print(Plan.Window window) {
-    Select select = plans.openFor(window, plans.select(window.input()));
+  Select print(Plan.Window written) {
+    Context context = plans.context();
+    // Each call states the keys again, and all must see the rows in one order.
+    Hoisting hoisting =
+        context.hoisting(operand ->
+            context.repeats().mayVary(operand)
+                || (written.calls().size() > 1
+                    && !(operand instanceof Expr.Reference || operand instanceof Expr.Constant)
+                    && Ties.keys(written).contains(operand)));
+    Plan.Window window = hoisting.window(written);
+    Select select =
+        plans.openFor(window, plans.select(hoisting.input(window.input(), context::isInUse)));
     ExprPrinter exprs = plans.exprs(select);
     Map<Integer, Sql> columns = new LinkedHashMap<>(select.columns());
     List<Select.Key> order = exprs.keys(window.order());
@@ -46,7 +59,7 @@ record Windows(PlanPrinter plans) {
   /** Spark computes all of a pack function's operands, even for a row that the FILTER drops. */
   private static WindowCall guarded(WindowCall call) {
     Expr filter = call.filter();
-    if (filter == null || Exprs.any(filter, ExprPrinter::isVolatile)) {
+    if (filter == null) {
       return call;
     }
     List<Expr> arguments =
@@ -55,10 +68,7 @@ record Windows(PlanPrinter plans) {
             argument ->
                 argument instanceof Expr.Reference || ExprPrinter.isFoldable(argument)
                     ? argument
-                    : new Expr.Case(
-                        List.of(new Expr.When(filter, argument)),
-                        new Expr.Constant(null, argument.type()),
-                        argument.type()));
+                    : Hoisting.where(filter, argument));
     return new WindowCall(
         call.output(), call.kind(), call.aggregate(), arguments, filter, call.frame());
   }
@@ -77,6 +87,11 @@ record Windows(PlanPrinter plans) {
     String name = call.kind().name().toLowerCase(Locale.ROOT);
     List<Expr> arguments = call.arguments();
     String frame = frame(call.frame());
+    // A rank or a lag has no use for its frame, but fails if an offset is negative or NULL.
+    if (Stream.of(call.frame().start(), call.frame().end())
+        .anyMatch(bound -> WindowShape.hasOffset(bound.edge()) && count(bound.offset()) < 0)) {
+      return null;
+    }
     return switch (call.kind()) {
       case ROW_NUMBER, RANK, DENSE_RANK ->
           Sql.atom(name + "()" + over + ")", Simple.INT).cast(Simple.BIGINT);

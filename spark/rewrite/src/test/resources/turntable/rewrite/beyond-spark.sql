@@ -13,3 +13,12 @@ SELECT value::int FROM readings
 
 -- Spark tests the cast on every row. The kernel tests it only on those that the key finds.
 SELECT a.id FROM payments a WHERE a.amount > ALL (SELECT x.amount FROM payments x WHERE 3 = x.risk::int AND a.status || 'z' = x.status)
+
+-- Spark would make a choice among ties again for each reader of a WITH query.
+SELECT status, count(*) FROM (SELECT status FROM payments LIMIT 30) p GROUP BY ROLLUP (status)
+SELECT id, qty > ALL (SELECT qty FROM payments WHERE qty = 3 LIMIT 1), qty IN (SELECT p.qty FROM payments p WHERE p.merchant_id = q.merchant_id LIMIT 30) FROM payments q
+SELECT merchant_id, sum((SELECT m.id FROM merchants m WHERE m.id = p.merchant_id LIMIT 1)) FILTER (WHERE id > 1) FROM payments p GROUP BY CUBE (merchant_id)
+SELECT m.id, l.id FROM (SELECT id FROM merchants LIMIT 30) m FULL JOIN (SELECT id FROM limits LIMIT 30) l ON l.id = m.id + 1 AND EXISTS (SELECT FROM payments p WHERE p.id = l.id AND p.merchant_id = m.id)
+
+-- Spark would not draw it once.
+SELECT id FROM payments ORDER BY id OFFSET 2 + floor(random()) LIMIT 3 + floor(random())

@@ -46,7 +46,7 @@ public final class SparkValues {
       case SparkType.Decimal(int precision, int scale) ->
           DataTypes.createDecimalType(precision, scale);
       case Simple.STRING -> DataTypes.StringType;
-      case Simple _, SparkType.Struct _ -> DataType.fromDDL(type.sql());
+      case Simple _ -> DataType.fromDDL(type.sql());
     };
   }
 
@@ -76,7 +76,7 @@ public final class SparkValues {
           (Object) Math.clamp((Long) value, Integer.MIN_VALUE, Integer.MAX_VALUE);
       case Simple.FLOAT -> (Object) ((Double) value).floatValue();
       case Simple.STRING -> UTF8String.fromString((String) value);
-      case Simple _, SparkType.Struct _ -> value;
+      case Simple _ -> value;
     };
   }
 

@@ -129,6 +129,41 @@ class RealSparkTest {
         "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) SELECT i FROM n WHERE i % 2 = 0 LIMIT 2"
       })
   void whatOnlySparkComputesMakesABlocker(String sql) {
+    assertBlocker(sql);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id, (SELECT gen_random_uuid()) FROM merchants",
+        "SELECT (SELECT random() WHERE m.parent_id > 0) FROM merchants m",
+        "SELECT max(random()) OVER (), max(random()) OVER () FROM merchants",
+        "SELECT count(*) FROM (SELECT random() FROM merchants) s",
+        "WITH RECURSIVE k AS (SELECT random() z), r(i, x) AS (SELECT 1, z FROM k UNION ALL SELECT i + 1, z FROM r, k WHERE i < 3) SELECT x FROM r",
+        "WITH k AS (SELECT id FROM merchants LIMIT 2) SELECT * FROM k a JOIN k b USING (id)",
+        "SELECT -risk, count(*) FROM payments GROUP BY 1",
+        "SELECT -risk FROM payments INTERSECT SELECT risk FROM payments",
+        "SELECT array_agg(DISTINCT -risk) FROM payments"
+      })
+  void whatSparkWouldAnswerOtherwiseMakesABlocker(String sql) {
+    assertBlocker(sql);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id, random() < 2 FROM merchants WHERE random() < 2 ORDER BY id LIMIT 2 OFFSET 1",
+        "INSERT INTO limits (id, mid) VALUES (7, floor(random())), (8, floor(random()))",
+        "UPDATE limits SET mid = floor(random()) WHERE id = 1",
+        "SELECT row_number() OVER w, lag(id) OVER w FROM merchants WINDOW w AS (ORDER BY greatest(id, 2), -id)",
+        "SELECT sum(qty ORDER BY id), count(qty ORDER BY id), rank() OVER (ORDER BY 1 RANGE 1 PRECEDING) FROM payments",
+        "SELECT id FROM payments ORDER BY id OFFSET 1 FETCH FIRST 2 ROWS WITH TIES"
+      })
+  void volatileColumnsAndSharedKeysRunOnSpark(String sql) {
+    check(Warehouse.standard(), sql, Case.ZONES.getFirst());
+  }
+
+  private static void assertBlocker(String sql) {
     Warehouse warehouse = Warehouse.standard();
     Case test = new Case(warehouse, sql, Case.ZONES.getFirst());
     assertThat(test.onA()).noneMatch(line -> line.startsWith("error"));

@@ -237,7 +237,6 @@ public final class NodePlanner {
   private Operator planRecursive(Plan.Recursive recursive) {
     Planned seed = exactly(recursive.seed());
     Scope round = scope.nest(List.of());
-    // Engine B reads the last round of a UNION from a function, and must come to the same plan.
     double roundRows = recursive.all() ? seed.traits().rows() : GENERATED_ROWS;
     round.share(
         recursive.id(),

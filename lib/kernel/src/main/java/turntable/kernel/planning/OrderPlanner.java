@@ -18,6 +18,7 @@ import turntable.kernel.sort.Ordering;
 import turntable.kernel.sort.ReversedScan;
 import turntable.kernel.sort.Sort;
 import turntable.kernel.sort.Sorter;
+import turntable.kernel.vector.Vectors;
 import turntable.kernel.window.Window;
 import turntable.kernel.window.WindowFunction;
 import turntable.sql.function.AggregateFunction;
@@ -107,8 +108,8 @@ final class OrderPlanner {
             List.of(), Terms.with(demand.allColumns(), ties), count == null ? null : List.of());
     boolean countsAreFixed = Plans.expressions(limit).stream().noneMatch(Terms::isVolatile);
     Planned input =
-        limit.input() instanceof Plan.Sort sort && count != null && ties.isEmpty() && countsAreFixed
-            ? sort(sort, below, counts)
+        count != null && ties.isEmpty() && countsAreFixed
+            ? firstRows(limit.input(), below, counts)
             : planner.plan(limit.input(), below);
     if (!ties.isEmpty()) {
       input = planner.keysFirst(input, ties, demand.allColumns());
@@ -120,6 +121,28 @@ final class OrderPlanner {
             new Limit(input.operator(), counts, ties.isEmpty() ? null : ordering(limit.ties(), 0)));
     return planner.filter(
         limited.with(traits.withoutSeek()), demand.filters(), demand.columns(), true);
+  }
+
+  /**
+   * The rows under a limit. Volatile calls are made for those that it skips or takes, and no more.
+   */
+  private Planned firstRows(Plan rows, Demand demand, Limit.Counts counts) {
+    if (rows instanceof Plan.Sort sort) {
+      return sort(sort, demand, counts);
+    }
+    if (!(rows instanceof Plan.Project project)
+        || Plans.expressions(project).stream().noneMatch(Terms::isVolatile)) {
+      return planner.plan(rows, demand);
+    }
+    List<Plan.Assignment> computed =
+        project.assignments().stream()
+            .filter(it -> demand.columns().get(it.column().id()) || Terms.isVolatile(it.value()))
+            .toList();
+    BitSet read = Terms.with(new BitSet(), computed.stream().map(Plan.Assignment::value).toList());
+    Planned input = firstRows(project.input(), new Demand(List.of(), read, List.of()), counts);
+    Evaluator total = (_, run) -> Vectors.constant(SqlType.INT8, counts.total(run), 1);
+    return planner.project(
+        input.over(new Limit(input.operator(), new Limit.Counts(total, null), null)), computed);
   }
 
   /**

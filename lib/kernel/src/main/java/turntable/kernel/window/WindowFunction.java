@@ -15,6 +15,7 @@ import turntable.sql.SqlState;
 import turntable.sql.function.AggregateFunction;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
+import turntable.sql.plan.Hoisting;
 import turntable.sql.plan.WindowCall;
 
 /** One compiled window call. */
@@ -32,15 +33,7 @@ public final class WindowFunction {
     // An argument is not evaluated for a row that the filter rejects.
     arguments =
         compiler.compile(
-            condition == null
-                ? call.arguments()
-                : Exprs.map(
-                    call.arguments(),
-                    argument ->
-                        new Expr.Case(
-                            List.of(new Expr.When(condition, argument)),
-                            new Expr.Constant(null, argument.type()),
-                            argument.type())));
+            Exprs.map(call.arguments(), argument -> Hoisting.where(condition, argument)));
     start = FrameEdge.compile(call.frame().unit(), call.frame().start(), false, compiler);
     end = FrameEdge.compile(call.frame().unit(), call.frame().end(), true, compiler);
   }

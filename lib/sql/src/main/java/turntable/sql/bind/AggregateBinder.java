@@ -2,6 +2,7 @@ package turntable.sql.bind;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -15,6 +16,7 @@ import turntable.sql.plan.SortKey;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.Expression.FunctionCall;
 import turntable.sql.syntax.Query;
+import turntable.sql.syntax.Spelling;
 import turntable.sql.type.SqlType;
 
 /**
@@ -29,7 +31,8 @@ final class AggregateBinder {
   static Expr bind(String name, Functions.Kind kind, FunctionCall call, Scope scope) {
     Binding binding = scope.binding();
     List<Expr> arguments = scope.bind(call.arguments());
-    List<SortKey> order = sortKeys(call.order(), scope);
+    List<SortKey> order =
+        sortKeys(call.order(), key -> sortKey(key, call, arguments, scope), binding);
     AggregateFunction function;
     if (kind == Functions.Kind.ORDERED_SET) {
       function = orderedSet(name, call, arguments, order);
@@ -47,7 +50,8 @@ final class AggregateBinder {
         Plans.mapKeys(
             order,
             key ->
-                arguments.contains(key) && (call.distinct() || call.withinGroup())
+                arguments.contains(key)
+                        && (call.distinct() || call.withinGroup() || binding.isVolatile(key))
                     ? converted.get(arguments.indexOf(key))
                     : key);
     Expr filter = filter(call, scope);
@@ -73,6 +77,18 @@ final class AggregateBinder {
             filter,
             keys));
     return result(block.aggregates.getLast(), kind, binding);
+  }
+
+  /** A key that repeats a volatile argument is that argument, even if it holds a subquery. */
+  private static Expr sortKey(
+      Expression key, FunctionCall call, List<Expr> arguments, Scope scope) {
+    for (int i = 0; i < arguments.size(); i++) {
+      if (scope.binding().isVolatile(arguments.get(i))
+          && Spelling.same(call.arguments().get(i), key)) {
+        return arguments.get(i);
+      }
+    }
+    return scope.bind(key);
   }
 
   private static Expr result(AggregateCall call, Functions.Kind kind, Binding binding) {
@@ -145,10 +161,15 @@ final class AggregateBinder {
   }
 
   static List<SortKey> sortKeys(List<Query.Ordering> order, Scope scope) {
+    return sortKeys(order, scope::bind, scope.binding());
+  }
+
+  static List<SortKey> sortKeys(
+      List<Query.Ordering> order, Function<Expression, Expr> bind, Binding binding) {
     return order.stream()
         .map(key ->
             new SortKey(
-                Coercions.comparable(scope.binding(), scope.bind(key.value()), true),
+                Coercions.comparable(binding, bind.apply(key.value()), true),
                 key.descending(),
                 key.nullsFirst()))
         .toList();

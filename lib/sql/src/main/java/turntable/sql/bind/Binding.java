@@ -19,6 +19,7 @@ import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
 import turntable.sql.plan.FoldedModifiers;
+import turntable.sql.plan.Hoisting;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
 import turntable.sql.plan.Program;
@@ -219,6 +220,11 @@ final class Binding {
               .forEach(function -> note(Volatility.ofOperands(function.parameters())));
       default -> {}
     }
+  }
+
+  /** Makes volatile operands columns, so that each runs once for each row. */
+  Hoisting hoisting() {
+    return new Hoisting(this::isVolatile, value -> column("value", value));
   }
 
   boolean isVolatile(Expr expr) {

@@ -15,6 +15,7 @@ import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.SortKey;
 import turntable.sql.plan.WindowCall;
+import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.WindowSpec;
 
 /** What one level of a query reads, and what its expressions ask to have computed before them. */
@@ -35,6 +36,10 @@ final class Block {
   final List<GroupingUse> groupingUses = new ArrayList<>();
   final Map<String, WindowSpec> namedWindows = new HashMap<>();
   final Map<WindowKey, List<WindowCall>> windows = new LinkedHashMap<>();
+
+  /** The volatile keys of the windows, as written and as bound. */
+  final Map<Expression, Expr> drawnKeys = new LinkedHashMap<>();
+
   final List<Plan.FunctionScan> setFunctions = new ArrayList<>();
 
   void addInputs(String range, List<Column> columns) {

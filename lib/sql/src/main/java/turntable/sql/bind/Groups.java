@@ -36,7 +36,10 @@ final class Groups {
   private final List<Plan.Assignment> keys = new ArrayList<>();
   private final Map<Expr, Integer> keyIndexes = new HashMap<>();
 
-  /** The key of each item that GROUP BY names. Grouping sets tell two items of one value apart. */
+  /**
+   * The key of each item that GROUP BY names, where two equal items differ: in grouping sets, or if
+   * they are volatile.
+   */
   private final Map<Integer, Integer> keysOfItems = new TreeMap<>();
 
   private final boolean hasSets;
@@ -141,8 +144,9 @@ final class Groups {
           "window functions", SqlState.WINDOWING_ERROR, written.position());
     }
 
-    int listed = item >= 0 || !hasSets ? item : Field.values(list.items()).indexOf(value);
-    return listed < 0 || !hasSets
+    boolean byItem = hasSets || scope.binding().isVolatile(value);
+    int listed = item >= 0 || !byItem ? item : Field.values(list.items()).indexOf(value);
+    return listed < 0 || !byItem
         ? key(value)
         : keysOfItems.computeIfAbsent(
             listed, _ -> keyIndexes.containsKey(value) ? addKey(value) : key(value));
@@ -243,7 +247,12 @@ final class Groups {
     }
     List<List<Integer>> indexes =
         groupingId == null ? List.of() : sets.stream().map(List::copyOf).toList();
-    Plan plan = new Plan.Aggregate(input, keys, indexes, scope.block().aggregates, groupingId);
+    Plan plan =
+        scope
+            .binding()
+            .hoisting()
+            .aggregate(
+                new Plan.Aggregate(input, keys, indexes, scope.block().aggregates, groupingId));
     if (scope.block().groupingUses.isEmpty()) {
       return plan;
     }

@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -153,7 +154,11 @@ final class Ordering {
           new Plan.DistinctOn(
               plan, distinctOn.stream().map(item -> results.get(item).value()).toList());
     }
-    plan = limit(plan, keys);
+    Expr offset = count(query.offset(), Clause.OFFSET);
+    if (offset != null) {
+      plan = drawForSkippedRows(plan, results);
+    }
+    plan = limit(plan, offset, keys);
     results.subList(list.visible(), list.items().size()).clear();
     return neededLate.isEmpty() && Field.values(results).equals(Exprs.references(plan.output()))
         ? plan
@@ -169,8 +174,23 @@ final class Ordering {
         && (Coercions.isUntyped(value) || scope.binding().isVolatile(value));
   }
 
-  private Plan limit(Plan input, List<SortKey> keys) {
-    Expr offset = count(query.offset(), Clause.OFFSET);
+  /** The rows that OFFSET steps over make their volatile calls too. */
+  private Plan drawForSkippedRows(Plan rows, List<Field> results) {
+    List<Plan.Assignment> drawn = new ArrayList<>();
+    results.replaceAll(item -> {
+      if (!scope.binding().isVolatile(item.value())) {
+        return item;
+      }
+      drawn.add(scope.binding().assignment(item.name(), item.value()));
+      return new Field(item.name(), new Expr.Reference(drawn.getLast().column()));
+    });
+    return drawn.isEmpty()
+        ? rows
+        : new Plan.Project(
+            rows, Stream.concat(Plans.passOn(rows.output()).stream(), drawn.stream()).toList());
+  }
+
+  private Plan limit(Plan input, @Nullable Expr offset, List<SortKey> keys) {
     Expr count = count(query.limit(), Clause.LIMIT);
     if (query.withTies() && Coercions.nullOf(SqlType.INT8).equals(count)) {
       throw new SqlException(

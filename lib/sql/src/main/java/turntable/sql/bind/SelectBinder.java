@@ -1,11 +1,17 @@
 package turntable.sql.bind;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
+import turntable.sql.plan.Exprs;
+import turntable.sql.plan.Hoisting;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
 import turntable.sql.syntax.Query;
@@ -65,13 +71,36 @@ final class SelectBinder {
       plan = new Plan.Filter(plan, groupFilter);
     }
     scope.binding().requireRoomFor(windows.size());
-    for (Plan.Window window : windows) {
-      plan = new Plan.Window(plan, window.partition(), window.order(), window.calls());
-    }
+    plan = overWindows(plan, windows, list, late, carried);
     if (!late.isEmpty()) {
       plan = ordering.beforeSetFunctions(plan);
     }
     return ordering.finish(SetFunctions.expand(plan, late, scope.binding()), carried);
+  }
+
+  /**
+   * A volatile key is drawn once for each row. As in PostgreSQL, an item that equals it is that
+   * key.
+   */
+  private Plan overWindows(
+      Plan rows, List<Plan.Window> written, SelectList list, List<Plan> late, List<Field> carried) {
+    if (written.isEmpty()) {
+      return rows;
+    }
+    Hoisting hoisting = scope.binding().hoisting();
+    List<Plan.Window> windows = written.stream().map(hoisting::window).toList();
+    list.items().replaceAll(item -> new Field(item.name(), hoisting.overWindows(item.value())));
+    Set<Column> read = new HashSet<>();
+    Stream.concat(
+            Stream.concat(windows.stream(), late.stream())
+                .flatMap(node -> Plans.expressions(node).stream()),
+            Stream.concat(list.items().stream(), carried.stream()).map(Field::value))
+        .forEach(expr -> Exprs.forEachFreeColumn(expr, read::add));
+    Plan plan = hoisting.input(rows, read::contains);
+    for (Plan.Window window : windows) {
+      plan = new Plan.Window(plan, window.partition(), window.order(), window.calls());
+    }
+    return plan;
   }
 
   private boolean isGrouped() {

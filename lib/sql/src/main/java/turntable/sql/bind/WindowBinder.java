@@ -18,15 +18,16 @@ import turntable.sql.function.Casts;
 import turntable.sql.function.Functions;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
-import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plans;
 import turntable.sql.plan.SortKey;
 import turntable.sql.plan.WindowCall;
 import turntable.sql.plan.WindowCall.Edge;
 import turntable.sql.plan.WindowCall.Kind;
 import turntable.sql.plan.WindowCall.Unit;
+import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.Expression.FunctionCall;
 import turntable.sql.syntax.Query;
+import turntable.sql.syntax.Spelling;
 import turntable.sql.syntax.WindowSpec;
 import turntable.sql.type.SqlType;
 
@@ -175,11 +176,15 @@ final class WindowBinder {
     WindowSpec spec = complete(requireNonNull(call.over()), block);
     Scope inner = scope.in(Clause.WINDOW);
     List<Expr> partition =
-        Exprs.map(
-            inner.bind(spec.partition()), key -> Coercions.comparable(scope.binding(), key, false));
+        spec.partition().stream()
+            .map(key -> Coercions.comparable(scope.binding(), key(key, inner), false))
+            .toList();
     WindowSpec.Frame written = spec.frame() == null ? DEFAULT_FRAME : spec.frame();
     List<SortKey> order =
-        order(AggregateBinder.sortKeys(spec.order(), inner), written, scope.binding());
+        order(
+            AggregateBinder.sortKeys(spec.order(), key -> key(key, inner), scope.binding()),
+            written,
+            scope.binding());
     WindowCall.Frame frame =
         new WindowCall.Frame(
             written.unit(),
@@ -202,6 +207,20 @@ final class WindowBinder {
     }
     calls.add(into.apply(scope.binding().column(call.name().name(), function.result())));
     return new Expr.Reference(calls.getLast().output());
+  }
+
+  /** A volatile key is bound once, since two bindings of a subquery do not come out equal. */
+  private static Expr key(Expression written, Scope scope) {
+    for (Map.Entry<Expression, Expr> known : scope.block().drawnKeys.entrySet()) {
+      if (Spelling.same(known.getKey(), written)) {
+        return known.getValue();
+      }
+    }
+    Expr key = scope.bind(written);
+    if (scope.binding().isVolatile(key)) {
+      scope.block().drawnKeys.put(written, key);
+    }
+    return key;
   }
 
   /** Copies in what a definition takes from the window that it names. */

@@ -1,8 +1,5 @@
 package turntable.sql.pack;
 
-import java.util.List;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
@@ -25,7 +22,7 @@ public sealed interface SparkType {
   /** The carrier of a parameter or a pack function's result, where a numeric may be NaN. */
   static SparkType computed(SqlType type) {
     if (type.array()) {
-      return new Packed(type.unmodified().plain());
+      return new Packed(type.plain().unmodified());
     }
     return switch (type.kind()) {
       case BOOL -> Simple.BOOLEAN;
@@ -39,7 +36,7 @@ public sealed interface SparkType {
       case DATE -> Simple.DATE;
       case TIMESTAMP -> Simple.TIMESTAMP_NTZ;
       case TIMESTAMPTZ -> Simple.TIMESTAMP;
-      default -> new Packed(type.unmodified().plain());
+      default -> new Packed(type.plain().unmodified());
     };
   }
 
@@ -106,23 +103,6 @@ public sealed interface SparkType {
     @Override
     public SqlType inMemory() {
       return SqlType.numeric(precision, scale);
-    }
-  }
-
-  /** A struct whose fields are c0, c1 and so on, or an array of them. */
-  record Struct(List<SparkType> fields, boolean array) implements SparkType {
-    @Override
-    public String sql() {
-      String struct =
-          IntStream.range(0, fields.size())
-              .mapToObj(i -> "c" + i + ": " + fields.get(i).sql())
-              .collect(Collectors.joining(", ", "STRUCT<", ">"));
-      return array ? "ARRAY<" + struct + ">" : struct;
-    }
-
-    @Override
-    public SqlType inMemory() {
-      return new SqlType(TypeKind.RECORD, -1, array);
     }
   }
 

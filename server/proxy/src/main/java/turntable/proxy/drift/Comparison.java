@@ -1,7 +1,5 @@
 package turntable.proxy.drift;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -10,7 +8,6 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import turntable.engineapi.witness.Answer;
-import turntable.sql.function.AggregateFunction;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.plan.AggregateCall;
 import turntable.sql.plan.Column;
@@ -19,6 +16,8 @@ import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
 import turntable.sql.plan.Source;
+import turntable.sql.plan.Ties;
+import turntable.sql.plan.Uniqueness;
 import turntable.sql.plan.WindowCall;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
@@ -43,28 +42,6 @@ record Comparison(
   private static final double FLOAT_TOLERANCE = 1e-9;
   private static final double REAL_TOLERANCE = 1e-4;
   private static final int ROWS_SHOWN = 10;
-  private static final Set<String> ORDER_FREE_AGGREGATES =
-      Set.of(
-          "count",
-          "sum",
-          "avg",
-          "min",
-          "max",
-          "bool_and",
-          "bool_or",
-          "every",
-          "bit_and",
-          "bit_or",
-          "bit_xor",
-          "stddev",
-          "stddev_pop",
-          "stddev_samp",
-          "variance",
-          "var_pop",
-          "var_samp",
-          "percentile_cont",
-          "percentile_disc",
-          "mode");
 
   /** The first rows on which two answers differ. */
   record Difference(List<String> expected, List<String> actual) {}
@@ -87,7 +64,7 @@ record Comparison(
     }
     List<Plan> open =
         parts.nodes().stream()
-            .filter(node -> picksAmongTies(node, uniqueness, untiedLists))
+            .filter(node -> picksAmongTies(node, new Ties(uniqueness), untiedLists))
             .toList();
     Set<Integer> sums = floatSums(parts);
     Set<Integer> floats = new HashSet<>();
@@ -159,50 +136,11 @@ record Comparison(
     return !type.array() && (type.kind() == TypeKind.FLOAT4 || type.kind() == TypeKind.FLOAT8);
   }
 
-  static boolean dependsOnOrder(AggregateFunction function) {
-    return !ORDER_FREE_AGGREGATES.contains(function.name());
-  }
-
-  /** Whether rows that tie add equal values to the list. */
-  private static boolean sortsByItsArguments(AggregateCall call) {
-    List<Expr> keys = Uniqueness.values(call.order());
-    return !keys.isEmpty()
-        && call.arguments().stream()
-            .allMatch(each -> keys.contains(each) || Exprs.freeColumns(each).isEmpty());
-  }
-
-  private static boolean picksAmongTies(Plan node, Uniqueness uniqueness, boolean untiedLists) {
-    return switch (node) {
-      case Plan.Limit limit ->
-          (limit.ties().isEmpty() || limit.offset() != null)
-              && !uniqueness.fullyOrdered(limit.input());
-      case Plan.DistinctOn distinct -> !uniqueness.fullyOrdered(distinct.input());
-      case Plan.Aggregate aggregate ->
-          aggregate.calls().stream()
-              .anyMatch(call ->
-                  dependsOnOrder(call.function())
-                      && !(untiedLists && OrderedLists.isOne(call))
-                      && !sortsByItsArguments(call)
-                      && !uniqueness.identify(Uniqueness.values(call.order()), aggregate.input()));
-      case Plan.Window window ->
-          window.calls().stream().anyMatch(Comparison::countsRows)
-              && !uniqueness.identify(
-                  Stream.concat(
-                          window.partition().stream(), Uniqueness.values(window.order()).stream())
-                      .toList(),
-                  window.input());
-      default -> false;
-    };
-  }
-
-  private static boolean countsRows(WindowCall call) {
-    return switch (call.kind()) {
-      case RANK, DENSE_RANK, PERCENT_RANK, CUME_DIST -> false;
-      case ROW_NUMBER, NTILE, LAG, LEAD, FIRST_VALUE, LAST_VALUE, NTH_VALUE -> true;
-      case AGGREGATE ->
-          call.frame().unit() == WindowCall.Unit.ROWS
-              || dependsOnOrder(requireNonNull(call.aggregate()));
-    };
+  private static boolean picksAmongTies(Plan node, Ties ties, boolean untiedLists) {
+    return (node instanceof Plan.Aggregate aggregate && untiedLists)
+        ? aggregate.calls().stream()
+            .anyMatch(call -> !OrderedLists.isOne(call) && ties.arePickedBy(call, aggregate))
+        : ties.arePickedBy(node);
   }
 
   /** The ids of the columns that hold a float aggregate, under any name. */

@@ -17,6 +17,8 @@ import turntable.sql.plan.Expr;
 import turntable.sql.plan.Exprs;
 import turntable.sql.plan.Plan;
 import turntable.sql.plan.Plans;
+import turntable.sql.plan.Ties;
+import turntable.sql.plan.Uniqueness;
 import turntable.sql.type.Environment;
 import turntable.sql.type.SqlType;
 
@@ -28,7 +30,7 @@ final class OrderedLists {
   private OrderedLists() {}
 
   static boolean isOne(AggregateCall call) {
-    return !call.order().isEmpty() && Comparison.dependsOnOrder(call.function());
+    return !call.order().isEmpty() && Ties.dependsOnOrder(call.function());
   }
 
   /** The ids of the columns that the lists hold or sort by, traced back through projections. */

@@ -71,6 +71,7 @@ public final class SparkEngine implements QueryEngine {
     if (!(text instanceof StatementText.Spark(Rewritten statement))) {
       throw new IllegalStateException("Spark was sent another dialect");
     }
+    Inexact.refuse(statement);
     StandInB standIn = new StandInB(driver.resources());
     Iterator<Integer> places = IntStream.range(0, statement.outputs().size()).iterator();
     return new Compiled(

@@ -1,19 +1,14 @@
-package turntable.proxy.drift;
+package turntable.sql.plan;
 
 import java.util.List;
-import turntable.sql.plan.Column;
-import turntable.sql.plan.Expr;
-import turntable.sql.plan.Plan;
-import turntable.sql.plan.SortKey;
-import turntable.sql.plan.Source;
 
 /**
  * Works out which orderings leave no ties, from the sources' keys. It errs toward saying that there
  * may be ties.
  */
-record Uniqueness(List<Source> sources) {
+public record Uniqueness(List<Source> sources) {
   /** Whether no two rows of the plan agree on all of these expressions. */
-  boolean identify(List<Expr> expressions, Plan plan) {
+  public boolean identify(List<Expr> expressions, Plan plan) {
     return switch (plan) {
       case Plan.Scan scan -> {
         List<Integer> key = sources.get(scan.slot()).key();
@@ -43,7 +38,7 @@ record Uniqueness(List<Source> sources) {
   }
 
   /** Whether the plan's rows can come in only one order. */
-  boolean fullyOrdered(Plan plan) {
+  public boolean fullyOrdered(Plan plan) {
     return switch (plan) {
       case Plan.Sort sort -> identify(values(sort.keys()), sort.input());
       case Plan.Project project -> fullyOrdered(project.input());
@@ -52,12 +47,12 @@ record Uniqueness(List<Source> sources) {
     };
   }
 
-  static List<Expr> values(List<SortKey> keys) {
+  public static List<Expr> values(List<SortKey> keys) {
     return keys.stream().map(SortKey::value).toList();
   }
 
   /** The expression that a projection's column repeats, or else the expression itself. */
-  static Expr origin(Expr expr, Plan.Project project) {
+  public static Expr origin(Expr expr, Plan.Project project) {
     return project.assignments().stream()
         .filter(assignment -> has(List.of(expr), assignment.column()))
         .map(Plan.Assignment::value)
@@ -65,7 +60,7 @@ record Uniqueness(List<Source> sources) {
         .orElse(expr);
   }
 
-  static boolean has(List<Expr> expressions, Column column) {
+  public static boolean has(List<Expr> expressions, Column column) {
     return expressions.stream()
         .anyMatch(expr ->
             expr instanceof Expr.Reference reference && reference.column().id() == column.id());

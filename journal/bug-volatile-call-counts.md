@@ -1,0 +1,11 @@
+# Volatile calls ran too often or too seldom (B57)
+
+**How it showed.** An aggregate's argument ran for each grouping set, or not at all if nothing read the result. A window's `FILTER` ran twice. A sort key was drawn apart from the equal argument. The rows before an `OFFSET` drew nothing.
+
+**Cause.** Operators copied or pruned operands without asking whether they were volatile.
+
+**Fix.** The binder makes volatile keys, arguments and filters columns of the input (`sql.plan.Hoisting`), which the planner neither copies nor prunes. Under an `OFFSET`, volatile items are computed for the skipped and the taken rows, and for no others.
+
+**Still open.** A `WITH` query or a cursor computes a batch of rows ahead of its reader, and so draws more values than PostgreSQL. See [the open part](bug-draws-ahead.md).
+
+**Test.** `cases/rewrites.txt`, "a volatile operand of an aggregate" and "the rows that OFFSET steps over".

@@ -1,0 +1,100 @@
+package turntable.dialectb;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.SqlException;
+import turntable.sql.pack.SparkType.Simple;
+
+/**
+ * Reads two of Spark's roundabout forms as what they amount to. Run as they are written, both take
+ * time in the square of the number of rows.
+ */
+final class Idioms {
+  private static final String NEW_ROWS = "fresh";
+  private static final Term TRUE = new Term.Literal(true, Simple.BOOLEAN);
+  private static final Term FALSE = new Term.Literal(false, Simple.BOOLEAN);
+  private static final Term NULL = new Term.Literal(null, Simple.VOID);
+
+  private Idioms() {}
+
+  /**
+   * Whether it is {@code CASE WHEN (a, b) IN (q) THEN TRUE WHEN NOT EXISTS (a row of q that might
+   * match) THEN FALSE END}, which is that IN with all three outcomes.
+   */
+  static boolean isRowIn(Term.Apply call) {
+    if (!call.name().equals("case")
+        || !(call.arguments().getFirst() instanceof Term.InQuery in)
+        || in.values().size() < 2) {
+      return false;
+    }
+    List<Term> mightMatch =
+        IntStream.range(0, in.values().size())
+            .<Term>mapToObj(i ->
+                Term.Apply.of(
+                    "coalesce",
+                    Term.Apply.of("=", in.values().get(i), new Term.Name("r", "c" + i)),
+                    TRUE))
+            .toList();
+    Query doubts =
+        new Query.Select(
+            List.of(new Query.Item(new Term.Literal(1L, Simple.INT), "")),
+            new Query.Derived(in.query(), new Query.Alias("r", List.of())),
+            Term.Apply.of("and", mightMatch),
+            List.of(),
+            List.of());
+    return call.arguments()
+        .equals(List.of(in, TRUE, Term.Apply.of("not", new Term.Exists(doubts)), FALSE, NULL));
+  }
+
+  /**
+   * A recursion whose rounds each hold the rows seen so far and the new ones, as a recursive UNION.
+   * Any other query is returned as it is.
+   */
+  static Query.With plainRecursion(Query.With query) {
+    if (!query.recursive()
+        || !(query.definition() instanceof Query.Combined(var kind, _, var halves))
+        || halves.size() != 2) {
+      return query;
+    }
+    Query seed = gathered(halves.getFirst(), "array_distinct");
+    Query step = gathered(halves.getLast(), "array_except");
+    if (seed == null || step == null) {
+      return query;
+    }
+    Query.From all = new Query.Table(query.name(), new Query.Alias(query.name(), List.of()));
+    return new Query.With(
+        query.name(),
+        true,
+        new Query.Combined(kind, false, List.of(seed, step)),
+        new Query.Select(List.of(), all, null, List.of(), List.of()));
+  }
+
+  /** The q of {@code SELECT ... FROM (SELECT ..., function((SELECT ... FROM (q))) fresh ...)}. */
+  private static @Nullable Query gathered(Query half, String function) {
+    return source(half) instanceof Query.Select round
+            && !round.items().isEmpty()
+            && round.items().getLast() instanceof Query.Item(Term.Apply call, String name)
+            && name.equals(NEW_ROWS)
+            && call.name().equals(function)
+            && call.arguments().getFirst() instanceof Term.Subquery(Query list)
+        ? source(list)
+        : null;
+  }
+
+  private static @Nullable Query source(Query query) {
+    return query instanceof Query.Select select && select.from() instanceof Query.Derived derived
+        ? derived.query()
+        : null;
+  }
+
+  /** The name of the recursion whose last round {@code inline(name.fresh)} reads. */
+  static String lastRound(Term rows) {
+    if (rows instanceof Term.Name(String recursion, String name)
+        && recursion != null
+        && name.equals(NEW_ROWS)) {
+      return recursion;
+    }
+    throw SqlException.unsupported("an array of structs on engine B");
+  }
+}

@@ -1,0 +1,158 @@
+package turntable.spark.engine;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import turntable.dialectb.DialectB;
+import turntable.kernel.eval.Compiler;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.pack.SparkType;
+import turntable.sql.plan.Column;
+import turntable.sql.plan.Expr;
+import turntable.sql.plan.Exprs;
+import turntable.sql.plan.Plan;
+import turntable.sql.plan.Plans;
+import turntable.sql.plan.Rewritten;
+import turntable.sql.plan.Ties;
+import turntable.sql.type.SqlType;
+
+/**
+ * Finds the queries to which Spark would give another answer than PostgreSQL, and makes them
+ * blockers. It reads the stand-in's plan of the same text.
+ */
+final class Inexact {
+  private Inexact() {}
+
+  static void refuse(Rewritten statement) {
+    Ties ties = new Ties(statement.sources());
+    for (Plan query : DialectB.compile(statement).queries()) {
+      volatileCalls(query, Set.copyOf(query.output()));
+      Plans.forEach(
+          query,
+          node -> {
+            if (groupsFloats(node)) {
+              throw blocker("Spark turns a negative zero into zero when it groups floats");
+            }
+            if (node instanceof Plan.With with
+                && ties.mayVaryAnywhere(with.definition())
+                && runsAgain(with)) {
+              throw blocker("Spark would make a choice among tied rows more than once");
+            }
+          });
+    }
+  }
+
+  /**
+   * Spark copies, merges and drops subqueries, windows and unread columns, whatever they call. So a
+   * volatile call may stand only in a condition or a needed column on the way to the result.
+   */
+  private static void volatileCalls(Plan plan, Set<Column> needed) {
+    switch (plan) {
+      case Plan.Project(var input, var assignments) -> {
+        List<Expr> values = new ArrayList<>();
+        for (Plan.Assignment each : assignments) {
+          if (needed.contains(each.column())) {
+            values.add(each.value());
+          } else {
+            requireNone(Exprs.any(each.value(), Compiler::isVolatile));
+          }
+        }
+        volatileCalls(input, readBy(values, Set.of()));
+      }
+      case Plan.With with -> {
+        requireNone(Plans.anyExpression(with.definition(), Compiler::isVolatile));
+        volatileCalls(with.input(), needed);
+      }
+      case Plan.SameColumns same ->
+          volatileCalls(same.input(), readBy(Plans.expressions(same), needed));
+      case Plan.SetOperation set when isUnionAll(set) -> {
+        for (Plan side : Plans.children(set)) {
+          volatileCalls(
+              side,
+              IntStream.range(0, set.output().size())
+                  .filter(i -> needed.contains(set.output().get(i)))
+                  .mapToObj(side.output()::get)
+                  .collect(Collectors.toSet()));
+        }
+      }
+      default -> requireNone(Plans.anyExpression(plan, Compiler::isVolatile));
+    }
+  }
+
+  /**
+   * The columns that the expressions read, and some others. Their subqueries must not be volatile.
+   */
+  private static Set<Column> readBy(List<Expr> exprs, Set<Column> others) {
+    Set<Column> read = new HashSet<>(others);
+    for (Expr expr : exprs) {
+      requireNone(
+          Exprs.any(
+              expr, node -> Exprs.subquery(node) != null && Exprs.any(node, Compiler::isVolatile)));
+      Exprs.forEachFreeColumn(expr, read::add);
+    }
+    return read;
+  }
+
+  private static void requireNone(boolean volatileCall) {
+    if (volatileCall) {
+      throw blocker("Spark would not run a volatile function in that place as often as PostgreSQL");
+    }
+  }
+
+  /**
+   * Spark pastes a WITH query into each of its readers, and plans each round of a recursion anew.
+   */
+  private static boolean runsAgain(Plan.With with) {
+    List<Plan> readers = new ArrayList<>();
+    Consumer<Plan> note =
+        node -> {
+          if (node instanceof Plan.SharedScan scan && scan.id() == with.id()) {
+            readers.add(node);
+          }
+        };
+    Plans.forEach(
+        with.input(),
+        node -> {
+          note.accept(node);
+          if (node instanceof Plan.Recursive recursive) {
+            Plans.forEach(recursive.step(), note);
+          }
+        });
+    return readers.size() > 1;
+  }
+
+  private static boolean groupsFloats(Plan node) {
+    Stream<SqlType> grouped =
+        switch (node) {
+          case Plan.Aggregate aggregate ->
+              Stream.concat(
+                      aggregate.keys().stream().map(Plan.Assignment::value),
+                      aggregate.calls().stream()
+                          .filter(
+                              call -> call.distinct() && !call.function().name().equals("count"))
+                          .flatMap(call -> call.arguments().stream()))
+                  .map(Expr::type);
+          case Plan.SetOperation set when !isUnionAll(set) -> Plans.types(set.output()).stream();
+          case Plan.Recursive recursive when !recursive.all() ->
+              Plans.types(recursive.output()).stream();
+          default -> Stream.empty();
+        };
+    return grouped.anyMatch(type ->
+        SparkType.computed(type) == SparkType.Simple.FLOAT
+            || SparkType.computed(type) == SparkType.Simple.DOUBLE);
+  }
+
+  private static boolean isUnionAll(Plan.SetOperation set) {
+    return set.kind() == Plan.SetKind.UNION && set.all();
+  }
+
+  private static SqlException blocker(String reason) {
+    return new SqlException(SqlState.BEYOND_ENGINE, reason);
+  }
+}
