@@ -3,6 +3,7 @@ package turntable.engineapi;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.EntryChange;
 
 /**
  * One run of a statement.
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param binary the result formats: none for all text, one for all columns, or one for each
  * @param zone the session's time zone
  * @param alterations by sequence, the transaction's latest alteration of it
+ * @param requirements for a write that its node may commit, those of the values drawn before it
  */
 public record Call(
     PlanHash hash,
@@ -27,6 +29,7 @@ public record Call(
     long statementTime,
     long position,
     Map<Long, Long> alterations,
+    List<EntryChange> requirements,
     List<Call.Table> tables) {
 
   public Table table(long id) {

@@ -97,7 +97,8 @@ public sealed interface Reply {
    */
   record Drew(List<LastValue> values, Reply reply) implements Reply {}
 
-  record LastValue(long sequenceId, long value) {}
+  /** {@code alterations} is the count that the request first saw. */
+  record LastValue(long sequenceId, long value, long alterations) {}
 
   /** Any other reply, from a request that waited long for locks or computed for long. */
   record Waited(EngineProtocol.Queued queued, long computedNanos, Reply reply) implements Reply {}

@@ -79,6 +79,9 @@ public record SequenceClient(
       if (reply instanceof SequenceReply.Unknown) {
         throw unknown(sequence);
       }
+      if (reply instanceof SequenceReply.Lost) {
+        throw passed();
+      }
       if (!(reply instanceof SequenceReply.Held held)) {
         return reply;
       }
@@ -115,7 +118,7 @@ public record SequenceClient(
       reply = submit(sequence, alteration, ahead, action);
       return reply;
     } finally {
-      used.noteAnswer(sequence.id(), !(reply instanceof SequenceReply.Held));
+      used.noteAnswer(sequence.id(), reply);
     }
   }
 
@@ -133,6 +136,13 @@ public record SequenceClient(
     } catch (RpcException failure) {
       throw action instanceof SequenceRequest.SetValue ? unknown(sequence) : failure;
     }
+  }
+
+  public static SqlException passed() {
+    return new SqlException(
+            SqlState.SERIALIZATION_FAILURE,
+            "the transaction lost its hold on a sequence while its proxy was silent")
+        .with('H', "Run the transaction again.");
   }
 
   public static SqlException overdue() {

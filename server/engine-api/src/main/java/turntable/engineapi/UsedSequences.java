@@ -1,9 +1,14 @@
 package turntable.engineapi;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.EntryChange;
+import turntable.catalog.api.SequenceReply;
 import turntable.engineapi.SequenceProtocol.Drawing;
 
 /**
@@ -14,17 +19,51 @@ public final class UsedSequences {
   private final Set<Long> used = new HashSet<>(0);
   private final List<Long> asked = new ArrayList<>(0);
 
-  public synchronized void add(long sequenceId) {
+  /** By sequence, how often it had been altered when it was first used, or else by this user. */
+  private final Map<Long, Long> alterations = new HashMap<>(0);
+
+  private boolean passed;
+
+  /** Notes a use at a time when the sequence had been altered this often. */
+  public synchronized void add(long sequenceId, long altered) {
     used.add(sequenceId);
+    passed |= alterations.computeIfAbsent(sequenceId, _ -> altered) < altered;
+  }
+
+  /** Notes this user's own alteration, which made the count this. */
+  public synchronized void addAlteration(long sequenceId, long altered) {
+    alterations.replace(sequenceId, altered - 1, altered);
+    add(sequenceId, altered);
+  }
+
+  public synchronized long alterationsSeen(long sequenceId) {
+    return alterations.getOrDefault(sequenceId, 0L);
+  }
+
+  /**
+   * Whether it is known that another's alteration did not wait for this user, whose node was
+   * silent.
+   */
+  public synchronized boolean wasPassed() {
+    return passed;
+  }
+
+  /** What keeps a commit from going through if that has happened. */
+  public synchronized List<EntryChange> requirements() {
+    return alterations.entrySet().stream()
+        .<EntryChange>map(each -> new EntryChange.RequireUnaltered(each.getKey(), each.getValue()))
+        .toList();
   }
 
   synchronized void noteAsked(long sequenceId) {
     asked.add(sequenceId);
   }
 
-  synchronized void noteAnswer(long sequenceId, boolean allowed) {
+  synchronized void noteAnswer(long sequenceId, @Nullable SequenceReply reply) {
     asked.remove(Long.valueOf(sequenceId));
-    if (allowed) {
+    if (reply instanceof SequenceReply.Done done) {
+      add(sequenceId, done.alterations());
+    } else if (!(reply instanceof SequenceReply.Held)) {
       used.add(sequenceId);
     }
   }

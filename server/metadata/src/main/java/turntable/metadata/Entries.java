@@ -299,6 +299,9 @@ public final class Entries {
           EntryChange.Require _,
           EntryChange.RequireNoChildren _,
           EntryChange.RequireUnchanged _,
+          EntryChange.RequireUnaltered _,
+          EntryChange.RequireName _,
+          EntryChange.RequireUnchangedUnder _,
           EntryChange.KeepSequence _ ->
           false;
     };
@@ -328,6 +331,9 @@ public final class Entries {
             case EntryChange.Require _,
                 EntryChange.RequireNoChildren _,
                 EntryChange.RequireUnchanged _,
+                EntryChange.RequireUnaltered _,
+                EntryChange.RequireName _,
+                EntryChange.RequireUnchangedUnder _,
                 EntryChange.KeepSequence _ ->
                 result;
           };

@@ -67,7 +67,7 @@ abstract class CommandCatalog implements Catalog {
 
   @Override
   public CompletableFuture<SequenceReply> useSequence(SequenceRequest request, Deadline deadline) {
-    return submit(new Command.UseSequence(request), deadline)
+    return submit(new Command.UseCountedSequence(request), deadline)
         .thenApply(result -> ((Result.OfSequence) result).reply());
   }
 

@@ -66,6 +66,7 @@ public final class FaultyEngineB implements BiFunction<String, Transport, Transp
             call.statementTime(),
             call.position(),
             call.alterations(),
+            call.requirements(),
             call.tables())
         : call;
   }

@@ -326,7 +326,8 @@ public final class Job {
   synchronized void noteDraw(long sequenceId, long value) {
     Map<Long, Reply.LastValue> values = drawn == null ? new LinkedHashMap<>() : drawn;
     values.remove(sequenceId);
-    values.put(sequenceId, new Reply.LastValue(sequenceId, value));
+    values.put(
+        sequenceId, new Reply.LastValue(sequenceId, value, sequences.alterationsSeen(sequenceId)));
     drawn = values;
   }
 

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.CommitId;
 import turntable.catalog.api.EntryChange;
@@ -373,9 +374,15 @@ final class WriteRequest {
                 effect.expectations(),
                 sight,
                 trace,
-                early == null
-                    ? List.of()
-                    : List.of(new EntryChange.RequireUnchanged(early.definitionsAt())),
+                Stream.of(
+                        early == null
+                            ? List.<EntryChange>of()
+                            : List.<EntryChange>of(
+                                new EntryChange.RequireUnchanged(early.definitionsAt())),
+                        run.request().call().requirements(),
+                        run.job().sequences().requirements())
+                    .flatMap(List::stream)
+                    .toList(),
                 (base, chain, link) -> {
                   // A hand-over waits only for the links that were made before it.
                   held.writer().locks().tenureOf(held.holder());

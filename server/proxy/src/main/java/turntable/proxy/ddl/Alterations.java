@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import turntable.catalog.api.Entry;
+import turntable.catalog.api.EntryChange;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.PartitionTree;
@@ -294,6 +295,9 @@ final class Alterations {
       Grants.requireCreateOnDatabase(editor);
       SchemaChanges.claimSchema(name, false, editor);
       Entries before = editor.entries();
+      editor
+          .workspace()
+          .stage(new EntryChange.RequireUnchangedUnder(item.id(), before.definitionsAt()));
       editor.replace(item, editor.entries().schemaEntry(name), item.object());
       new UserTypes(editor).followSchema(item, name);
       before

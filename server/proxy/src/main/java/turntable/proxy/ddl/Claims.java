@@ -3,6 +3,7 @@ package turntable.proxy.ddl;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Engine;
 import turntable.catalog.api.Entry;
 import turntable.catalog.api.EntryChange;
@@ -54,6 +55,11 @@ public final class Claims {
   private static void make(Item dependent, List<Long> supports, Editor editor) {
     for (long id : supports) {
       Item support = editor.entries().byId(id);
+      if (support != null) {
+        relyOnName(
+            support.kind() == Entry.Kind.SCHEMA ? support : editor.entries().byId(support.parent()),
+            editor);
+      }
       if (support != null
           && support.entry().name().space() == Entry.Space.RELATION
           && support.entry().definedAt() != 0
@@ -72,6 +78,13 @@ public final class Claims {
                         new byte[0]),
                     Engine.A));
       }
+    }
+  }
+
+  /** Stored texts have the names of schemas in them. */
+  private static void relyOnName(@Nullable Item schema, Editor editor) {
+    if (schema != null && schema.kind() == Entry.Kind.SCHEMA && schema.entry().definedAt() != 0) {
+      editor.workspace().stage(new EntryChange.RequireName(schema.id(), schema.entry().name()));
     }
   }
 

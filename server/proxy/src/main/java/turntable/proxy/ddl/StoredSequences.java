@@ -137,7 +137,12 @@ public final class StoredSequences {
     if (item.kind() == Entry.Kind.SEQUENCE
         && item.entry().definedAt() != 0
         && !editor.isTemporary(item)) {
-      alter(item, (Sequence) item.rel().definition(), null);
+      editor
+          .workspace()
+          .session()
+          .sequences()
+          .lock(((Sequence) item.rel().definition()).ref(item.id(), item.name()));
+      editor.workspace().requireUnchanged(item);
     }
   }
 
@@ -154,6 +159,10 @@ public final class StoredSequences {
   void change(Item item, ChangeSequence change) {
     Sequence old = (Sequence) item.rel().definition();
     SequenceOptions stated = change.options();
+    if (stated.equals(NO_OPTIONS) && change.unlimited().isEmpty() && change.restart() == null) {
+      lock(item);
+      return;
+    }
     SqlType type = stated.type() == null ? old.type() : Binder.resolveType(stated.type());
     long typeMax = greatest(old.type());
     boolean retyped = !type.equals(old.type());

@@ -9,10 +9,12 @@ import java.util.stream.Stream;
 import turntable.catalog.api.Addition;
 import turntable.catalog.api.Commit;
 import turntable.catalog.api.CommitId;
+import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.LockTrace;
 import turntable.catalog.api.Outcome;
 import turntable.engineapi.EngineProtocol;
 import turntable.engineapi.Reply;
+import turntable.engineapi.SequenceClient;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 
@@ -94,7 +96,7 @@ final class Committing {
         new Commit(
             new CommitId(position, links.newId()),
             seals.stream().map(Reply.Sealed::part).toList(),
-            List.copyOf(work.changes()));
+            Stream.concat(work.changes().stream(), work.requirements().stream()).toList());
     List<Addition> additions = new ArrayList<>(0);
     seals.forEach(seal -> additions.addAll(seal.additions()));
     NamedLocks guard = work.guard();
@@ -135,6 +137,13 @@ final class Committing {
           throw RetryBudget.refusal("the transaction's files are older than clean-up allows");
       case NAME_TAKEN, NOT_EMPTY -> throw new StalePlanException();
       case SCHEMA -> {
+        if (work.requirements().stream()
+                .anyMatch(each ->
+                    each instanceof EntryChange.RequireUnaltered(long id, long _)
+                        && id == rejected.subject())
+            && work.changes().isEmpty()) {
+          throw SequenceClient.passed();
+        }
         // Without changes to entries, the next read point shows which table was redefined.
         if (!work.changes().isEmpty()) {
           throw new StalePlanException();

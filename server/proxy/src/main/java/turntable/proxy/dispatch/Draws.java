@@ -1,6 +1,8 @@
 package turntable.proxy.dispatch;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.EntryChange;
 
 /** Learns which values a statement took from sequences, for {@code currval} and {@code lastval}. */
 public interface Draws {
@@ -17,6 +19,11 @@ public interface Draws {
         public @Nullable SequenceUse use() {
           return null;
         }
+
+        @Override
+        public List<EntryChange> requirements() {
+          return List.of();
+        }
       };
 
   /** The last value that was taken of a sequence. */
@@ -27,4 +34,7 @@ public interface Draws {
 
   /** That of the statement's transaction. */
   @Nullable SequenceUse use();
+
+  /** As {@link SequenceUse#requirements}. */
+  List<EntryChange> requirements();
 }

@@ -371,6 +371,11 @@ final class Exchange {
       return answer;
     }
     drew.values().forEach(last -> draws.drew(last.sequenceId(), last.value()));
+    // The commit may come before those who listen for the reply have run.
+    SequenceUse use = draws.use();
+    if (use != null) {
+      use.note(drew);
+    }
     return drew.reply();
   }
 

@@ -77,6 +77,7 @@ record Scope(ReadPoint point, ReadPoint snapshot, boolean pinned, @Nullable Stag
         invocation.statementTime(),
         snapshot.position(),
         work == null ? Map.of() : work.alterations(),
+        work == null && statement.target() != null ? invocation.draws().requirements() : List.of(),
         tables);
   }
 

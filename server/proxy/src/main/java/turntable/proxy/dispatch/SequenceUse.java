@@ -11,6 +11,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import turntable.catalog.api.EntryChange;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.SequenceReply;
 import turntable.catalog.api.SequenceRequest;
@@ -98,8 +99,19 @@ public final class SequenceUse {
   }
 
   /** As in PostgreSQL, one who has altered a sequence counts as its user even if that is undone. */
-  public void noteAltered(long sequenceId) {
-    used.add(sequenceId);
+  public void noteAltered(long sequenceId, long count) {
+    used.addAlteration(sequenceId, count);
+  }
+
+  /**
+   * What its commit must require. A proxy that is silent is not waited for, and must then not
+   * commit.
+   */
+  public List<EntryChange> requirements() {
+    if (used.wasPassed()) {
+      throw SequenceClient.passed();
+    }
+    return used.requirements();
   }
 
   /** Unless it was committed, the next to use the sequence releases it. */
@@ -158,6 +170,10 @@ public final class SequenceUse {
         held.onlyClaimed());
   }
 
+  void note(Reply.Drew drew) {
+    drew.values().forEach(last -> used.add(last.sequenceId(), last.alterations()));
+  }
+
   /** Starts an exchange in which an engine may draw for this transaction. */
   Exchange track(Member node, long request, long owner, Supplier<Exchange> start) {
     Pending sent = new Pending(node, request, owner, requests++);
@@ -170,7 +186,7 @@ public final class SequenceUse {
             .whenComplete((reply, _) -> {
               if ((reply instanceof Reply.Waited waited ? waited.reply() : reply)
                   instanceof Reply.Drew drew) {
-                drew.values().forEach(last -> used.add(last.sequenceId()));
+                note(drew);
               }
               pending.remove(sent);
               wait.end();

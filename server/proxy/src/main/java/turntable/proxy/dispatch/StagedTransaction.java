@@ -294,6 +294,11 @@ final class StagedTransaction implements Transaction {
   }
 
   @Override
+  public void require(List<EntryChange> requirements) {
+    work.require(requirements);
+  }
+
+  @Override
   public void lockTable(
       Relation table, long definedAt, LockMode mode, boolean nowait, Cancellation cancellation) {
     try (RetryBudget budget = RetryBudget.resume()) {

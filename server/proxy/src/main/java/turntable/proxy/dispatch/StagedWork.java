@@ -39,6 +39,7 @@ final class StagedWork {
 
   private final Map<Long, StagedTable> tables = new HashMap<>(4);
   private final List<EntryChange> changes = new ArrayList<>();
+  private List<EntryChange> requirements = List.of();
   private final Map<Long, EntryChange.Create> created = new HashMap<>(0);
 
   /** By id, the last change that made, redefined or dropped an entry. */
@@ -86,6 +87,14 @@ final class StagedWork {
 
   List<EntryChange> changes() {
     return changes;
+  }
+
+  void require(List<EntryChange> ofSequences) {
+    requirements = ofSequences;
+  }
+
+  List<EntryChange> requirements() {
+    return requirements;
   }
 
   Map<Long, Long> alterations() {
@@ -310,6 +319,9 @@ final class StagedWork {
           remember(step, alterations, keep.id(), keep.alteration());
       case EntryChange.Require _,
           EntryChange.RequireNoChildren _,
+          EntryChange.RequireUnaltered _,
+          EntryChange.RequireName _,
+          EntryChange.RequireUnchangedUnder _,
           EntryChange.RequireUnchanged _ -> {}
     }
   }

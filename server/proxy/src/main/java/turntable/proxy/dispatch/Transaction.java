@@ -28,6 +28,9 @@ public interface Transaction extends Runner {
   /** Stages a change to the entries. Later statements may use a table that it creates. */
   void stage(EntryChange change);
 
+  /** Sets what the commit requires of sequences, if it has anything to commit. */
+  void require(List<EntryChange> requirements);
+
   /**
    * Locks a table until the end. Take ACCESS_EXCLUSIVE, with the table as it was, before staging a
    * Replace or Drop of it or checking its rows. StalePlanException says that it is no longer as

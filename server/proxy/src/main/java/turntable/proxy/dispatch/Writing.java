@@ -108,6 +108,7 @@ final class Writing {
     if (early != null) {
       work.add(owner.step(), new EntryChange.RequireUnchanged(early.assumed().definitionsAt()));
     }
+    work.require(invocation.draws().requirements());
     budget.renew();
     try {
       new Committing(links, owner, work, budget).commit();

@@ -3,8 +3,10 @@ package turntable.proxy.session;
 import static java.util.Objects.requireNonNull;
 
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import turntable.catalog.api.EntryChange;
 import turntable.proxy.dispatch.Draws;
 import turntable.proxy.dispatch.SequenceUse;
 
@@ -17,15 +19,20 @@ final class DrawnValues implements Draws {
   /** The latest comes last. Null until the first, since most sessions never draw. */
   private @Nullable LinkedHashMap<Long, Long> values;
 
-  private final Supplier<SequenceUse> use;
+  private final Supplier<TransactionState> transaction;
 
-  DrawnValues(Supplier<SequenceUse> use) {
-    this.use = use;
+  DrawnValues(Supplier<TransactionState> transaction) {
+    this.transaction = transaction;
   }
 
   @Override
   public SequenceUse use() {
-    return use.get();
+    return transaction.get().sequences();
+  }
+
+  @Override
+  public List<EntryChange> requirements() {
+    return transaction.get().sequenceRequirements();
   }
 
   @Override

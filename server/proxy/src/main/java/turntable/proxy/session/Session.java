@@ -45,7 +45,7 @@ final class Session {
   private final SessionRoles roles;
   private final Portals portals = new Portals();
   private final PreparedStatements statements = new PreparedStatements();
-  private final DrawnValues drawn = new DrawnValues(() -> transaction().sequences());
+  private final DrawnValues drawn = new DrawnValues(this::transaction);
   private final TransactionState transaction;
   private final TemporarySchema temporary;
   private final StatementClock clock;

@@ -74,6 +74,23 @@ record StatementSequences(Session session, List<Relation> drawnLater) implements
   @Override
   public SequenceState alter(
       SequenceRef sequence, Definition.Sequence options, @Nullable Long restart) {
+    return hold(
+        sequence,
+        (holder, unused) ->
+            new SequenceRequest.Alter(
+                holder, options.increment(), options.min(), options.max(), restart, unused));
+  }
+
+  @Override
+  public void lock(SequenceRef sequence) {
+    hold(sequence, SequenceRequest.Lock::new);
+  }
+
+  private interface Hold {
+    SequenceRequest.Action of(SequenceRequest.Holder holder, @Nullable SequenceState unused);
+  }
+
+  private SequenceState hold(SequenceRef sequence, Hold hold) {
     if (session.transaction().alterationsOf(sequence.id()).size() >= MAX_ALTERATIONS) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -82,10 +99,10 @@ record StatementSequences(Session session, List<Relation> drawnLater) implements
     SequenceUse use = session.transaction().sequences();
     SequenceRequest.Holder holder = use.beginAlteration();
     try {
-      SequenceState state = withClient(client -> alter(client, sequence, holder, options, restart));
-      use.noteAltered(sequence.id());
+      SequenceReply.Done done = withClient(client -> hold(client, sequence, holder, hold));
+      use.noteAltered(sequence.id(), done.alterations());
       session.transaction().stage(new EntryChange.KeepSequence(sequence.id(), holder.alteration()));
-      return state;
+      return done.state();
     } catch (RuntimeException failure) {
       use.endAlteration(holder.alteration());
       throw failure;
@@ -95,12 +112,8 @@ record StatementSequences(Session session, List<Relation> drawnLater) implements
   /**
    * Whoever draws between the claim and the alteration moves the sequence, and is waited for too.
    */
-  private SequenceState alter(
-      SequenceClient client,
-      SequenceRef sequence,
-      SequenceRequest.Holder holder,
-      Definition.Sequence options,
-      @Nullable Long restart) {
+  private SequenceReply.Done hold(
+      SequenceClient client, SequenceRef sequence, SequenceRequest.Holder holder, Hold hold) {
     long own = alteration(sequence);
     long since = System.nanoTime();
     while (true) {
@@ -108,11 +121,9 @@ record StatementSequences(Session session, List<Relation> drawnLater) implements
           own != 0
               ? null
               : session.transaction().sequences().awaitUsers(client, sequence, holder, since);
-      SequenceRequest.Alter alter =
-          new SequenceRequest.Alter(
-              holder, options.increment(), options.min(), options.max(), restart, unused);
-      if (client.send(sequence, own, alter, since) instanceof SequenceReply.Done done) {
-        return done.state();
+      if (client.send(sequence, own, hold.of(holder, unused), since)
+          instanceof SequenceReply.Done done) {
+        return done;
       }
     }
   }

@@ -228,6 +228,10 @@ final class TransactionState {
     return sequences;
   }
 
+  List<EntryChange> sequenceRequirements() {
+    return sequences == null ? List.of() : sequences.requirements();
+  }
+
   void unlockSessionLocks() {
     if (advisory != null) {
       advisory.unlockAll();
@@ -685,6 +689,7 @@ final class TransactionState {
 
   private void commitStaged() {
     completeChanges();
+    work().require(sequenceRequirements());
     if (Effect.committing(work()::commit) != 0) {
       Effect.noteMade();
     }

@@ -25,4 +25,10 @@ public interface SessionSequences {
    * for the transactions that have used it, and until this one ends, others wait to.
    */
   SequenceState alter(SequenceRef sequence, Definition.Sequence options, @Nullable Long restart);
+
+  /**
+   * Waits and keeps others waiting as {@link #alter} does, but no rollback undoes what is then
+   * drawn or set.
+   */
+  void lock(SequenceRef sequence);
 }

@@ -25,4 +25,13 @@ public sealed interface EntryChange {
 
   /** Changes nothing, but no entry may have changed after this position. */
   record RequireUnchanged(long definitionsAt) implements EntryChange {}
+
+  /** Changes nothing, but the sequence must have been altered or locked just this many times. */
+  record RequireUnaltered(long sequenceId, long alterations) implements EntryChange {}
+
+  /** Changes nothing, but the entry must have this name. */
+  record RequireName(long id, Entry.Name name) implements EntryChange {}
+
+  /** Changes nothing, but no child or grandchild of the entry may be newer than this position. */
+  record RequireUnchangedUnder(long id, long definitionsAt) implements EntryChange {}
 }

@@ -2,8 +2,12 @@ package turntable.catalog.api;
 
 /** What became of a {@link SequenceRequest}. */
 public sealed interface SequenceReply {
-  /** The state after it. A draw gives fewer values than were wanted only at the limit. */
-  record Done(SequenceState state, int drawn) implements SequenceReply {}
+  /**
+   * The state after it. A draw gives fewer values than were wanted only at the limit.
+   *
+   * @param alterations how often the sequence has been altered or locked, committed or not
+   */
+  record Done(SequenceState state, int drawn, long alterations) implements SequenceReply {}
 
   /** Nothing was done, as another transaction has altered the sequence, or only claimed it. */
   record Held(SequenceRequest.Holder holder, boolean onlyClaimed) implements SequenceReply {}
@@ -13,4 +17,7 @@ public sealed interface SequenceReply {
 
   /** The request's id is too old to tell whether it was applied before. */
   record Unknown() implements SequenceReply {}
+
+  /** Nothing was done, as the sender's alteration has been released. */
+  record Lost() implements SequenceReply {}
 }

@@ -46,4 +46,7 @@ public record SequenceRequest(
 
   /** Holds newcomers back while an alteration waits for the transactions that have used it. */
   public record Claim(Holder holder) implements Action {}
+
+  /** As {@link Alter}, but what is drawn or set under it is not undone with it. */
+  public record Lock(Holder holder, @Nullable SequenceState expected) implements Action {}
 }

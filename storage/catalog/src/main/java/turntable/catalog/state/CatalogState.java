@@ -84,6 +84,7 @@ public final class CatalogState {
         case StateChunk.KeyRun run -> run.writes().forEach(tables.recentKeys()::add);
         case StateChunk.OutcomeRun run -> run.outcomes().forEach(ids::add);
         case StateChunk.SequenceRun run -> run.sequences().forEach(sequences::put);
+        case StateChunk.AlterationRun run -> run.counts().forEach(sequences::put);
       }
     }
   }
@@ -107,7 +108,10 @@ public final class CatalogState {
               once(id, () -> flip(new Command.Flip(id, tableIds, to, true), true, timeMillis)));
       case Command.SwapCheckpoint swap -> new Result.Swapped(swap(swap));
       case Command.Reserve(long counter, long count) -> reserve(counter, count);
-      case Command.UseSequence(SequenceRequest request) -> new Result.OfSequence(use(request));
+      case Command.UseSequence(SequenceRequest request) ->
+          new Result.OfSequence(use(request, false));
+      case Command.UseCountedSequence(SequenceRequest request) ->
+          new Result.OfSequence(use(request, true));
       case Command.LengthenMemory _ -> {
         lengthenMemory(new StateChunk.LongMemory(ids.oldestUsable(position)));
         yield new Result.Value(position);
@@ -196,6 +200,9 @@ public final class CatalogState {
             EntryChange.Require _,
             EntryChange.RequireNoChildren _,
             EntryChange.RequireUnchanged _,
+            EntryChange.RequireUnaltered _,
+            EntryChange.RequireName _,
+            EntryChange.RequireUnchangedUnder _,
             EntryChange.KeepSequence _ -> {}
       }
     }
@@ -275,9 +282,10 @@ public final class CatalogState {
         && Arrays.equals(table.checkpoint(), swap.checkpoint());
   }
 
-  private SequenceReply use(SequenceRequest request) {
+  private SequenceReply use(SequenceRequest request, boolean counting) {
     return sequences.apply(
         request,
+        counting,
         counters.getOrDefault(request.id(), 0L),
         (id, action) ->
             once(
@@ -384,6 +392,7 @@ public final class CatalogState {
     split(locks.all(), run -> chunks.add(new StateChunk.LockRun(run)));
     tables.recentKeys().runs().forEach(run -> chunks.add(new StateChunk.KeyRun(run)));
     ids.runs().forEach(run -> chunks.add(new StateChunk.OutcomeRun(run)));
+    split(sequences.counts(), run -> chunks.add(new StateChunk.AlterationRun(run)));
     split(sequences.all(), run -> chunks.add(new StateChunk.SequenceRun(run)));
     split(
         tables.all(),

@@ -40,6 +40,11 @@ public sealed interface Command {
   record WriteAdding(Commit commit, List<LockTrace> locks, List<Addition> additions)
       implements Command {}
 
+  /**
+   * Unlike {@link UseSequence}, it counts alterations, and refuses a sender that has lost its own.
+   */
+  record UseCountedSequence(SequenceRequest request) implements Command {}
+
   /** What applying a command gave. */
   sealed interface Result {
     record Ended(Outcome outcome) implements Result {}

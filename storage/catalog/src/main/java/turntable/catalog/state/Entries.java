@@ -93,7 +93,18 @@ final class Entries {
               : new Rejected(Reason.SCHEMA, entry.id());
       case EntryChange.Drop(long id, long expected) ->
           isAsSeen(id, expected, before) ? drop(id, before) : new Rejected(Reason.SCHEMA, id);
-      case EntryChange.KeepSequence _ -> null;
+      case EntryChange.KeepSequence _, EntryChange.RequireUnaltered _ -> null;
+      case EntryChange.RequireName(long id, Entry.Name name) ->
+          Objects.equals(byName.get(name), id) ? null : new Rejected(Reason.SCHEMA, id);
+      case EntryChange.RequireUnchangedUnder(long id, long since) ->
+          definitionsAt > since
+                  && byId.values().stream()
+                      .anyMatch(entry ->
+                          entry.definedAt() > since
+                              && entry.definedAt() != position
+                              && isUnder(entry, id))
+              ? new Rejected(Reason.SCHEMA, id)
+              : null;
       case EntryChange.RequireUnchanged(long since) ->
           definitionsAt <= since ? null : new Rejected(Reason.SCHEMA, 0);
       case EntryChange.RequireNoChildren(long id) ->
@@ -101,6 +112,11 @@ final class Entries {
       case EntryChange.Require(long id, long expected) ->
           definedAtBefore(id, before) == expected ? null : new Rejected(Reason.SCHEMA, id);
     };
+  }
+
+  private boolean isUnder(Entry entry, long id) {
+    Entry parent = get(entry.name().parent());
+    return parent != null && (parent.id() == id || parent.name().parent() == id);
   }
 
   private boolean isAsSeen(long id, long expectedDefinedAt, Map<Long, Optional<Entry>> before) {

@@ -21,6 +21,15 @@ final class Sequences {
   /** An alteration that is not committed, with what its transaction has drawn since. */
   record Altered(Holder holder, SequenceState state) {}
 
+  /** How often a sequence has been altered or locked. */
+  record Count(long id, long alterations) {}
+
+  /**
+   * Stands for the state of a lock, which shares the one beneath it. No sequence has this
+   * increment.
+   */
+  private static final SequenceState SHARED = new SequenceState(0, false, 0, 0, 0);
+
   /**
    * @param altered one transaction's alterations, oldest first, as it may roll back to any
    * @param droppedAt a log position, or 0. Statements under way may still draw from it.
@@ -39,8 +48,17 @@ final class Sequences {
       return index;
     }
 
-    SequenceState seenBy(long alteration) {
+    /** That of the alteration whose state this one uses, or -1 for the committed state. */
+    private int indexOfState(long alteration) {
       int index = indexOf(alteration);
+      while (index >= 0 && altered.get(index).state().equals(SHARED)) {
+        index--;
+      }
+      return index;
+    }
+
+    SequenceState seenBy(long alteration) {
+      int index = indexOfState(alteration);
       return index < 0 ? committed : altered.get(index).state();
     }
 
@@ -54,20 +72,34 @@ final class Sequences {
 
     /** Any alteration after this one has been rolled back. */
     Stored with(long alteration, SequenceState state) {
-      int index = indexOf(alteration);
+      List<Altered> kept = new ArrayList<>(altered.subList(0, indexOf(alteration) + 1));
+      int index = indexOfState(alteration);
       if (index < 0) {
-        return new Stored(id, state, altered, droppedAt, claim);
+        return new Stored(id, state, List.copyOf(kept), droppedAt, claim);
       }
-      List<Altered> kept = new ArrayList<>(altered.subList(0, index));
-      kept.add(new Altered(altered.get(index).holder(), state));
+      kept.set(index, new Altered(altered.get(index).holder(), state));
       return withAltered(kept);
     }
   }
 
+  private final Map<Long, Count> counts = new TreeMap<>();
   private final Map<Long, Stored> byId = new TreeMap<>();
 
   List<Stored> all() {
     return new ArrayList<>(byId.values());
+  }
+
+  List<Count> counts() {
+    return new ArrayList<>(counts.values());
+  }
+
+  void put(Count count) {
+    counts.put(count.id(), count);
+  }
+
+  private long alterations(long id) {
+    Count count = counts.get(id);
+    return count == null ? 0 : count.alterations();
   }
 
   void put(Stored sequence) {
@@ -76,10 +108,14 @@ final class Sequences {
 
   /**
    * {@code counted} is the number of values that format version 1 counted for the sequence. {@code
-   * once} runs an action unless its id has been seen, and gives the id's outcome.
+   * once} runs an action unless its id has been seen, and gives the id's outcome. {@code counting}
+   * is as in {@link Command.UseCountedSequence}.
    */
   SequenceReply apply(
-      SequenceRequest request, long counted, BiFunction<CommitId, Runnable, Outcome> once) {
+      SequenceRequest request,
+      boolean counting,
+      long counted,
+      BiFunction<CommitId, Runnable, Outcome> once) {
     Stored stored = byId.get(request.id());
     SequenceState initial = request.initial();
     Stored sequence =
@@ -88,25 +124,33 @@ final class Sequences {
             : new Stored(
                 request.id(), initial.after(initial.available(counted)), List.of(), 0, null);
     long own = request.alteration();
+    if (counting && own != 0 && sequence.indexOf(own) < 0) {
+      return new SequenceReply.Lost();
+    }
     SequenceState state = sequence.seenBy(own);
     Holder claim = sequence.claim();
     return switch (request.action()) {
-      case SequenceRequest.Read _ -> new SequenceReply.Done(state, 0);
+      case SequenceRequest.Read _ -> done(sequence, state, 0);
       case SequenceRequest.Release(long alteration) -> {
         if (sequence.indexOf(alteration) >= 0) {
           put(sequence.withAltered(sequence.altered().subList(0, sequence.indexOf(alteration))));
         } else if (claim != null && claim.alteration() == alteration) {
           put(sequence.withClaim(null));
         }
-        yield new SequenceReply.Done(state, 0);
+        yield done(sequence, state, 0);
       }
       case SequenceRequest.Alter alter when sequence.indexOf(alter.holder().alteration()) >= 0 ->
-          new SequenceReply.Done(sequence.seenBy(alter.holder().alteration()), 0);
+          done(sequence, sequence.seenBy(alter.holder().alteration()), 0);
+      case SequenceRequest.Lock lock when sequence.indexOf(lock.holder().alteration()) >= 0 ->
+          done(sequence, state, 0);
       case SequenceRequest.Action _
           when !sequence.altered().isEmpty() && sequence.indexOf(own) < 0 ->
           new SequenceReply.Held(sequence.altered().getFirst().holder(), false);
       case SequenceRequest.Alter alter
           when alter.expected() != null && !alter.expected().equals(state) ->
+          new SequenceReply.Moved();
+      case SequenceRequest.Lock lock
+          when lock.expected() != null && !lock.expected().equals(state) ->
           new SequenceReply.Moved();
       case SequenceRequest.Action action
           when claim != null && !request.ahead() && standsBehind(action, claim) ->
@@ -114,41 +158,66 @@ final class Sequences {
       case SequenceRequest.Claim(Holder holder) -> {
         // One that goes ahead of a claim leaves it, for later users to stand behind.
         put(sequence.withClaim(claim != null ? claim : holder));
-        yield new SequenceReply.Done(state, 0);
+        yield done(sequence, state, 0);
       }
       case SequenceRequest.Draw(int wanted) -> {
         int count = (int) state.available(Math.max(0, wanted));
         put(sequence.with(own, state.after(count)));
-        yield new SequenceReply.Done(state.after(count), count);
+        yield done(sequence, state.after(count), count);
       }
       case SequenceRequest.SetValue(CommitId id, long value, boolean called) ->
           once.apply(id, () -> put(sequence.with(own, state.at(value, called))))
                   instanceof Outcome.Committed
-              ? new SequenceReply.Done(state.at(value, called), 0)
+              ? done(sequence, state.at(value, called), 0)
               : new SequenceReply.Unknown();
       case SequenceRequest.Alter alter -> {
         SequenceState from = alter.restart() == null ? state : state.at(alter.restart(), false);
         SequenceState changed =
             new SequenceState(
                 from.last(), from.called(), alter.increment(), alter.min(), alter.max());
-        List<Altered> altered = new ArrayList<>(sequence.with(own, state).altered());
-        altered.add(new Altered(alter.holder(), changed));
-        put(sequence.withAltered(altered).withClaim(alter.holder().equals(claim) ? null : claim));
-        yield new SequenceReply.Done(changed, 0);
+        hold(sequence.with(own, state), new Altered(alter.holder(), changed), counting);
+        yield done(sequence, changed, 0);
+      }
+      case SequenceRequest.Lock lock -> {
+        hold(sequence.with(own, state), new Altered(lock.holder(), SHARED), counting);
+        yield done(sequence, state, 0);
       }
     };
   }
 
+  private SequenceReply done(Stored sequence, SequenceState state, int drawn) {
+    return new SequenceReply.Done(state, drawn, alterations(sequence.id()));
+  }
+
+  private void hold(Stored sequence, Altered next, boolean counting) {
+    List<Altered> altered = new ArrayList<>(sequence.altered());
+    altered.add(next);
+    put(
+        sequence
+            .withAltered(altered)
+            .withClaim(next.holder().equals(sequence.claim()) ? null : sequence.claim()));
+    if (counting) {
+      put(new Count(sequence.id(), alterations(sequence.id()) + 1));
+    }
+  }
+
   private static boolean standsBehind(SequenceRequest.Action action, Holder claim) {
-    return !(action instanceof SequenceRequest.Alter)
+    return !(action instanceof SequenceRequest.Alter || action instanceof SequenceRequest.Lock)
         && !action.equals(new SequenceRequest.Claim(claim));
   }
 
-  /** Refuses a commit one of whose alterations has been released. */
+  /**
+   * Refuses a commit one of whose alterations has been released, or whose draws another alteration
+   * did not wait for.
+   */
   Outcome.@Nullable Rejected check(List<EntryChange> changes) {
     for (EntryChange change : changes) {
       if (change instanceof EntryChange.KeepSequence(long id, long alteration)
           && (!byId.containsKey(id) || byId.get(id).indexOf(alteration) < 0)) {
+        return new Outcome.Rejected(Outcome.Reason.SCHEMA, id);
+      }
+      if (change instanceof EntryChange.RequireUnaltered(long id, long seen)
+          && alterations(id) != seen) {
         return new Outcome.Rejected(Outcome.Reason.SCHEMA, id);
       }
     }
@@ -172,5 +241,6 @@ final class Sequences {
 
   void forgetDroppedBefore(long horizon) {
     byId.values().removeIf(sequence -> sequence.droppedAt() != 0 && sequence.droppedAt() < horizon);
+    counts.keySet().retainAll(byId.keySet());
   }
 }

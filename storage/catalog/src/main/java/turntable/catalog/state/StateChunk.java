@@ -37,4 +37,6 @@ public sealed interface StateChunk {
   record LongMemory(long oldestIdPosition) implements StateChunk {}
 
   record TotalRun(List<RowTotals.Row> rows) implements StateChunk {}
+
+  record AlterationRun(List<Sequences.Count> counts) implements StateChunk {}
 }
