@@ -145,9 +145,17 @@ public final class Warehouse implements Namespace {
                       source.types().size());
               case CHANGED ->
                   Arrays.copyOf(Arrays.copyOf(row, row.length - 2), source.types().size());
+              case JOINED -> pair(row, source.types().size());
               default -> row;
             })
         .toList();
+  }
+
+  /** The row is joined to nulls. */
+  private static Object[] pair(Object[] row, int width) {
+    Object[] pair = new Object[width];
+    Arrays.fill(pair, width - 2, width, row[row.length - 2]);
+    return pair;
   }
 
   public List<Object[]> run(

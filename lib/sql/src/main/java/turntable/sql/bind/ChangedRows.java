@@ -3,6 +3,7 @@ package turntable.sql.bind;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.parse.Parser;
@@ -75,10 +76,11 @@ final class ChangedRows {
   }
 
   /** Returns the extra columns themselves, as a locking read does. */
-  void returnExtras(List<Column> extras) {
+  void returnExtras(List<Column> extras, UnaryOperator<Plan> pick) {
     returning =
         binding.project(
-            scanWithExtras(binding.columns(target.columns()), extras), Field.of(extras));
+            pick.apply(scanWithExtras(binding.columns(target.columns()), extras)),
+            Field.of(extras));
   }
 
   private Plan scanWithExtras(List<Column> row, List<Column> extras) {

@@ -95,6 +95,24 @@ record Claim(Query query, WriteTarget target) {
     return plan;
   }
 
+  /**
+   * The write without its subquery's LIMIT and OFFSET, to test again the rows that those picked.
+   */
+  static Plan withoutLimit(Plan changes, int targetSlot) {
+    if (changes instanceof Plan.Limit limit && JoinedPairs.scans(limit, targetSlot)) {
+      return limit.input();
+    }
+    return Plans.mapExpressions(
+        Plans.mapChildren(changes, child -> withoutLimit(child, targetSlot)),
+        expr -> withoutLimit(expr, targetSlot));
+  }
+
+  private static Expr withoutLimit(Expr expr, int targetSlot) {
+    return Exprs.mapSubquery(
+        Exprs.mapChildren(expr, child -> withoutLimit(child, targetSlot)),
+        query -> withoutLimit(query, targetSlot));
+  }
+
   /** Checks that the statement's condition equates the two sides' primary keys. */
   void requireJoinByKey(Expr condition, WriteTarget.OldRow old) {
     Set<Column> joined = new HashSet<>();

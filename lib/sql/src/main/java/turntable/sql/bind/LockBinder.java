@@ -73,15 +73,16 @@ final class LockBinder {
     if (target == null) {
       return binding.read(tables.around(plan));
     }
+    LockedOffset offset = new LockedOffset(binding);
     List<Column> output = plan.output();
     List<Column> results = output.subList(0, output.size() - changes.size());
     ChangedRows changed = new ChangedRows(target);
-    changed.returnExtras(results);
     Plan reordered =
         new Plan.Project(
-            plan,
+            offset.takeFrom(plan),
             Plans.passOn(
                 Stream.concat(output.stream().skip(results.size()), results.stream()).toList()));
+    changed.returnExtras(results, rows -> tables.around(offset.applyTo(rows)));
     return binding.write(
         target.finish(command(query), strength(query), tables.around(reordered), null, changed));
   }

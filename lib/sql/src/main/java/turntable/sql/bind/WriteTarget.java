@@ -338,15 +338,21 @@ final class WriteTarget {
             || command == Program.Command.MERGE;
     Claim claim = binding.claim();
     Plan update = onConflict == null ? null : onConflict.update();
+    Plan rows = writesRows ? withGenerated(changes) : changes;
+    JoinedPairs.Queries pairs =
+        claim != null || command == Program.Command.INSERT
+            ? null
+            : JoinedPairs.of(rows, this, slot);
     return new Program.Write<>(
         command,
         slot,
-        writesRows ? withGenerated(changes) : changes,
+        pairs == null ? rows : pairs.changes(),
         onConflict == null || update == null
             ? onConflict
             : new Program.OnConflict<>(onConflict.arbiter(), withGenerated(update)),
         writesRows ? changed.violations() : null,
         changed.returning(),
+        pairs != null ? pairs.recheck() : claim == null ? null : Claim.withoutLimit(rows, slot),
         List.of(),
         claim == null ? null : LockBinder.command(claim.query()),
         claim == null ? strength : LockBinder.strength(claim.query()),

@@ -28,6 +28,7 @@ public sealed interface Program<Q> {
               var onConflict,
               var violations,
               var returning,
+              var recheck,
               var saved,
               var claim,
               var strength,
@@ -42,6 +43,7 @@ public sealed interface Program<Q> {
                       onConflict.arbiter(), mapIfPresent(onConflict.update(), convert)),
               mapIfPresent(violations, convert),
               mapIfPresent(returning, convert),
+              mapIfPresent(recheck, convert),
               saved.stream().map(convert).toList(),
               claim,
               strength,
@@ -94,6 +96,9 @@ public sealed interface Program<Q> {
    *     lock), then any extra columns
    * @param violations over CHANGED: the name of a CHECK constraint for each row that breaks one
    * @param returning over CHANGED: what the client gets
+   * @param recheck what the write does to changed rows in the TARGET; null if {@code changes} tells
+   *     that. If there is a JOINED slot, {@code changes} ends with the joined values, and this has
+   *     the pair's number in their place.
    * @param saved the queries that fill the SAVED slots, which are the last ones
    * @param claim for an UPDATE or DELETE whose rows a locking subquery picks, the kind of that lock
    * @param strength of the locking clause, if there is one
@@ -107,6 +112,7 @@ public sealed interface Program<Q> {
       @Nullable OnConflict<Q> onConflict,
       @Nullable Q violations,
       @Nullable Q returning,
+      @Nullable Q recheck,
       List<Q> saved,
       @Nullable Command claim,
       Strength strength,
@@ -114,7 +120,17 @@ public sealed interface Program<Q> {
       implements Program<Q> {
     public Write<Q> with(int slot, @Nullable Q answer, boolean inQuery) {
       return new Write<>(
-          command, slot, changes, onConflict, violations, answer, saved, claim, strength, inQuery);
+          command,
+          slot,
+          changes,
+          onConflict,
+          violations,
+          answer,
+          recheck,
+          saved,
+          claim,
+          strength,
+          inQuery);
     }
   }
 

@@ -42,7 +42,8 @@ public final class SavedSources {
   /** The WITH queries that read no outer row. Each comes after those that it reads. */
   private final SequencedMap<Integer, Plan> definitions = new LinkedHashMap<>();
 
-  private final Map<Integer, Integer> slotsOfDefinitions = new HashMap<>();
+  /** Equal plans are copies of one, since each that is bound has columns of its own. */
+  private final Map<Plan, Integer> slots = new HashMap<>();
 
   private SavedSources(List<Source> sources, List<Plan> queries) {
     this.sources = new ArrayList<>(sources);
@@ -65,6 +66,7 @@ public final class SavedSources {
     }
     Plan returning =
         splitter.optional(write.returning(), write.enclosed() ? Reach.SHARED : Reach.SUBQUERIES);
+    Plan recheck = splitter.optional(write.recheck(), Reach.SUBQUERIES);
     if (splitter.saved.isEmpty()) {
       return statement;
     }
@@ -78,6 +80,7 @@ public final class SavedSources {
             onConflict,
             write.violations(),
             returning,
+            recheck,
             List.copyOf(splitter.saved),
             write.claim(),
             write.strength(),
@@ -109,13 +112,9 @@ public final class SavedSources {
       Plan definition = definitions.get(id);
       boolean again =
           reach != Reach.SHARED || !requireNonNull(reads.get(id)).equals(ownReads.get(id));
-      if (definition == null || !again || !isWorthSaving(definition)) {
-        return plan;
-      }
-      if (!slotsOfDefinitions.containsKey(id)) {
-        slotsOfDefinitions.put(id, save(definition));
-      }
-      return scan(requireNonNull(slotsOfDefinitions.get(id)), output);
+      return definition != null && again && isWorthSaving(definition)
+          ? scan(save(definition), output)
+          : plan;
     }
     // A join's conditions may be above it, so its rows could be many more than the write needs.
     if (reach == Reach.ALL && !(plan instanceof Plan.Join) && isWorthSaving(plan)) {
@@ -216,6 +215,10 @@ public final class SavedSources {
 
   /** Returns the slot. */
   private int save(Plan plan) {
+    Integer known = slots.get(plan);
+    if (known != null) {
+      return known;
+    }
     Plan query = query(withDefinitions(plan), Reach.SHARED);
     saved.add(query);
     sources.add(
@@ -224,6 +227,7 @@ public final class SavedSources {
             fieldsOf(plan.output()).stream().map(field -> "saved" + field).toList(),
             Plans.types(plan.output()),
             List.of()));
+    slots.put(plan, sources.size() - 1);
     return sources.size() - 1;
   }
 

@@ -24,6 +24,11 @@ public record Source(Role role, List<String> names, List<SqlType> types, List<In
      */
     CONFLICTS,
     /**
+     * For testing changed rows again: the values that a row was joined to, the row's id, and a
+     * number for the pair.
+     */
+    JOINED,
+    /**
      * The rows written or locked (the old ones for a delete): the table's columns, then the write's
      * extra columns.
      */

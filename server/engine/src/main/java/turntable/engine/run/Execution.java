@@ -233,20 +233,32 @@ public final class Execution {
    * Runs a query with {@code rows} in the slots of one role. Giving the TARGET makes it a re-check.
    */
   public BatchStream open(PlannedQuery query, Source.Role role, DataSource rows) {
+    return open(query, Map.of(role, rows));
+  }
+
+  public BatchStream open(PlannedQuery query, Map<Source.Role, DataSource> given) {
     return open(
         query,
-        slot -> statement.sources().get(slot).role() == role ? rows : rowsIn(slot),
-        role == Source.Role.TARGET);
+        slot -> {
+          DataSource rows = given.get(statement.sources().get(slot).role());
+          return rows != null ? rows : rowsIn(slot);
+        },
+        given.containsKey(Source.Role.TARGET));
   }
 
   public BatchStream open(PlannedQuery query, Source.Role role, List<@Nullable Object[]> rows) {
+    return open(query, role, MemorySource.ofRows(typesOf(role), rows));
+  }
+
+  /** Empty if no slot has the role. */
+  public List<SqlType> typesOf(Source.Role role) {
     List<SqlType> types = List.of();
     for (Source source : statement.sources()) {
       if (source.role() == role) {
         types = source.types();
       }
     }
-    return open(query, role, MemorySource.ofRows(types, rows));
+    return types;
   }
 
   private BatchStream open(PlannedQuery query, IntFunction<DataSource> data, boolean recheck) {

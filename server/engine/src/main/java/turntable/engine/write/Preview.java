@@ -9,6 +9,7 @@ import turntable.engine.run.Execution;
 import turntable.engine.run.PlannedQuery;
 import turntable.engineapi.witness.Answer;
 import turntable.engineapi.witness.Sample;
+import turntable.kernel.DataSource;
 import turntable.kernel.vector.BatchStream;
 import turntable.sql.SqlException;
 import turntable.sql.plan.Program;
@@ -72,6 +73,12 @@ public final class Preview {
         Source.Role.CHANGED,
         applied.stream().filter(Proposal::makesNewRow).map(Proposal::changed).toList());
     run(write.returning(), Source.Role.CHANGED, applied.stream().map(Proposal::changed).toList());
+    PlannedQuery recheck = write.recheck();
+    DataSource pairs =
+        WriteRun.pairsOf(applied.stream().filter(each -> !each.inserts()).toList(), execution);
+    if (recheck != null && pairs != null) {
+      run(recheck, () -> execution.open(recheck, Source.Role.JOINED, pairs));
+    }
   }
 
   private List<@Nullable Object[]> run(

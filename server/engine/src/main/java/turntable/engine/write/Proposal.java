@@ -73,6 +73,20 @@ public record Proposal(
     return both;
   }
 
+  /** The values that its row was joined to, as the JOINED slot holds them. */
+  @Nullable Object[] asPair(long number, int width) {
+    @Nullable Object[] pair =
+        Arrays.copyOfRange(changed, changed.length - (width - 2), changed.length + 2);
+    pair[width - 2] = id;
+    pair[width - 1] = number;
+    return pair;
+  }
+
+  /** For one that a re-check made of a pair. */
+  int pairNumber() {
+    return ((Long) requireNonNull(changed[changed.length - 1])).intValue();
+  }
+
   public Row toRow(long rowId, long newStamp, Layout layout) {
     return new Row(
         rowId, newStamp, action == Program.Action.DELETE, Arrays.copyOf(changed, layout.columns()));

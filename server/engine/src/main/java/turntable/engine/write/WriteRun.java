@@ -2,10 +2,16 @@ package turntable.engine.write;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.run.Execution;
 import turntable.engine.run.Job;
@@ -20,6 +26,7 @@ import turntable.engineapi.Reply;
 import turntable.engineapi.Request;
 import turntable.engineapi.StagedPart;
 import turntable.kernel.DataSource;
+import turntable.kernel.MemorySource;
 import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.BatchStream;
 import turntable.kernel.vector.Batches;
@@ -28,6 +35,7 @@ import turntable.sql.SqlState;
 import turntable.sql.plan.Program;
 import turntable.sql.plan.Source;
 import turntable.sql.schema.Relation;
+import turntable.sql.type.SqlType;
 import turntable.table.Change;
 import turntable.table.Row;
 import turntable.table.Snapshot;
@@ -107,8 +115,48 @@ public record WriteRun(
   }
 
   /** What the write would do if its target held these rows. Other tables stay at the read point. */
-  public List<Proposal> recheck(DataSource target) {
+  public List<Proposal> changesOver(DataSource target) {
     return proposals(execution.open(program.changes(), Source.Role.TARGET, target));
+  }
+
+  /**
+   * What becomes of each of these proposals, given the newest states of their rows. Null for one
+   * that no longer applies.
+   */
+  public List<@Nullable Proposal> recheck(List<Proposal> outdated, List<Row> newest) {
+    PlannedQuery query = Objects.requireNonNullElse(program.recheck(), program.changes());
+    DataSource target = changes.only(newest);
+    List<@Nullable Proposal> revised =
+        Arrays.<@Nullable Proposal>asList(new Proposal[outdated.size()]);
+    DataSource pairs = pairsOf(outdated, execution);
+    if (pairs != null) {
+      for (Proposal now :
+          proposals(
+              execution.open(
+                  query, Map.of(Source.Role.TARGET, target, Source.Role.JOINED, pairs)))) {
+        revised.set(now.pairNumber(), now);
+      }
+    } else if (!newest.isEmpty()) {
+      Map<Long, Deque<Proposal>> byRow = new HashMap<>();
+      proposals(execution.open(query, Source.Role.TARGET, target))
+          .forEach(now -> byRow.computeIfAbsent(now.id(), _ -> new ArrayDeque<>(1)).add(now));
+      for (int i = 0; i < outdated.size(); i++) {
+        Deque<Proposal> left = byRow.get(outdated.get(i).id());
+        revised.set(i, left == null ? null : left.poll());
+      }
+    }
+    return revised;
+  }
+
+  /** The proposals as the JOINED slot holds them. Null if the write has none. */
+  static @Nullable DataSource pairsOf(List<Proposal> proposals, Execution execution) {
+    List<SqlType> types = execution.typesOf(Source.Role.JOINED);
+    if (types.isEmpty()) {
+      return null;
+    }
+    List<@Nullable Object[]> pairs = new ArrayList<>(proposals.size());
+    proposals.forEach(each -> pairs.add(each.asPair(pairs.size(), types.size())));
+    return MemorySource.ofRows(types, pairs);
   }
 
   /** What ON CONFLICT DO UPDATE does to a stored row; null if its condition fails. */

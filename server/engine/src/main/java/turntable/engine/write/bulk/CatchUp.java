@@ -7,10 +7,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.engine.run.PlannedQuery;
 import turntable.engine.write.Constraints;
@@ -59,6 +61,9 @@ public final class CatchUp implements WrittenRegion {
 
   /** For each row that was revisited, the key that it was last seen at. */
   private final Map<Long, RowKey> revisited = new HashMap<>();
+
+  /** Those rows as they were read, if the write joins. */
+  private final Map<Long, Row> originals = new HashMap<>();
 
   private final Set<Long> droppedOut = new HashSet<>();
 
@@ -218,8 +223,7 @@ public final class CatchUp implements WrittenRegion {
     }
     droppedOut.addAll(ids);
     List<Proposal> proposals =
-        candidates.isEmpty() ? List.of() : run.recheck(run.changes().only(candidates));
-    proposals = proposals.stream().filter(proposal -> droppedOut.remove(proposal.id())).toList();
+        recheck(candidates).filter(proposal -> droppedOut.remove(proposal.id())).toList();
     Constraints.check(run, proposals);
     for (Proposal proposal : proposals) {
       Row row = proposal.toRow(proposal.id(), run.stamp(), layout);
@@ -235,6 +239,21 @@ public final class CatchUp implements WrittenRegion {
   }
 
   /**
+   * The draft has not kept what its rows were joined to, so their first states are joined again.
+   */
+  private Stream<Proposal> recheck(List<Row> newest) {
+    if (newest.isEmpty()) {
+      return Stream.empty();
+    }
+    if (run.program().recheck() == null) {
+      return run.changesOver(run.changes().only(newest)).stream();
+    }
+    List<Row> first = newest.stream().map(row -> requireNonNull(originals.get(row.id()))).toList();
+    return run.recheck(run.changesOver(run.changes().only(first)), newest).stream()
+        .filter(Objects::nonNull);
+  }
+
+  /**
    * Finds the draft's rows that were at these keys, and adds to {@code keys} the ones that they
    * have moved to.
    */
@@ -244,6 +263,9 @@ public final class CatchUp implements WrittenRegion {
       Row original = key.findIn(before);
       if (original != null && key.differs(before, after)) {
         revisited.putIfAbsent(original.id(), key);
+        if (run.program().recheck() != null) {
+          originals.put(original.id(), original);
+        }
       }
     }
     revisited.forEach((id, key) -> {

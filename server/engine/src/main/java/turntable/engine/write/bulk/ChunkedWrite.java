@@ -196,9 +196,7 @@ public final class ChunkedWrite {
   private List<@Nullable Object[]> lockAndChange(
       WriteRun chunk, LockedRows rows, List<Proposal> proposals) {
     try {
-      if (run.program().command() == Program.Command.MERGE) {
-        requireAsRead(proposals, rows);
-      }
+
       RowWrite write = new RowWrite(chunk, rows);
       List<@Nullable Object[]> changed = write.apply(proposals);
       if (met != null) {
@@ -212,18 +210,6 @@ public final class ChunkedWrite {
         rows.sight().awaitCommitted();
       }
       throw error;
-    }
-  }
-
-  /** A changed row makes a MERGE run again as a whole, which only a lock on the table can end. */
-  private void requireAsRead(List<Proposal> proposals, LockedRows rows) {
-    for (Proposal proposal : proposals) {
-      if (!proposal.inserts()
-          && RowKey.stampOf(rows.take(proposal.oldKey(), LockMode.FOR_NO_KEY_UPDATE).row())
-              != proposal.stamp()) {
-        run.noteConcurrentChange();
-        throw new AgainException(Reply.Why.TOO_MANY_LOCKS);
-      }
     }
   }
 

@@ -1,0 +1,15 @@
+# After a wait, a write joined the changed row to other rows than it had (B17)
+
+**Seen.** `UPDATE ... FROM`, `DELETE ... USING`, `IN`, `EXISTS`, `MERGE` and `FOR UPDATE OF` wrote rows that PostgreSQL skips. A row that took another's key got that one's values.
+A `MERGE` did not insert for a pair whose row was deleted, and drew all its serial values again. A locking read sorted a changed row anew.
+
+**Cause.** The re-check ran the whole query again over the new rows.
+
+**Fix.** Each proposal carries the joined values that it uses. `JoinedPairs` derives a second query, which reads those in place of the other tables, and `ProposalLocks` runs it on the changed rows only.
+Under `LIMIT` the first query runs again without the rows that dropped out. A `MERGE` no longer starts over.
+
+**Cost.** Joining writes carry more columns, and they and sorted locking reads have one more query to rewrite and compile.
+
+**Left.** A locking read with a `LATERAL` join, and the conditions of an `EXISTS` other than equalities, are still evaluated afresh.
+
+**Test.** `cases/rechecks.txt`.

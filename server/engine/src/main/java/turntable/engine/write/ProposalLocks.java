@@ -1,0 +1,201 @@
+package turntable.engine.write;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import turntable.engine.run.AgainException;
+import turntable.engine.write.lock.LockedRows;
+import turntable.engine.write.lock.RowKey;
+import turntable.engineapi.LockMode;
+import turntable.sql.SqlException;
+import turntable.sql.SqlState;
+import turntable.sql.plan.Program;
+import turntable.table.Change;
+import turntable.table.Row;
+import turntable.table.Snapshot;
+
+/**
+ * Locks the rows of a write's proposals, and re-checks those that changed since its read point as
+ * READ COMMITTED does.
+ */
+final class ProposalLocks {
+  private final WriteRun run;
+  private final Layout layout;
+  private final LockedRows rows;
+  private final Program.Command command;
+
+  /** By id, the locked state of each row that is not as it was read. Null for one that is gone. */
+  private final Map<Long, @Nullable Row> stale = new HashMap<>();
+
+  ProposalLocks(WriteRun run, LockedRows rows) {
+    this.run = run;
+    this.layout = run.layout();
+    this.rows = rows;
+    this.command = Objects.requireNonNullElse(run.program().claim(), run.program().command());
+  }
+
+  /** Returns the proposals as they are to be applied. */
+  List<Proposal> lock(List<Proposal> atReadPoint) {
+    if (command.locksOnly()) {
+      return lockPicked(atReadPoint);
+    }
+    lockEach(atReadPoint);
+    return revise(atReadPoint);
+  }
+
+  /** Each row stands or falls by itself, so only the changed ones are computed again. */
+  private List<Proposal> revise(List<Proposal> proposals) {
+    if (stale.isEmpty()) {
+      return proposals;
+    }
+    List<Proposal> outdated = proposals.stream().filter(this::isStale).toList();
+    List<Row> newest = new ArrayList<>();
+    outdated.stream()
+        .map(Proposal::id)
+        .distinct()
+        .forEach(id -> {
+          Row row = stale.get(id);
+          if (row != null) {
+            newest.add(row);
+          }
+        });
+    Iterator<@Nullable Proposal> revised = run.recheck(outdated, newest).iterator();
+    List<Proposal> all = new ArrayList<>();
+    for (Proposal proposal : proposals) {
+      Proposal now = isStale(proposal) ? revised.next() : proposal;
+      if (now != null) {
+        all.add(now);
+      }
+    }
+    return all;
+  }
+
+  private boolean isStale(Proposal proposal) {
+    return !proposal.inserts() && stale.containsKey(proposal.id());
+  }
+
+  /** Returns the keys of the rows that SKIP LOCKED passed over. */
+  private Set<RowKey> lockEach(List<Proposal> proposals) {
+    Set<RowKey> skipped = new HashSet<>();
+    Set<Long> missing = new HashSet<>();
+    for (Proposal proposal : proposals) {
+      if (proposal.inserts() || isStale(proposal)) {
+        continue;
+      }
+      if (!lockOne(proposal)) {
+        skipped.add(proposal.oldKey());
+      } else if (isStale(proposal) && stale.get(proposal.id()) == null) {
+        missing.add(proposal.id());
+      }
+    }
+    rows.takeMoved(missing, run.locksOnly() ? run.strength() : LockMode.FOR_NO_KEY_UPDATE)
+        .forEach(row -> stale.put(row.id(), row));
+    return skipped;
+  }
+
+  /** False if another has the row, and it is to be skipped. */
+  private boolean lockOne(Proposal proposal) {
+    RowKey key = proposal.oldKey();
+    LockMode mode = modeFor(proposal);
+    boolean skips = command == Program.Command.LOCK_SKIP_LOCKED;
+    boolean patient = !skips && command != Program.Command.LOCK_NOWAIT;
+    LockedRows.Slot slot = rows.take(key, mode, patient && mode != LockMode.FOR_KEY_SHARE);
+    boolean waitedForChange = false;
+    if (slot == null && patient) {
+      waitedForChange = rows.awaitChange(key, mode);
+      slot = rows.take(key, mode);
+    }
+    if (slot == null && !skips) {
+      throw new SqlException(
+          SqlState.LOCK_NOT_AVAILABLE,
+          "could not obtain lock on row in relation \"" + run.table().name() + "\"");
+    }
+    if (slot == null) {
+      return false;
+    }
+    Row row = rows.ifRow(key, proposal.id(), slot) == null ? null : slot.row();
+    if (row == null
+        || (row.stamp() != proposal.stamp()
+            && (waitedForChange || !sharesKeys(row, proposal, mode)))) {
+      run.noteConcurrentChange();
+      if (row != null && !skips) {
+        slot.keep(withoutChange(mode));
+      }
+      stale.put(proposal.id(), row);
+    }
+    return true;
+  }
+
+  private LockMode modeFor(Proposal proposal) {
+    LockMode mode =
+        switch (proposal.action()) {
+          case LOCK -> run.strength();
+          case INSERT, DELETE -> LockMode.CHANGE_KEY;
+          case UPDATE -> proposal.keepsKey(layout) ? LockMode.CHANGE : LockMode.CHANGE_KEY;
+        };
+    return run.program().claim() == null ? mode : mode.and(run.strength());
+  }
+
+  /** The lock that stays on a row which was tested again and then left as it is. */
+  private static LockMode withoutChange(LockMode mode) {
+    return mode == LockMode.CHANGE
+        ? LockMode.FOR_NO_KEY_UPDATE
+        : mode == LockMode.CHANGE_KEY ? LockMode.FOR_UPDATE : mode;
+  }
+
+  /**
+   * FOR KEY SHARE does not mind a change that left the row's keys alone, unless that was made under
+   * a lock that it waited for.
+   */
+  private boolean sharesKeys(Row row, Proposal proposal, LockMode mode) {
+    return mode == LockMode.FOR_KEY_SHARE
+        && layout.keys(row).equals(layout.keys(proposal.toRow(row.id(), 0, layout)));
+  }
+
+  /**
+   * Under LIMIT, a row that drops out lets another in. So the whole query runs again without such
+   * rows. The others keep the places that they had at the read point.
+   */
+  private List<Proposal> lockPicked(List<Proposal> atReadPoint) {
+    boolean skips = command == Program.Command.LOCK_SKIP_LOCKED;
+    Snapshot table = run.view().own();
+    for (List<Proposal> proposals = atReadPoint; ; proposals = run.changesOver(table)) {
+      Set<RowKey> hidden = lockEach(proposals);
+      List<Proposal> revised = revise(proposals);
+      if (!stale.isEmpty()) {
+        Set<Long> kept = revised.stream().map(Proposal::id).collect(Collectors.toSet());
+        proposals.stream()
+            .filter(each -> !kept.contains(each.id()))
+            .forEach(each -> hidden.add(each.oldKey()));
+      }
+      if (hidden.isEmpty()) {
+        if (skips && revised.size() < atReadPoint.size() && rows.fellBehind()) {
+          // Other workers used up the rows of this snapshot. A newer one may have more.
+          throw AgainException.overtaken();
+        }
+        return revised;
+      }
+      if (skips) {
+        // Each was locked at some time during this statement, and so may be skipped. Meeting them a
+        // few at a time, it would never catch up with the other workers on a queue.
+        hidden.addAll(rows.busyKeys(run.strength()));
+      }
+      table = table.with(new Change.Rows(deletions(hidden, table)));
+    }
+  }
+
+  private List<Row> deletions(Set<RowKey> keys, Snapshot table) {
+    return keys.stream()
+        .map(key -> key.findIn(table))
+        .filter(Objects::nonNull)
+        .map(rows::deletionOf)
+        .toList();
+  }
+}
