@@ -79,7 +79,7 @@ record Quantifiers(ExprPrinter exprs) {
 
   /** {@code x op ALL (q)} is {@code NOT (x negated-op ANY (q))}, NULLs included. */
   private static Comparison underAny(Expr.CompareSubquery compare) {
-    return compare.all() ? negate(compare.comparison()) : compare.comparison();
+    return compare.all() ? compare.comparison().negated() : compare.comparison();
   }
 
   /**
@@ -155,18 +155,5 @@ record Quantifiers(ExprPrinter exprs) {
     }
     return "(SELECT CASE WHEN count(*) = 0 THEN 0 WHEN count(*) = count(r.c0) THEN 1 ELSE 2 END%s) < IF(%s IS NULL, 1, 2)"
         .formatted(sides.from(), values.getFirst().operand());
-  }
-
-  private static Comparison negate(Comparison comparison) {
-    return switch (comparison) {
-      case EQUAL -> Comparison.NOT_EQUAL;
-      case NOT_EQUAL -> Comparison.EQUAL;
-      case LESS -> Comparison.GREATER_OR_EQUAL;
-      case LESS_OR_EQUAL -> Comparison.GREATER;
-      case GREATER -> Comparison.LESS_OR_EQUAL;
-      case GREATER_OR_EQUAL -> Comparison.LESS;
-      case DISTINCT, NOT_DISTINCT ->
-          throw new IllegalArgumentException("not an operator: " + comparison);
-    };
   }
 }

@@ -16,17 +16,6 @@ public record Comparer(Comparison comparison, TypeCodec codec, boolean plainEqua
     return new Comparer(comparison, Types.codec(type), RowOrder.hasPlainEquality(type));
   }
 
-  /** The comparison that holds with the operands exchanged. */
-  public static Comparison mirror(Comparison comparison) {
-    return switch (comparison) {
-      case LESS -> Comparison.GREATER;
-      case LESS_OR_EQUAL -> Comparison.GREATER_OR_EQUAL;
-      case GREATER -> Comparison.LESS;
-      case GREATER_OR_EQUAL -> Comparison.LESS_OR_EQUAL;
-      case EQUAL, NOT_EQUAL, DISTINCT, NOT_DISTINCT -> comparison;
-    };
-  }
-
   Vector.Booleans compare(Vector left, Vector right) {
     int size = left.size();
     boolean[] leftNulls = Vectors.nulls(left);

@@ -151,7 +151,7 @@ public final class Compiler {
         return new FixedComparison(comparer, left, fixed);
       }
       if (left instanceof Invariant fixed && right.cannotFail()) {
-        return new FixedComparison(Comparer.of(Comparer.mirror(comparison), type), right, fixed);
+        return new FixedComparison(Comparer.of(comparison.mirrored(), type), right, fixed);
       }
     }
     return (rows, run) -> comparer.compare(left.evaluate(rows, run), right.evaluate(rows, run));

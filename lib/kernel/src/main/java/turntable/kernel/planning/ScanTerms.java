@@ -7,7 +7,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import turntable.kernel.eval.Comparer;
 import turntable.kernel.eval.Compiler;
 import turntable.kernel.scan.Bound;
 import turntable.sql.plan.Column;
@@ -53,7 +52,7 @@ record ScanTerms(BitSet own) {
       return compare;
     }
     return isOwnColumn(compare.right()) && Terms.isFixed(compare.left(), own)
-        ? new Expr.Compare(Comparer.mirror(compare.comparison()), compare.right(), compare.left())
+        ? compare.mirrored()
         : null;
   }
 

@@ -1,5 +1,6 @@
 package turntable.sql.bind;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -117,31 +118,34 @@ final class ConflictBinder {
         clause.columns().stream()
             .map(column -> target.columns().get(target.indexOf(column)).id())
             .collect(Collectors.toSet());
-    return keys.filter(key ->
+    List<Integer> arbiter = new ArrayList<>();
+    keys.filter(key ->
             key.computed() == null
                 && clause.expressions().isEmpty()
                 && Set.copyOf(key.columnIds()).equals(ids))
         .findFirst()
-        .map(Definition.Key::columnIds)
-        .or(() -> computedArbiter(clause, ids, target))
-        .orElseThrow(() ->
-            new SqlException(
-                SqlState.INVALID_COLUMN_REFERENCE,
-                "there is no unique or exclusion constraint matching the ON CONFLICT specification"));
+        .ifPresent(key -> arbiter.addAll(key.columnIds()));
+    arbiter.addAll(computedArbiters(clause, ids, target));
+    if (arbiter.isEmpty()) {
+      throw new SqlException(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "there is no unique or exclusion constraint matching the ON CONFLICT specification");
+    }
+    return List.copyOf(arbiter);
   }
 
-  /** The first computed key with just these parts, whose condition the clause's repeats. */
-  private static Optional<List<Integer>> computedArbiter(
+  /** The computed keys with just these parts, whose conditions the clause's implies. */
+  private static List<Integer> computedArbiters(
       Modification.ConflictClause clause, Set<Integer> ids, WriteTarget target) {
+    List<Integer> found = new ArrayList<>();
     Set<Expr> expressions = new HashSet<>();
     clause
         .expressions()
-        .forEach(key -> expressions.add(RowExpression.overPlaces(key, false, target.relation())));
-    List<Expr> given =
+        .forEach(key -> expressions.add(RowExpression.overPlaces(key, false, target.aliased())));
+    Expr given =
         clause.predicate() == null
-            ? List.of()
-            : Exprs.conjuncts(
-                RowExpression.overPlaces(clause.predicate(), true, target.relation()));
+            ? Exprs.TRUE
+            : RowExpression.overPlaces(clause.predicate(), true, target.aliased());
     Definition.Table table = target.table();
     for (int place = 0; place < table.uniqueKeys().size(); place++) {
       Definition.Index index = table.uniqueKeys().get(place).computed();
@@ -159,12 +163,11 @@ final class ConflictBinder {
         if (itsIds.equals(ids)
             && itsExpressions.equals(expressions)
             && (where == null
-                || given.containsAll(
-                    Exprs.conjuncts(RowExpression.overPlaces(where, true, table))))) {
-          return Optional.of(List.of(~place));
+                || Implication.holds(given, RowExpression.overPlaces(where, true, table)))) {
+          found.add(~place);
         }
       }
     }
-    return Optional.empty();
+    return found;
   }
 }

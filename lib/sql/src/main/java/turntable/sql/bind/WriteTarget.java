@@ -162,6 +162,13 @@ final class WriteTarget {
     return relation;
   }
 
+  /** The table under the name that the statement gives it. */
+  Relation aliased() {
+    return alias == null
+        ? relation
+        : new Relation(relation.id(), relation.schema(), alias.name(), table);
+  }
+
   Definition.Table table() {
     return table;
   }

@@ -30,6 +30,31 @@ public sealed interface Expr {
     DISTINCT,
     NOT_DISTINCT;
 
+    /** The comparison that holds with the operands exchanged. */
+    public Comparison mirrored() {
+      return switch (this) {
+        case LESS -> GREATER;
+        case LESS_OR_EQUAL -> GREATER_OR_EQUAL;
+        case GREATER -> LESS;
+        case GREATER_OR_EQUAL -> LESS_OR_EQUAL;
+        case EQUAL, NOT_EQUAL, DISTINCT, NOT_DISTINCT -> this;
+      };
+    }
+
+    /** The comparison that is true where this one is false. */
+    public Comparison negated() {
+      return switch (this) {
+        case EQUAL -> NOT_EQUAL;
+        case NOT_EQUAL -> EQUAL;
+        case LESS -> GREATER_OR_EQUAL;
+        case LESS_OR_EQUAL -> GREATER;
+        case GREATER -> LESS_OR_EQUAL;
+        case GREATER_OR_EQUAL -> LESS;
+        case DISTINCT -> NOT_DISTINCT;
+        case NOT_DISTINCT -> DISTINCT;
+      };
+    }
+
     /** Whether it is true of two values, given the sign of their order. */
     public boolean holds(int order) {
       return switch (this) {
@@ -65,7 +90,12 @@ public sealed interface Expr {
     }
   }
 
-  record Compare(Comparison comparison, Expr left, Expr right) implements Condition {}
+  record Compare(Comparison comparison, Expr left, Expr right) implements Condition {
+    /** The same test with its operands exchanged. */
+    public Compare mirrored() {
+      return new Compare(comparison.mirrored(), /* left= */ right, /* right= */ left);
+    }
+  }
 
   record And(List<Expr> terms) implements Condition {}
 

@@ -137,9 +137,9 @@ public sealed interface Program<Q> {
   /**
    * What to do with an inserted row whose key is taken.
    *
-   * @param arbiter the ids of the key's columns, or null for any key. A computed key is given by
-   *     the complement of its place among the unique keys. Its name would keep similar tables from
-   *     sharing the plan.
+   * @param arbiter null for any key. Otherwise the ids of the columns of a plain key, if one is
+   *     watched, and the complement of each watched computed key's place among the unique keys.
+   *     Names would keep similar tables from sharing the plan.
    * @param update over CONFLICTS, with the columns of {@code changes}; null for DO NOTHING
    */
   record OnConflict<Q>(@Nullable List<Integer> arbiter, @Nullable Q update) {}

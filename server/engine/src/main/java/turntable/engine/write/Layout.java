@@ -168,17 +168,16 @@ public final class Layout {
     return keys;
   }
 
-  /** The row's keys that ON CONFLICT watches: the one that its arbiter names, or with null any. */
-  List<RowKey> arbiters(Row row, @Nullable List<Integer> columnIds) {
+  /** The row's keys that ON CONFLICT watches: those that its arbiter names, or with null any. */
+  List<RowKey> arbiters(Row row, @Nullable List<Integer> arbiter) {
     List<RowKey> keys = keys(row);
     keys.removeIf(key -> {
       Definition.Key constraint = constraint(key.constraint());
       return constraint == null
-          || (columnIds != null
-              && !columnIds.equals(
-                  constraint.computed() == null
-                      ? constraint.columnIds()
-                      : List.of(~(key.constraint() - 1))));
+          || (arbiter != null
+              && !(constraint.computed() == null
+                  ? arbiter.stream().filter(id -> id >= 0).toList().equals(constraint.columnIds())
+                  : arbiter.contains(~(key.constraint() - 1))));
     });
     return keys;
   }

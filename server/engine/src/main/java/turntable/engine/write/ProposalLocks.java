@@ -47,7 +47,7 @@ final class ProposalLocks {
       return lockPicked(atReadPoint);
     }
     lockEach(atReadPoint);
-    return revise(atReadPoint);
+    return WrittenOrder.ifNeeded(revise(atReadPoint), run, rows);
   }
 
   /** Each row stands or falls by itself, so only the changed ones are computed again. */

@@ -1,0 +1,11 @@
+# A valid shift of a unique column gave 23505 (B33)
+
+**Seen.** After inserting 3, 2, 1, `SET id = id + 1` failed. PostgreSQL meets the rows as they were written, and succeeds.
+
+**Cause.** Keys were checked row by row in key order.
+
+**Fix.** If that order would run into a key that a later row of the statement frees, `WrittenOrder` applies the rows by stamp and row id. So a shift succeeds if it would under either of PostgreSQL's plans.
+
+**Left.** Stamps and ids rise only within one writer's block, so after a flip the order may not be the true one. Chunks of a write of over 65,536 rows stay in key order.
+
+**Test.** The first case of `cases/unique-keys.txt`.
