@@ -9,4 +9,4 @@ a key and the domain in an expression, so it was there twice, and every later co
 never read, and the controller has them built again after the upgrade. Until then reads scan. An index that throws is left out of the
 run that a flush or compaction writes. `turntable check` names values that several rows have under a unique key, which costs it a scan for each key.
 
-**Tests.** `cases/computed-indexes.txt`; `IndexTest.anIndexThatThrowsDoesNotStopAFlush` and `checkFindsRowsThatShareAUniqueKey`.
+**Tests.** `cases/computed-indexes.txt`; `IndexTest.anIndexThatThrowsDoesNotStopAFlush` and `checkFindsRowsThatShareAUniqueKey`. `DamagedIndexesTest` opens what bb3bc28b stored.

@@ -7,4 +7,4 @@
 **Fix.** No call between an enum and text is immutable. A stored index of that kind serves no read. If it is unique, the labels are in its
 fingerprint, so a rename builds it again.
 
-**Test.** `cases/computed-indexes.txt`.
+**Test.** `cases/computed-indexes.txt`. `DamagedIndexesTest` opens what bb3bc28b stored.

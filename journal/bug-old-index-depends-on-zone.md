@@ -8,4 +8,4 @@ zone counted 16 payments on a day that had 24.
 **Fix.** `TableIndexes` makes the test too, so it also covers clusters that are upgraded already. Such an index is left out, and its files
 are dropped. A unique one is still enforced, but serves no read. Queries that used one now scan.
 
-**Test.** `IndexTest.anIndexThatDependsOnTheSessionServesNoRead`.
+**Test.** `IndexTest.anIndexThatDependsOnTheSessionServesNoRead`. `DamagedIndexesTest` opens what bb3bc28b stored.

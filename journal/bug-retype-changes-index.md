@@ -9,4 +9,4 @@ rows that PostgreSQL refuses. One with `at < '2024-03-01'` came to depend on the
 for an expression, each literal gets a cast instead. An index that is stored already with such a literal serves no read
 (`RowExpression.isFixed`). One whose operators changed agrees with its rows, and its first meaning cannot be known.
 
-**Tests.** `cases/computed-indexes.txt`; `IndexTest.anIndexThatDependsOnTheSessionServesNoRead`.
+**Tests.** `cases/computed-indexes.txt`; `IndexTest.anIndexThatDependsOnTheSessionServesNoRead`. `DamagedIndexesTest` opens what bb3bc28b stored.

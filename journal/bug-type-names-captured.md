@@ -11,4 +11,4 @@ the proxy puts together from stored texts get `pg_catalog.` written in (`TypeMen
 every generated column again under the caller's path, and definitions are shown with `pg_catalog.` where a name is hidden.
 It costs one more parse of each such statement.
 
-**Test.** `cases/stored-texts.txt`.
+**Test.** `cases/stored-texts.txt`. `DamagedIndexesTest` opens what bb3bc28b stored.

@@ -36,9 +36,7 @@ final class Conversions {
     TypeCodec codec = Types.codec(type);
     UnaryOperator<Object> convert;
     if (from.kind() == Kind.NULL
-        || (!type.array()
-            && type.kind() == TypeKind.BYTEA
-            && (from.kind() == Kind.STRING || from.kind() == Kind.BINARY))) {
+        || (!type.array() && type.kind() == TypeKind.BYTEA && from.kind() == Kind.BINARY)) {
       convert = value -> value;
     } else if (from.kind() == Kind.STRING
         || (from.kind() == Kind.BINARY && !type.array() && TEXTS.contains(type.kind()))) {

@@ -218,14 +218,20 @@ record FileType(Kind kind, UnaryOperator<Object> decode) {
     throw SqlException.unsupported("a Parquet time in an unknown unit");
   }
 
-  private static @Nullable FileType time(SchemaElement element, Kind kind, TimeUnit unit) {
+  static @Nullable FileType time(SchemaElement element, Kind kind, TimeUnit unit) {
     return ofIntegers(
         element,
         kind,
-        count ->
-            count == Long.MAX_VALUE
-                ? count
-                : count <= -Long.MAX_VALUE ? Long.MIN_VALUE : micros(count, unit));
+        count -> {
+          if (count == Long.MIN_VALUE) {
+            throw new SqlException(
+                SqlState.DATETIME_FIELD_OVERFLOW,
+                "a time is the least 64-bit integer, which some writers use for a missing one");
+          }
+          return count == Long.MAX_VALUE
+              ? count
+              : count == -Long.MAX_VALUE ? Long.MIN_VALUE : micros(count, unit);
+        });
   }
 
   private static long micros(long count, TimeUnit unit) {

@@ -1,11 +1,16 @@
 package turntable.parquet;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Instant;
 import java.util.concurrent.TimeUnit;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Type;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import turntable.sql.SqlException;
 
 class FileTypeTest {
   private static final long MICROS_PER_DAY = TimeUnit.DAYS.toMicros(1);
@@ -25,5 +30,15 @@ class FileTypeTest {
     long julian = micros + 2_440_588 * MICROS_PER_DAY;
     assertThat(FileType.int96(julian % MICROS_PER_DAY * 1_000, (int) (julian / MICROS_PER_DAY)))
         .isEqualTo(micros);
+  }
+
+  /** That is how pandas marks a missing time. */
+  @Test
+  void refusesTheLeastIntegerAsATime() {
+    SchemaElement element = new SchemaElement("at").setType(Type.INT64);
+    FileType type = FileType.time(element, FileType.Kind.TIMESTAMP, TimeUnit.MICROSECONDS);
+    assertThatThrownBy(() -> type.decode().apply(Long.MIN_VALUE))
+        .isInstanceOfSatisfying(
+            SqlException.class, e -> assertThat(e.state().code()).isEqualTo("22008"));
   }
 }

@@ -164,6 +164,7 @@ final class ParquetRowsTest {
           timestamp '2020-01-01'               | timestamptz |      | 42804
           interval '1 month 2 days 3 seconds'  | interval    |      | Interval[months=1, days=2, micros=3000000]
           '00000000-0000-0001-0000-000000000002'::uuid | uuid |     | 00000000-0000-0001-0000-000000000002
+          'read as text'                       | bytea       |      | read as text
           1                                    | text        |      | 42804
           true                                 | int4        |      | 42804
           [1]                                  | int4        |      | 0A000

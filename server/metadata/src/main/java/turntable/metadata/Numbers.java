@@ -3,11 +3,12 @@ package turntable.metadata;
 import turntable.catalog.api.Catalog;
 import turntable.net.Deadline;
 import turntable.net.Transport;
+import turntable.sql.schema.ObjectIds;
 
 /** Hands out the values of a catalog counter, which it takes in blocks. No value comes twice. */
 public final class Numbers {
   /** Below this, ids belong to system objects, as in PostgreSQL. Stored entries start here. */
-  public static final long FIRST_STORED_ID = 16_384;
+  public static final long FIRST_STORED_ID = ObjectIds.FIRST_STORED;
 
   /** Small enough that a 32-bit range outlasts millions of restarts. */
   private static final int BLOCK = 256;

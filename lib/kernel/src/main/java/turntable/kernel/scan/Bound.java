@@ -7,6 +7,7 @@ import turntable.kernel.eval.Evaluator;
 import turntable.kernel.runtime.Run;
 import turntable.sql.function.LikePrefix;
 import turntable.sql.plan.Expr.Comparison;
+import turntable.sql.type.SqlArrays;
 
 /** What a condition implies about one field, once the values in it are known. */
 @FunctionalInterface
@@ -40,7 +41,8 @@ public interface Bound {
 
   static Bound inArray(Evaluator array) {
     return (run, field) ->
-        field.oneOfAny(array.value(run) instanceof List<?> elements ? elements : List.of());
+        field.oneOfAny(
+            array.value(run) instanceof List<?> elements ? SqlArrays.flatten(elements) : List.of());
   }
 
   /** The strings that start with the literal prefix of a pattern. */

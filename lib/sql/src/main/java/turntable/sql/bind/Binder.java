@@ -81,7 +81,7 @@ public final class Binder {
 
   /**
    * Binds an insert of a query's rows into all columns of a table that need not be in the
-   * namespace. Identity columns take the query's values.
+   * namespace. Identity and generated columns take the query's values.
    */
   public static BoundStatement bindInsertInto(
       Relation table, Query query, Namespace namespace, List<SqlType> declared) {

@@ -44,7 +44,7 @@ final class Binding {
   private @Nullable Claim claim;
   private Query.@Nullable With stepsWith;
   private Map<Long, Integer> touchedRows = Map.of();
-  private @Nullable TimeLiterals timeLiterals;
+
   private boolean marksRows;
   private boolean wantsMarks;
   private int nextId;
@@ -121,15 +121,6 @@ final class Binding {
 
   void allow(@Nullable Claim subquery) {
     claim = subquery;
-  }
-
-  void collect(TimeLiterals literals) {
-    timeLiterals = literals;
-  }
-
-  /** Null unless the text being bound is about to be stored. */
-  @Nullable TimeLiterals timeLiterals() {
-    return slots.inView() ? null : timeLiterals;
   }
 
   boolean sameOrigin(Column one, Column other) {

@@ -65,12 +65,13 @@ final class CallBinder {
 
   private static Expr plain(String name, boolean exists, FunctionCall call, Scope scope) {
     Binding binding = scope.binding();
-    String sequence =
+    Literal sequence =
         name.equals("nextval") && call.arguments().size() == 1
             ? literalName(call.arguments().getFirst())
             : null;
     if (sequence != null) {
-      return nextValue(sequence, binding);
+      Literals.noteConversion(scope.bind(sequence), SqlType.of(TypeKind.REGCLASS));
+      return nextValue(sequence.text(), binding);
     }
     List<Expr> arguments = scope.bind(positional(name, call));
     if (!exists && arguments.size() == 1 && binding.fieldsOf(arguments.getFirst()) != null) {
@@ -85,7 +86,9 @@ final class CallBinder {
     }
     if (name.equals("pg_typeof")
         && arguments.size() == 1
-        && arguments.getFirst().type().named() != null) {
+        && (arguments.getFirst().type().named() != null
+            || (arguments.getFirst() instanceof Expr.Constant literal
+                && Coercions.isUntyped(literal)))) {
       return namedTypeOf(arguments.getFirst(), binding);
     }
     if (!exists
@@ -109,7 +112,9 @@ final class CallBinder {
             binding,
             new Expr.Constant(Integer.toUnsignedString(Types.oid(value.type())), SqlType.UNKNOWN),
             SqlType.of(TypeKind.REGTYPE));
-    return new Expr.Case(List.of(new Expr.When(new Expr.IsNull(value), id)), id, id.type());
+    return value instanceof Expr.Constant
+        ? id
+        : new Expr.Case(List.of(new Expr.When(new Expr.IsNull(value), id)), id, id.type());
   }
 
   /** An argument of any type says nothing of a parameter's, so the statement will fail. */
@@ -187,11 +192,11 @@ final class CallBinder {
     return arguments;
   }
 
-  private static @Nullable String literalName(Expression argument) {
+  private static @Nullable Literal literalName(Expression argument) {
     return switch (argument) {
       case Cast cast when Set.of("regclass", "text").contains(cast.type().name().name()) ->
           literalName(cast.operand());
-      case Literal(var kind, var text, var _) when kind == LiteralKind.STRING -> text;
+      case Literal literal when literal.kind() == LiteralKind.STRING -> literal;
       default -> null;
     };
   }

@@ -138,10 +138,7 @@ final class Coercions {
               : attempt(binding, value, type.plain(), context);
       return base == null ? null : binding.call(DomainCast.to(type), List.of(base));
     }
-    TimeLiterals collected = binding.timeLiterals();
-    if (collected != null) {
-      collected.convert(value, type);
-    }
+    Literals.noteConversion(value, type);
     Expr source =
         isUntyped(value) && type.kind() != TypeKind.UNKNOWN ? resolve(binding, value, type) : value;
     if (source.type().equals(type)) {
@@ -187,16 +184,13 @@ final class Coercions {
         volatility == ScalarFunction.Volatility.SESSION
             ? null
             : Types.codec(input).fromText(text, NO_SESSION);
-    TimeLiterals collected = binding.timeLiterals();
-    if (collected != null
-        && parsed != null
-        && (volatility != ScalarFunction.Volatility.IMMUTABLE || input.kind() == TypeKind.ENUM)) {
-      collected.read(value, text, input);
-    }
+    Long named =
+        input.equals(SqlType.of(TypeKind.REGCLASS)) ? binding.slots().idInView(text) : null;
+    Expr read = named == null ? value : new Expr.Constant(named.toString(), SqlType.UNKNOWN);
     return volatility == ScalarFunction.Volatility.IMMUTABLE
         ? new Expr.Constant(parsed, input)
         : binding.call(
-            requireNonNull(Casts.find(SqlType.UNKNOWN, input, Context.IMPLICIT)), List.of(value));
+            requireNonNull(Casts.find(SqlType.UNKNOWN, input, Context.IMPLICIT)), List.of(read));
   }
 
   /**

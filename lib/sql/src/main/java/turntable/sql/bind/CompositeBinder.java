@@ -59,7 +59,7 @@ final class CompositeBinder {
         scope.binding(),
         "array",
         target == null
-            ? Coercions.unify(scope.binding(), elements, "ARRAY")
+            ? requireElements(Coercions.unify(scope.binding(), elements, "ARRAY"))
             : Exprs.map(
                 elements,
                 element ->
@@ -68,6 +68,18 @@ final class CompositeBinder {
                         element,
                         nested ? target : target.element(),
                         Casts.Context.EXPLICIT)));
+  }
+
+  private static List<Expr> requireElements(List<Expr> elements) {
+    requireElement(elements.getFirst().type());
+    return elements;
+  }
+
+  /** Such a value would be one element in PostgreSQL, where any other array adds a dimension. */
+  static void requireElement(SqlType type) {
+    if (type.array() && type.isDomain()) {
+      throw SqlException.unsupported("an array of a domain over an array");
+    }
   }
 
   static Expr subscript(Subscript subscript, Scope scope) {

@@ -71,10 +71,7 @@ final class ExpressionBinder {
     return switch (expression) {
       case Literal literal -> {
         Expr value = literal(literal);
-        TimeLiterals collected = scope.binding().timeLiterals();
-        if (collected != null) {
-          collected.written(value, literal.position());
-        }
+        Literals.noteValue(literal, value);
         yield value;
       }
       case ColumnName(var parts, var position) -> scope.column(parts, position);

@@ -73,6 +73,7 @@ final class InsertBinder {
 
   static Program.Write<Plan> fill(Relation table, Query query, Scope scope) {
     WriteTarget target = new WriteTarget(table, null, scope.binding());
+    target.keepGenerated();
     return target.finish(
         Program.Command.INSERT,
         changes(target, new NewRows(List.of(), Overriding.ANYTHING, query), scope),

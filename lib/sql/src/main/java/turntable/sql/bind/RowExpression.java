@@ -82,17 +82,19 @@ public record RowExpression(
    * releases stored indexes that do not.
    */
   public static boolean isFixed(Expr value) {
-    return isImmutable(value) && !Exprs.any(value, RowExpression::readsSession);
+    return isImmutable(value) && !Exprs.any(value, RowExpression::isOpenLiteral);
   }
 
-  private static boolean readsSession(Expr node) {
-    if (!(node instanceof Expr.Call(var function, var arguments))
-        || !function.parameters().equals(List.of(SqlType.UNKNOWN))
-        || !(arguments.getFirst() instanceof Expr.Constant literal)) {
-      return false;
-    }
-    Function<Environment, @Nullable Object> read =
-        session -> function.body().apply(new @Nullable Object[] {literal.value()}, session);
+  private static boolean isOpenLiteral(Expr node) {
+    return node instanceof Expr.Call(var function, var arguments)
+        && function.parameters().equals(List.of(SqlType.UNKNOWN))
+        && arguments.getFirst() instanceof Expr.Constant literal
+        && readsSession(
+            session -> function.body().apply(new @Nullable Object[] {literal.value()}, session));
+  }
+
+  /** Whether the reading of a literal depends on the zone, the clock or the catalogs. */
+  static boolean readsSession(Function<Environment, @Nullable Object> read) {
     try {
       return !Objects.equals(
           read.apply(FixedZone.UTC),

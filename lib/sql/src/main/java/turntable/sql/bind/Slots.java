@@ -11,12 +11,15 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.parse.Parser;
 import turntable.sql.plan.BoundStatement.Use;
 import turntable.sql.plan.Column;
 import turntable.sql.plan.Expr;
@@ -27,6 +30,7 @@ import turntable.sql.schema.Access.Privilege;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.MissingRelations;
 import turntable.sql.schema.Namespace;
+import turntable.sql.schema.ObjectIds;
 import turntable.sql.schema.Relation;
 import turntable.sql.syntax.FromItem;
 import turntable.sql.syntax.QualifiedName;
@@ -72,6 +76,36 @@ final class Slots {
       }
     }
     throw MissingRelations.error(name).at(name.position());
+  }
+
+  /**
+   * Inside a view, the id of the stored relation that a string names. Otherwise, and for any other
+   * string, it is null, and the session reads the string.
+   */
+  @Nullable Long idInView(String text) {
+    if (!inView() || !(openViews.getLast().definition() instanceof Definition.View view)) {
+      return null;
+    }
+    try {
+      QualifiedName name = Parser.parseRelationName(text);
+      // An earlier release recorded no dependency for such a name.
+      Relation relation =
+          Stream.<BiFunction<String, String, @Nullable Relation>>of(
+                  this::findForView, namespace::find)
+              .flatMap(finder ->
+                  (name.schema() != null ? List.of(name.schema()) : view.searchPath())
+                      .stream()
+                          .flatMap(schema -> Stream.ofNullable(finder.apply(schema, name.name()))))
+              .findFirst()
+              .orElse(null);
+      if (relation == null || relation.id() < ObjectIds.FIRST_STORED) {
+        return null;
+      }
+      dependOn(relation);
+      return relation.id();
+    } catch (SqlException _) {
+      return null;
+    }
   }
 
   private List<String> searchPath() {

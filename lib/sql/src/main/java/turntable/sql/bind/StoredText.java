@@ -2,23 +2,32 @@ package turntable.sql.bind;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import turntable.sql.function.Casts;
+import turntable.sql.function.ScalarFunction.Volatility;
+import turntable.sql.pack.FixedZone;
+import turntable.sql.parse.Identifiers;
 import turntable.sql.parse.Parser;
+import turntable.sql.parse.RelationLiterals;
 import turntable.sql.parse.TokenEdits;
 import turntable.sql.plan.Expr;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Namespace;
+import turntable.sql.schema.ObjectIds;
 import turntable.sql.schema.Relation;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.Query;
 import turntable.sql.syntax.Spelling;
 import turntable.sql.type.Environment;
+import turntable.sql.type.ObjectNames;
 import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeCodec;
 import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
 
@@ -29,16 +38,115 @@ import turntable.sql.type.Types;
 public record StoredText(Namespace namespace, Environment session) {
 
   public String ofQuery(String text) {
-    TimeLiterals literals = new TimeLiterals(session);
     Query tree = (Query) Parser.parseStatement(text);
-    QueryBinder.bind(tree, root(literals));
+    Map<Integer, Literals.Typed> literals = Literals.of(tree, () -> QueryBinder.bind(tree, root()));
+    return TokenEdits.replace(
+        text, edits(text, tree, literals, type -> type.kind() == TypeKind.ENUM));
+  }
+
+  /**
+   * Columns lose their table's name, which may change.
+   *
+   * @param table the table whose columns it may read
+   * @param type the type of its value, if that is set from outside
+   */
+  public String ofExpression(String text, @Nullable Relation table, @Nullable SqlType type) {
+    Expression tree = Parser.parseWrittenExpression(text);
+    Map<Integer, String> edits = edits(text, tree, literalsOf(tree, table, type), _ -> true);
+    for (Object part : Spelling.parts(tree)) {
+      if (part instanceof Expression.ColumnName name && name.parts().size() == 2) {
+        edits.put(name.position(), "");
+      }
+    }
+    String stored = TokenEdits.replace(text, edits);
+    return table == null
+        ? stored
+        : WholeRows.named(stored, WriteTarget.definition(table), table.name());
+  }
+
+  /** Checks a generated column, which has its expression as it was written. */
+  public String ofGenerated(Definition.TableColumn column, Relation table) {
+    String text = requireNonNull(column.defaultExpression());
+    GeneratedColumns.check(column, Parser.parseWrittenExpression(text), table, root().binding());
+    return ofExpression(text, table, column.type());
+  }
+
+  /** Puts a cast on each literal of a stored expression that takes its type from its place. */
+  public String withLiteralsTyped(String stored, Relation table) {
+    Expression tree = Parser.parseExpression(stored);
+    Map<Integer, Literals.Typed> literals = literalsOf(tree, table, null);
+    literals.keySet().removeAll(underCasts(tree));
+    return TokenEdits.append(
+        stored,
+        position ->
+            literals.containsKey(position)
+                ? "::" + Types.sqlNameOfAnyLength(literals.get(position).type())
+                : "");
+  }
+
+  /** The relations that the strings of a stored text name, but for indexes and the system's. */
+  public List<Relation> namedIn(String stored) {
+    return RelationLiterals.in(stored).stream()
+        .filter(name -> name.contains("."))
+        .map(Parser::parseRelationName)
+        .flatMap(
+            name -> Stream.ofNullable(namespace.find(requireNonNull(name.schema()), name.name())))
+        .filter(relation -> relation.id() >= ObjectIds.FIRST_STORED)
+        .toList();
+  }
+
+  private Map<Integer, Literals.Typed> literalsOf(
+      Expression tree, @Nullable Relation table, @Nullable SqlType type) {
+    Scope root = root();
+    return Literals.of(
+        tree,
+        () -> {
+          Expr value = (table == null ? root : root.overRowOf(table)).in(Clause.CHECK).bind(tree);
+          if (type != null) {
+            Coercions.assign(root.binding(), value, "", type);
+          }
+        });
+  }
+
+  /**
+   * Declared types get their schemas, and times, labels and names the values that they have now.
+   */
+  private Map<Integer, String> edits(
+      String text, Object tree, Map<Integer, Literals.Typed> literals, Predicate<SqlType> stated) {
+    Map<Integer, String> edits = TypeMentions.qualified(tree, namespace);
     Set<Integer> underCasts = underCasts(tree);
-    String fixed =
-        TokenEdits.replace(
-            text,
-            literals.fixed((position, type) ->
-                type.kind() == TypeKind.ENUM && !underCasts.contains(position)));
-    return TypeMentions.qualify(fixed, Parser::parseStatement, namespace);
+    Set<Integer> known = RelationLiterals.positions(text);
+    literals.forEach((position, literal) -> {
+      SqlType type = literal.type().unmodified();
+      Volatility volatility = Casts.literalVolatility(literal.text(), type);
+      if (!literal.isString()) {
+        return;
+      }
+      if (volatility == Volatility.SESSION) {
+        if (!type.array()) {
+          edits.put(
+              position,
+              Identifiers.literal(storedName(literal.text(), type))
+                  + (known.contains(position) ? "" : "::" + Types.sqlName(type)));
+        }
+      } else if (volatility != Volatility.IMMUTABLE || type.kind() == TypeKind.ENUM) {
+        TypeCodec codec = Types.codec(type);
+        edits.put(
+            position,
+            Identifiers.literal(
+                    codec.toText(codec.fromText(literal.text(), session), FixedZone.UTC))
+                + (stated.test(type) && !underCasts.contains(position)
+                    ? "::" + Types.sqlName(type)
+                    : ""));
+      }
+    });
+    return edits;
+  }
+
+  private String storedName(String name, SqlType type) {
+    return name.matches("-|[0-9]+")
+        ? name
+        : session.service(ObjectNames.class).stored(type.kind(), name);
   }
 
   /** The positions of the literals whose types are written. */
@@ -53,58 +161,7 @@ public record StoredText(Namespace namespace, Environment session) {
     return positions;
   }
 
-  /**
-   * Columns lose their table's name, which may change.
-   *
-   * @param table the table whose columns it may read
-   * @param type the type of its value, if that is set from outside
-   */
-  public String ofExpression(String text, @Nullable Relation table, @Nullable SqlType type) {
-    TimeLiterals literals = new TimeLiterals(session);
-    Expression tree = Parser.parseWrittenExpression(text);
-    Scope root = root(literals);
-    Expr value = (table == null ? root : root.overRowOf(table)).in(Clause.CHECK).bind(tree);
-    if (type != null) {
-      Coercions.assign(root.binding(), value, "", type);
-    }
-    Set<Integer> underCasts = underCasts(tree);
-    Map<Integer, String> edits = new HashMap<>();
-    for (Object part : Spelling.parts(tree)) {
-      if (part instanceof Expression.ColumnName name && name.parts().size() == 2) {
-        edits.put(name.position(), "");
-      }
-    }
-    edits.putAll(literals.fixed((position, _) -> !underCasts.contains(position)));
-    return TypeMentions.qualify(
-        TokenEdits.replace(text, edits), Parser::parseWrittenExpression, namespace);
-  }
-
-  /** Checks a generated column, which has its expression as it was written. */
-  public String ofGenerated(Definition.TableColumn column, Relation table) {
-    String text = requireNonNull(column.defaultExpression());
-    GeneratedColumns.check(
-        column, Parser.parseWrittenExpression(text), table, new Binding(namespace, List.of()));
-    return ofExpression(text, table, column.type());
-  }
-
-  /** Puts a cast on each literal that takes its type from its place. */
-  public String withLiteralsTyped(String text, Relation table) {
-    TimeLiterals literals = new TimeLiterals(session);
-    Expression tree = Parser.parseWrittenExpression(text);
-    root(literals).overRowOf(table).in(Clause.CHECK).bind(tree);
-    Map<Integer, SqlType> types = literals.converted();
-    types.keySet().removeAll(underCasts(tree));
-    return TokenEdits.append(
-        text, position -> types.containsKey(position) ? castTo(types.get(position)) : "");
-  }
-
-  private static String castTo(SqlType type) {
-    return "::" + Types.sqlNameOfAnyLength(type);
-  }
-
-  private Scope root(TimeLiterals literals) {
-    Binding binding = new Binding(namespace, List.of());
-    binding.collect(literals);
-    return Scope.root(binding);
+  private Scope root() {
+    return Scope.root(new Binding(namespace, List.of()));
   }
 }

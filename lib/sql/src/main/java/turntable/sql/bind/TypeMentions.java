@@ -27,15 +27,16 @@ import turntable.sql.type.Types;
 public final class TypeMentions {
   private TypeMentions() {}
 
-  static String qualify(String text, Function<String, Object> parser, Namespace namespace) {
+  /** By position, the names with their schemas. */
+  static Map<Integer, String> qualified(Object tree, Namespace namespace) {
     Map<Integer, String> edits = new HashMap<>();
-    for (Object part : Spelling.parts(parser.apply(text))) {
+    for (Object part : Spelling.parts(tree)) {
       if (part instanceof TypeName name && TypeNames.resolve(name, namespace).named() != null) {
         SqlType type = TypeNames.resolve(name, namespace);
         edits.put(name.name().position(), Types.sqlName(name.array() ? type.element() : type));
       }
     }
-    return TokenEdits.replace(text, edits);
+    return edits;
   }
 
   /** A statement that was put together from stored texts, as any session may be given it. */

@@ -111,9 +111,11 @@ final class UpdateBinder {
             index,
             inPart
                 ? target.assign(index, CompositeBinder.withElement(row.get(index), clause, scope))
-                : written != null
-                    ? target.assign(index, written, scope)
-                    : target.assign(index, subqueryColumn(clause, i, scope)));
+                : written instanceof Expression.Default
+                    ? target.defaultInUpdate(index)
+                    : written != null
+                        ? target.assign(index, written, scope)
+                        : target.assign(index, subqueryColumn(clause, i, scope)));
         Boolean earlier = assigned.put(index, inPart);
         if (earlier != null && !(earlier && inPart)) {
           throw new SqlException(
@@ -121,7 +123,7 @@ final class UpdateBinder {
               "multiple assignments to same column \"" + column.name() + '"');
         }
         if ((column.generated() || column.identity() == Definition.Identity.ALWAYS)
-            && !(written instanceof Expression.Default)) {
+            && (!(written instanceof Expression.Default) || target.isView())) {
           throw new SqlException(
               SqlState.GENERATED_ALWAYS,
               "column \"" + column.name() + "\" can only be updated to DEFAULT");

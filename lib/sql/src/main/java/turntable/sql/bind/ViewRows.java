@@ -79,6 +79,17 @@ final class ViewRows {
         : inner == null ? null : inner.partition();
   }
 
+  /** Whether the innermost view, not counting a partition, has this column of the table. */
+  boolean shows(int place) {
+    if (((Definition.View) view.definition()).partition() != null) {
+      return false;
+    }
+    List<Column> row = binding.columns(WriteTarget.definition(table()).columns());
+    return (inner != null && !inner.equals(inner.partition()))
+        ? inner.shows(place)
+        : Field.values(over(row).fields()).contains(new Expr.Reference(row.get(place)));
+  }
+
   /** The user needs the privilege on the view, and the view's owner on what it reads. */
   void need(Access.Privilege privilege) {
     binding.slots().need(view, privilege);

@@ -47,7 +47,9 @@ final class WriteTarget {
   private final Definition.Table table;
   private final Binding binding;
   private final int slot;
-  private final Map<Integer, Expression> defaults = new HashMap<>();
+  private final Map<String, Expression> defaults = new HashMap<>();
+
+  private boolean givesGenerated;
 
   /** Null if the statement names the table itself. */
   private final @Nullable ViewRows through;
@@ -259,10 +261,24 @@ final class WriteTarget {
         through != null && through.partition() instanceof ViewRows partition
             ? ((Definition.View) partition.view().definition()).columns().get(index)
             : columns().get(index);
-    String text = column.effectiveDefault();
     if (column.generated()) {
       return Coercions.nullOf(column.type());
     }
+    // A view's column has its domain's default, which goes before the table's.
+    String ofView =
+        column.domainDefault() != null && through != null && through.shows(index)
+            ? column.domainDefault()
+            : null;
+    return defaultOf(index, column, ofView != null ? ofView : column.effectiveDefault());
+  }
+
+  /** What SET gives for DEFAULT. Unlike an insert, it does not look past a view. */
+  Expr defaultInUpdate(int index) {
+    TableColumn column = columns().get(index);
+    return isView() ? defaultOf(index, column, column.domainDefault()) : defaultOf(index);
+  }
+
+  private Expr defaultOf(int index, TableColumn column, @Nullable String text) {
     if (text == null) {
       return assign(index, Coercions.nullOf(column.type().plain()));
     }
@@ -272,7 +288,7 @@ final class WriteTarget {
                 index,
                 Scope.root(binding)
                     .in(Clause.DEFAULT)
-                    .bind(defaults.computeIfAbsent(index, _ -> Parser.parseExpression(text))));
+                    .bind(defaults.computeIfAbsent(text, Parser::parseExpression)));
     return column.identity() == Definition.Identity.NONE
         ? value.get()
         : binding.slots().withoutPrivileges(value);
@@ -320,9 +336,16 @@ final class WriteTarget {
     return fields;
   }
 
+  /** Says that the new rows come with the values of their generated columns. */
+  void keepGenerated() {
+    givesGenerated = true;
+  }
+
   /** The new row follows the action, the row id, the stamp and the old key. */
   private Plan withGenerated(Plan changes) {
-    return GeneratedColumns.compute(changes, 3 + Slots.primaryKey(table).size(), this);
+    return givesGenerated
+        ? changes
+        : GeneratedColumns.compute(changes, 3 + Slots.primaryKey(table).size(), this);
   }
 
   Program.Write<Plan> finish(

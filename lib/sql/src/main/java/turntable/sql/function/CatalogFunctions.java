@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.parse.Keywords;
+import turntable.sql.schema.ObjectIds;
 import turntable.sql.type.Environment;
 import turntable.sql.type.ObjectNames;
 import turntable.sql.type.RowValue;
@@ -21,9 +22,6 @@ import turntable.sql.type.Types;
  */
 final class CatalogFunctions {
   private static final long UTF8_ENCODING = 6;
-
-  /** No type below this id belongs to a schema of users. */
-  private static final long FIRST_DECLARED = 16_384;
 
   /** Each describes an object, and gives NULL for an id that names none of its kind. */
   private static final List<String> OF_ABSENT_OBJECTS =
@@ -111,7 +109,7 @@ final class CatalogFunctions {
     SqlType type = Types.ofOid((int) oid);
     if (type == null) {
       String row =
-          oid < FIRST_DECLARED
+          oid < ObjectIds.FIRST_STORED
               ? null
               : environment.service(ObjectNames.class).nameOf(TypeKind.REGTYPE, oid);
       return row != null ? row : oid == 0 ? "-" : "???";

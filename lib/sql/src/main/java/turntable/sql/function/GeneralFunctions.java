@@ -1,5 +1,7 @@
 package turntable.sql.function;
 
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.UUID;
@@ -7,7 +9,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.function.ScalarFunction.Volatility;
-import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
 
 /** Functions of any type, and the volatile ones. */
@@ -31,10 +32,10 @@ final class GeneralFunctions {
         Volatility.VOLATILE,
         a -> sleep(a, Intervals.addTo(0, a.interval(0), ZoneOffset.UTC) / 1e6));
 
-    r.add("pg_size_pretty(int8): text", a -> prettySize(a.int8(0)));
+    r.add("pg_size_pretty(int8): text", a -> prettySize(BigDecimal.valueOf(a.int8(0))));
     r.add(
         "pg_size_pretty(numeric): text",
-        a -> prettySize(Conversions.toInteger(a.get(0), TypeKind.INT8)));
+        a -> a.get(0) instanceof BigDecimal bytes ? prettySize(bytes) : a.shown(0) + " PB");
   }
 
   private static @Nullable Object extreme(Arguments a, int direction) {
@@ -53,15 +54,19 @@ final class GeneralFunctions {
   }
 
   /** Uses the smallest unit that keeps the number under 10,240. */
-  private static String prettySize(long bytes) {
-    if (bytes > -10_240 && bytes < 10_240) {
-      return bytes + " bytes";
+  private static String prettySize(BigDecimal bytes) {
+    if (bytes.abs().compareTo(BigDecimal.valueOf(10_240)) < 0) {
+      return bytes.toPlainString() + " bytes";
     }
-    long halves = bytes / 512;
+    BigInteger halves = bytes.toBigInteger().abs().shiftRight(9);
     int unit = 0;
-    for (; unit < 4 && Math.abs(halves) >= 20_479; unit++) {
-      halves /= 1024;
+    for (; unit < 4 && halves.compareTo(BigInteger.valueOf(20_479)) >= 0; unit++) {
+      halves = halves.shiftRight(10);
     }
-    return (halves + Long.signum(halves)) / 2 + " " + "kMGTP".charAt(unit) + "B";
+    return (bytes.signum() < 0 ? "-" : "")
+        + halves.add(BigInteger.ONE).shiftRight(1)
+        + " "
+        + "kMGTP".charAt(unit)
+        + "B";
   }
 }

@@ -159,7 +159,7 @@ final class JsonBuilders {
       case null -> "null";
       case Boolean flag -> flag.toString();
       case List<?> composite -> members(composite, type, ",", environment);
-      case Long moment when Types.category(type) == 'D' ->
+      case Long moment when Types.category(type) == 'D' && type.kind() != TypeKind.TIMETZ ->
           Json.quote(DateTimeText.of(moment, type.kind(), environment.timeZone(), true));
       default -> {
         String text = Types.codec(type).toText(value, environment);

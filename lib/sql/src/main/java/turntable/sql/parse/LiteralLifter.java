@@ -52,6 +52,9 @@ final class LiteralLifter {
   /** Between ON CONFLICT and DO, where literals must match those of an index. */
   private boolean namesKey;
 
+  /** Whether a minus has stayed in the text, where it may be the sign of a later number. */
+  private boolean passedMinus;
+
   private int copied;
   private String previous = "";
   private Token token;
@@ -145,7 +148,8 @@ final class LiteralLifter {
         || next.is("with")
         || next.is("without")
         || next.is("array")
-        || next.is("uescape")) {
+        || next.is("uescape")
+        || (passedMinus && hasTypeBySign(token))) {
       return true;
     }
     literals.add(literal);
@@ -162,6 +166,13 @@ final class LiteralLifter {
     return true;
   }
 
+  /** The least integers have a narrower type than their negations, and the parser folds signs. */
+  private static boolean hasTypeBySign(Token number) {
+    return number.kind() == Kind.NUMBER
+        && !Expression.Literal.numberType(number.text())
+            .equals(Expression.Literal.numberType("-" + number.text()));
+  }
+
   private void track() {
     String symbol = token.kind() == Kind.WORD && isLabelPlace() ? "" : token.symbol();
     switch (symbol) {
@@ -170,6 +181,7 @@ final class LiteralLifter {
         lifting &= BEFORE_OPERAND.contains(previous) || BEFORE_PLAIN_PARENTHESIS.contains(previous);
       }
       case ")" -> lifting = outside.get(--depth);
+      case "-" -> passedMinus = true;
       case "where", "limit", "offset" -> lifting = true;
       case "on" -> lifting = !previous.equals("distinct");
       case "values" -> lifting |= next.is("(");

@@ -1,14 +1,24 @@
 package turntable.sql.parse;
 
-import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import turntable.sql.type.TypeKind;
+import turntable.sql.type.Types;
 
 /**
  * The relations that a stored default or check names. Each is a string under a cast to {@code
  * regclass}, with its schema.
  */
 public final class RelationLiterals {
+  /** Most texts need no lexer. */
+  private static final Pattern CAST = Pattern.compile("(?i)reg(class|type|namespace|proc)");
+
   private RelationLiterals() {}
 
   public static List<String> in(String text) {
@@ -23,16 +33,38 @@ public final class RelationLiterals {
             .collect(Collectors.toMap(Token::position, _ -> Identifiers.literal(to))));
   }
 
+  /** The positions of the strings that stand right before a cast to regclass or its kin. */
+  public static Set<Integer> positions(String text) {
+    return names(text).keySet().stream().map(Token::position).collect(Collectors.toSet());
+  }
+
+  /** Changes each of those strings. */
+  public static String map(String text, BiFunction<TypeKind, String, String> change) {
+    Map<Integer, String> edits = new HashMap<>();
+    names(text)
+        .forEach((token, kind) ->
+            edits.put(token.position(), Identifiers.literal(change.apply(kind, token.text()))));
+    return edits.isEmpty() ? text : TokenEdits.replace(text, edits);
+  }
+
   private static List<Token> tokens(String text) {
-    if (!text.contains("regclass")) {
-      return List.of();
+    Map<Token, TypeKind> names = names(text);
+    return names.keySet().stream().filter(name -> names.get(name) == TypeKind.REGCLASS).toList();
+  }
+
+  private static Map<Token, TypeKind> names(String text) {
+    Map<Token, TypeKind> found = new LinkedHashMap<>();
+    if (!CAST.matcher(text).find()) {
+      return found;
     }
-    List<Token> found = new ArrayList<>();
     for (Tokens in = new Tokens(text); !in.at(Token.Kind.END); ) {
       Token token = in.next();
-      if (token.kind() == Token.Kind.STRING
-          && (in.accept("::", "regclass") || in.accept("::", "pg_catalog", ".", "regclass"))) {
-        found.add(token);
+      if (token.kind() == Token.Kind.STRING && in.accept("::")) {
+        in.accept("pg_catalog", ".");
+        String type = in.acceptAny("regclass", "regtype", "regnamespace", "regproc");
+        if (!type.isEmpty() && !in.at("[")) {
+          found.put(token, Types.named(type, List.of()).kind());
+        }
       }
     }
     return found;

@@ -33,10 +33,18 @@ public record SessionValues(BoundStatement statement, List<Expr> calls) {
           "lastval",
           "pg_get_serial_sequence");
 
+  private static final Set<TypeKind> NAMES =
+      Set.of(TypeKind.REGCLASS, TypeKind.REGTYPE, TypeKind.REGNAMESPACE, TypeKind.REGPROC);
+
   public static SessionValues of(BoundStatement statement) {
     List<Expr> calls = sessionCalls(statement);
+    // A read that names objects stays in the proxy, which alone can show their names.
+    boolean writes = statement.program() instanceof Program.Write;
     return new SessionValues(
-        statement, calls.stream().allMatch(SessionValues::isSteady) ? calls : List.of());
+        statement,
+        calls.stream().allMatch(call -> isSteady(call) || (writes && convertsName(call)))
+            ? calls
+            : List.of());
   }
 
   public static boolean needsSession(BoundStatement statement) {
@@ -102,7 +110,19 @@ public record SessionValues(BoundStatement statement, List<Expr> calls) {
 
   private static boolean isSessionCall(Expr expr) {
     return expr instanceof Expr.Call call
-        && call.function().volatility() == ScalarFunction.Volatility.SESSION;
+        && (call.function().volatility() == ScalarFunction.Volatility.SESSION
+            || convertsName(call));
+  }
+
+  /** Whether it casts a literal of regclass or its kin to a text or a number. */
+  private static boolean convertsName(Expr expr) {
+    return expr instanceof Expr.Call(var cast, var operands)
+        && cast.name().endsWith("cast")
+        && !NAMES.contains(cast.result().kind())
+        && operands.getFirst() instanceof Expr.Call(var read, var literal)
+        && NAMES.contains(read.result().kind())
+        && read.parameters().equals(List.of(SqlType.UNKNOWN))
+        && literal.getFirst() instanceof Expr.Constant;
   }
 
   private static boolean isSteady(Expr expr) {

@@ -203,11 +203,13 @@ public sealed interface Definition {
 
     /** Its own default, or else that of its domain. */
     public @Nullable String effectiveDefault() {
-      return defaultExpression == null
-              && type.isDomain()
-              && type.named() instanceof NamedType.Domain domain
+      return defaultExpression == null ? domainDefault() : defaultExpression;
+    }
+
+    public @Nullable String domainDefault() {
+      return type.isDomain() && type.named() instanceof NamedType.Domain domain
           ? domain.defaultExpression()
-          : defaultExpression;
+          : null;
     }
 
     public boolean isIdentity() {

@@ -8,6 +8,10 @@ public final class ObjectIds {
   public static final long TYPE_CATALOG = 1247;
   public static final long CLASS_CATALOG = 1259;
   public static final long NAMESPACE_CATALOG = 2615;
+
+  /** Lower ids are those of built-in objects. */
+  public static final long FIRST_STORED = 16_384;
+
   private static final long PART = 1L << 31;
   private static final int NUMBER_BITS = 7;
   private static final int NUMBER_MASK = (1 << NUMBER_BITS) - 1;

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.function.Casts;
 import turntable.sql.parse.Identifiers;
@@ -28,7 +29,7 @@ record ExpressionPrinter(Level level, int indent) {
     return switch (expression) {
       case Expression.Literal literal -> style.literal(literal);
       case Expression.ColumnName name -> level.column(name.parts());
-      case Expression.Star star -> level.wholeRow(star.qualifier().getLast());
+      case Expression.Star star -> level.wholeRow(star.qualifier());
       case Expression.Cast cast -> cast(cast.operand(), style().resolve(cast.type()));
       case Expression.Infix(var symbol, Expression.RowOf left, Expression.RowOf right, var _)
           when left.fields().size() == right.fields().size() ->
@@ -79,7 +80,7 @@ record ExpressionPrinter(Level level, int indent) {
       }
       case Expression.RowOf row ->
           new Shown(
-              "ROW(" + CallPrinter.asWritten(show(row.fields())) + ")",
+              "ROW(" + CallPrinter.asWritten(fields(row)) + ")",
               SqlType.of(TypeKind.RECORD),
               Form.CLOSED);
       case Expression.Subscript subscript -> subscript(subscript);
@@ -104,6 +105,18 @@ record ExpressionPrinter(Level level, int indent) {
 
   List<Shown> show(List<Expression> expressions) {
     return expressions.stream().map(this::show).toList();
+  }
+
+  /** A star stands for the columns that there were when the text was stored. */
+  private List<Shown> fields(Expression.RowOf row) {
+    return row.fields().stream()
+        .flatMap(field ->
+            field instanceof Expression.Star star
+                ? level.range(star.qualifier()).columns().stream()
+                    .filter(column -> column.written() != null)
+                    .map(Slot::shown)
+                : Stream.of(show(field)))
+        .toList();
   }
 
   /** The text of a value whose place calls for this type. */

@@ -227,7 +227,12 @@ final class FromPrinter {
             + (lists || alias != null || !name.equals(ownName) ? " " + Identifiers.quote(name) : "")
             + (lists ? Layout.names(names) : ""),
         List.of(
-            new Level.Range(alias != null ? alias.name() : ownName(item), name, columns, true)));
+            new Level.Range(
+                alias != null ? alias.name() : ownName(item),
+                name,
+                columns,
+                true,
+                item instanceof FromItem.Named table ? table.name().schema() : null)));
   }
 
   private Printed functions(
@@ -335,8 +340,9 @@ final class FromPrinter {
     if (join.alias() != null) {
       return named(join, "(" + text + ")", columns, null, forced);
     }
-    sides.forEach(
-        side -> ranges.add(new Level.Range(side.written(), side.name(), side.columns(), false)));
+    sides.forEach(side ->
+        ranges.add(
+            new Level.Range(side.written(), side.name(), side.columns(), false, side.schema())));
     ranges.add(new Level.Range(null, "", columns, true));
     return new Printed(pretty ? text : "(" + text + ")", ranges);
   }

@@ -1,6 +1,7 @@
 package turntable.sql.show;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -23,8 +24,18 @@ final class Level {
   /**
    * @param written null for a join
    * @param bare whether its columns can be named without it
+   * @param schema that of a table, if the text states it
    */
-  record Range(@Nullable String written, String name, List<Slot> columns, boolean bare) {}
+  record Range(
+      @Nullable String written,
+      String name,
+      List<Slot> columns,
+      boolean bare,
+      @Nullable String schema) {
+    Range(@Nullable String written, String name, List<Slot> columns, boolean bare) {
+      this(written, name, columns, bare, null);
+    }
+  }
 
   private final @Nullable Level parent;
   private final Style style;
@@ -90,7 +101,7 @@ final class Level {
 
   Shown column(List<String> parts) {
     if (parts.size() > 1) {
-      return find(range(parts.get(parts.size() - 2)).columns(), parts.getLast())
+      return find(range(parts.subList(0, parts.size() - 1)).columns(), parts.getLast())
           .orElseThrow(Shown::unhandled)
           .shown();
     }
@@ -100,19 +111,24 @@ final class Level {
         return found.get().shown();
       }
     }
-    return wholeRow(parts.getFirst());
+    return wholeRow(parts);
   }
 
-  Shown wholeRow(String written) {
+  Shown wholeRow(List<String> written) {
     return new Shown(
         Identifiers.quote(range(written).name()) + ".*", SqlType.of(TypeKind.RECORD), Form.COLUMN);
   }
 
-  Range range(String written) {
-    for (Range range : ranges) {
-      if (written.equals(range.written())) {
-        return range;
-      }
+  Range range(List<String> written) {
+    String schema = written.size() > 1 ? written.getFirst() : null;
+    Optional<Range> found =
+        ranges.stream()
+            .filter(range -> written.getLast().equals(range.written()))
+            .filter(
+                range -> schema == null || range.schema() == null || schema.equals(range.schema()))
+            .min(Comparator.comparing(range -> range.schema() == null));
+    if (found.isPresent()) {
+      return found.get();
     }
     if (parent == null) {
       throw Shown.unhandled();

@@ -80,6 +80,11 @@ final class Meaning {
           add(
               new Expr.Constant(
                   Types.codec(function.result()).fromText(text, session), function.result()));
+      // A view has the id of a relation that a string names, and the shown text its present name.
+      case Expr.Call(var function, var _)
+          when function.parameters().equals(List.of(SqlType.UNKNOWN))
+              && function.volatility() == ScalarFunction.Volatility.SESSION ->
+          add(function);
       case Expr.CompareArray(
               var comparison,
               boolean all,

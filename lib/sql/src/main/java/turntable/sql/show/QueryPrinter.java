@@ -210,7 +210,7 @@ record QueryPrinter(Level outer, int indent) {
     if (item.value() instanceof Expression.Star(var qualifier, var _)) {
       return (qualifier.isEmpty()
               ? Level.bareColumns(level.ranges)
-              : level.range(qualifier.getLast()).columns())
+              : level.range(qualifier).columns())
           .stream()
               .filter(slot -> slot.written() != null)
               .map(slot -> new Item(slot.shown(), requireNonNull(slot.written()), slot.name()));

@@ -1,6 +1,7 @@
 package turntable.sql.show;
 
 import java.util.List;
+import java.util.function.BiFunction;
 import turntable.sql.bind.Binder;
 import turntable.sql.function.Casts;
 import turntable.sql.function.ScalarFunction;
@@ -22,8 +23,16 @@ import turntable.sql.type.Types;
  * @param pretty whether to leave out the parentheses that PostgreSQL's pretty form does
  * @param session gives the zone in which times are shown
  * @param namespace decides which types need their schemas
+ * @param names shows the string of a regclass or its kin
  */
-public record Style(boolean pretty, Environment session, Namespace namespace) {
+public record Style(
+    boolean pretty,
+    Environment session,
+    Namespace namespace,
+    BiFunction<TypeKind, String, String> names) {
+  public Style(boolean pretty, Environment session, Namespace namespace) {
+    this(pretty, session, namespace, (_, name) -> name);
+  }
 
   Shown literal(Expression.Literal literal) {
     return switch (literal.kind()) {
@@ -39,7 +48,7 @@ public record Style(boolean pretty, Environment session, Namespace namespace) {
     TypeCodec codec = Types.codec(type.kind() == TypeKind.INTERVAL ? type : type.unmodified());
     String text =
         Casts.literalVolatility(written, type).compareTo(ScalarFunction.Volatility.ZONED) > 0
-            ? written
+            ? (Types.category(type) == 'N' ? names.apply(type.kind(), written) : written)
             : type.equals(SqlType.BOOL)
                 ? codec.fromText(written, session).toString()
                 : codec.toText(codec.fromText(written, session), session);

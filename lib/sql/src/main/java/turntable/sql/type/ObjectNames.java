@@ -11,6 +11,12 @@ public interface ObjectNames {
   /** Throws PostgreSQL's error when nothing has that name. */
   long oidOf(TypeKind kind, String name);
 
+  /**
+   * What stored text has for a name, so that it means the same in every session. That is the id,
+   * but for a table, a view or a sequence, which goes by its schema and its name.
+   */
+  String stored(TypeKind kind, String name);
+
   /** A partition or a partitioned table, and those above it. */
   List<Long> ancestors(long oid);
 }

@@ -350,6 +350,9 @@ final class Alterations {
       editor.noteRepartitioned(renamed);
     }
     new Views(editor).follow(renamed, editor.entries().schemaName(renamed));
+    if (renamed.kind() == Entry.Kind.TABLE && !renamed.name().equals(old.name())) {
+      new Constraints(editor).followName(editor.get(old.id()));
+    }
     String from = before.sqlName(old);
     String to = editor.entries().sqlName(renamed);
     for (Item user : editor.entries().naming(from)) {

@@ -67,7 +67,9 @@ final class Columns {
                 column.type(),
                 editor.workspace().names());
     if (column.generated()) {
-      constraints.rewrite(table, draft, Map.of(column.id(), "NULL"));
+      String computed = requireNonNull(draft.definition().column(column.id()).defaultExpression());
+      constraints.rewrite(
+          table, draft, Map.of(column.id(), TypeMentions.closeExpression(computed)));
     } else if (column.type().named() instanceof NamedType.Domain) {
       constraints.rewrite(
           table, draft, Map.of(column.id(), Objects.requireNonNullElse(expression, "NULL")));

@@ -14,6 +14,7 @@ import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.Binder;
 import turntable.sql.bind.RowExpression;
+import turntable.sql.bind.WholeRows;
 import turntable.sql.parse.ColumnRenamer;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.parse.Parser;
@@ -237,6 +238,23 @@ final class Constraints {
             + " FROM "
             + Identifiers.quote(before.schema(), before.name()),
         before);
+  }
+
+  /** Has the checks that read a whole row call the table by its present name. */
+  void followName(Item table) {
+    TableDraft draft = TableDraft.of(editor, table);
+    boolean changed = false;
+    for (Definition.Check check : table.table().checks()) {
+      String text = WholeRows.named(check.expression(), table.table(), table.name());
+      if (!text.equals(check.expression())) {
+        draft.removeConstraint(check.name());
+        draft.addCheck(new Definition.Check(check.name(), text));
+        changed = true;
+      }
+    }
+    if (changed) {
+      draft.save();
+    }
   }
 
   /** The checks that read a column. */

@@ -5,7 +5,6 @@ import org.jspecify.annotations.Nullable;
 import turntable.metadata.Item;
 import turntable.sql.SqlException;
 import turntable.sql.bind.Binder;
-import turntable.sql.function.ScalarFunction;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.parse.Parser;
 import turntable.sql.plan.BoundStatement;
@@ -50,19 +49,6 @@ final class Defaults {
       Item sequence = editor.get(sequences.getFirst().id());
       editor.relyOn(sequence);
       return editor.entries().nextValueOf(sequence);
-    }
-    Expression core =
-        written.tree() instanceof Expression.Cast cast ? cast.operand() : written.tree();
-    if (core instanceof Expression.Literal
-        && bound.dependencies().isEmpty()
-        && bound.volatility() != ScalarFunction.Volatility.IMMUTABLE) {
-      // A time such as '2024-01-01' or 'now' is read once, here, in this session's zone.
-      Object value = workspace.evaluate(bound);
-      return value == null
-          ? null
-          : Identifiers.literal(Types.codec(type).toText(value, workspace.environment()))
-              + "::"
-              + Types.displayName(type.unmodified());
     }
     return written.tree() instanceof Expression.Literal literal
             && literal.kind() == Expression.LiteralKind.NULL

@@ -29,6 +29,7 @@ import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.IndexShape;
 import turntable.sql.syntax.SchemaChange.CreateIndex;
 import turntable.sql.syntax.Sourced;
+import turntable.sql.syntax.Spelling;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 
@@ -295,6 +296,10 @@ public final class Indexes {
   private String stored(Sourced<Expression> part, Item table) {
     String text =
         editor.storedText().ofExpression(part.text(), editor.entries().asRelation(table), null);
+    if (Spelling.parts(Parser.parseExpression(text)).stream()
+        .anyMatch(Expression.Star.class::isInstance)) {
+      throw SqlException.unsupported("an index that reads a whole row");
+    }
     Namespace own = Namespace.ofTypes(bind(part, false, table).columns());
     if (TypeMentions.in(Parser.parseExpression(text)).stream()
         .anyMatch(name -> own.findType(requireNonNull(name.schema()), name.name()) == null)) {

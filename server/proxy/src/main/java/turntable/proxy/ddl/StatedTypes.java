@@ -1,6 +1,5 @@
 package turntable.proxy.ddl;
 
-import turntable.sql.bind.TypeMentions;
 import turntable.sql.schema.Relation;
 import turntable.sql.show.Definitions;
 import turntable.sql.show.Style;
@@ -14,7 +13,6 @@ record StatedTypes(Editor editor) {
     return new Definitions(new Style(false, workspace.environment(), workspace.names()))
         .expression(stored, type, table)
         .map(shown -> editor.storedText().ofExpression(shown, table, null))
-        .orElseGet(() ->
-            editor.storedText().withLiteralsTyped(TypeMentions.closeExpression(stored), table));
+        .orElseGet(() -> editor.storedText().withLiteralsTyped(stored, table));
   }
 }

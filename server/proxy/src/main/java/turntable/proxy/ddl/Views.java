@@ -150,17 +150,21 @@ final class Views {
   /** The commit then fails if another session changes what the query reads. */
   Definition.View define(String text, BoundStatement query, List<String> names, Item schema) {
     read(query).forEach(editor::relyOn);
+    String stored = editor.storedText().ofQuery(text);
+    List<Relation> inStrings = editor.storedText().namedIn(stored);
+    inStrings.forEach(relation -> editor.relyOn(editor.get(relation.id())));
     Definition.View whole =
         new Definition.View(
-            editor.storedText().ofQuery(text),
+            stored,
             editor.workspace().scope().searchPath().stream()
                 .filter(
                     name -> !name.equals(Scope.TEMP) || schema.name().startsWith(Scope.TEMP_PREFIX))
                 .toList(),
             columns(query, names),
-            query.dependencies().stream()
+            Stream.concat(query.dependencies().stream(), inStrings.stream())
                 .filter(each -> !(each.definition() instanceof Definition.Type))
                 .map(Views::asSeenNow)
+                .distinct()
                 .toList());
     return new Definition.View(
         whole.query(),

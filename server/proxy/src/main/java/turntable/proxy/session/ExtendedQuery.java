@@ -91,7 +91,8 @@ final class ExtendedQuery {
     }
     owesDescription = false;
     Prepared statement =
-        statements.prepare(text, List.copyOf(declared), planned -> foresee(name, planned));
+        statements.prepare(
+            text, List.copyOf(declared), !name.isEmpty(), planned -> foresee(name, planned));
     session.statements().put(name, statement);
     justParsed = statement instanceof Planned planned ? planned : null;
     followedAt = session.connection().taken();

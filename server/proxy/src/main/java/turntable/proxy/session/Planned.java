@@ -11,11 +11,16 @@ import turntable.proxy.plan.PlanCache;
 import turntable.proxy.wire.Replies.Field;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.bind.PreparedText;
 import turntable.sql.bind.TypeMentions;
+import turntable.sql.function.ScalarFunction;
+import turntable.sql.plan.Expr;
 import turntable.sql.plan.Plan;
+import turntable.sql.plan.Plans;
 import turntable.sql.plan.Program;
 import turntable.sql.schema.Relation;
 import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
 
 /** A query or write as one session holds it. Its plan is replaced when it goes stale. */
@@ -64,6 +69,9 @@ final class Planned implements Prepared {
   private record Written(Recipe recipe, List<SqlType> parameters) {}
 
   private @Nullable Written written;
+
+  /** Set if the recipe's text has literals as they were read when it was prepared. */
+  private @Nullable PreparedText prepared;
 
   private boolean described;
 
@@ -116,6 +124,31 @@ final class Planned implements Prepared {
   /** Whether the plan can take values of the types that the client knows. */
   boolean takes(List<@Nullable Object> parameters) {
     return written == null || OpenInserts.inRange(parameters, boundParameters);
+  }
+
+  void keep(PreparedText literalsAsRead) {
+    prepared = literalsAsRead;
+  }
+
+  /** Spells the labels that it keeps as their enums now do. */
+  void followLabels(Entries entries) {
+    if (prepared != null) {
+      recipe = Recipe.of(prepared.text(entries::current), recipe.declared());
+    }
+  }
+
+  /** Whether a literal that the plan reads, or a label, may come to have another value. */
+  boolean mayReadLiteralsAgain() {
+    return plan == null
+        || (!literals.isEmpty()
+            && boundParameters.stream().anyMatch(type -> type.kind() == TypeKind.ENUM))
+        || plan.bound().volatility() != ScalarFunction.Volatility.IMMUTABLE
+        || !plan.steps().isEmpty()
+        || plan.bound().program().queries().stream()
+            .anyMatch(query ->
+                Plans.anyExpression(
+                    query,
+                    node -> node instanceof Expr.Constant && node.type().kind() == TypeKind.ENUM));
   }
 
   Recipe recipeAsWritten() {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.ReadPoint;
 import turntable.engineapi.StatementText;
@@ -21,6 +22,7 @@ import turntable.proxy.session.Planned.Recipe;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.bind.Binder;
+import turntable.sql.bind.PreparedText;
 import turntable.sql.bind.WriteSteps;
 import turntable.sql.parse.Parser;
 import turntable.sql.parse.Shape;
@@ -33,6 +35,9 @@ import turntable.sql.type.SqlType;
 final class Planning {
   /** A table would have to be redefined this often during one statement. */
   private static final int MAX_ATTEMPTS = 20;
+
+  /** The start of a string, which is a quote or a dollar that starts no parameter. */
+  private static final Pattern STRING = Pattern.compile("'|\\$[^0-9]");
 
   /** A plan that is right for a read point. {@code point} is null if the statement needs none. */
   record Confirmed(CachedPlan plan, Runner runner, @Nullable ReadPoint point, Entries entries) {}
@@ -126,6 +131,26 @@ final class Planning {
 
   Planned plan(Recipe recipe) {
     return new Planned("", recipe, List.of(), bind(recipe, null));
+  }
+
+  /** A statement that is kept under a name, with its times and labels as they are read now. */
+  Planned toKeep(Planned statement, List<SqlType> declared) {
+    String text = statement.text();
+    if (!STRING.matcher(text).find() || !statement.mayReadLiteralsAgain()) {
+      return statement;
+    }
+    EagerThreads.giveWay();
+    Entries entries = transaction.confirmedEntries();
+    PreparedText prepared =
+        PreparedText.of(
+            text, declared, session.names(entries, List.of()), new StatementContext(session));
+    if (prepared == null) {
+      return statement;
+    }
+    Recipe recipe = Recipe.of(prepared.text(entries::current), declared);
+    Planned kept = new Planned(text, recipe, List.of(), bind(recipe, null));
+    kept.keep(prepared);
+    return kept;
   }
 
   /** Confirms a statement whose types the client is about to learn. */
@@ -254,10 +279,25 @@ final class Planning {
 
   /** The statement's plan under the newest entries heard of. */
   private CachedPlan current(Planned statement) {
+    Entries known = transaction.entries();
+    try {
+      return underKnownEntries(statement);
+    } catch (SqlException error) {
+      // The result may seem to have changed only because this proxy has yet to hear of a commit.
+      if (error.state() != SqlState.FEATURE_NOT_SUPPORTED
+          || transaction.confirmedEntries().equals(known)) {
+        throw error;
+      }
+      return underKnownEntries(statement);
+    }
+  }
+
+  private CachedPlan underKnownEntries(Planned statement) {
     CachedPlan held = statement.plan();
     if (held == null
         || !held.scope().equals(session.scope())
         || !held.agreesWith(transaction.entries())) {
+      statement.followLabels(transaction.entries());
       CachedPlan cached = cached(statement.recipe(), transaction.entries());
       try {
         if (cached == null || !statement.adopt(cached)) {

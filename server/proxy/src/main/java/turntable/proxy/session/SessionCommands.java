@@ -42,6 +42,7 @@ final class SessionCommands {
                                 session.names(session.transaction().confirmedEntries(), List.of()))
                             .ownUnmodified())
                     .toList());
+        planned = planning.toKeep(planned, planned.recipe().declared());
         planning.confirmAndFix(planned);
         planning.forgetReadPoint();
         session.statements().put(prepare.name(), planned, text);

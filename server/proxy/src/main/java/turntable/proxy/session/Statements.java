@@ -64,7 +64,10 @@ final class Statements {
    * For a Parse message. {@code foreseen} gives the call that is about to follow, if it is known.
    */
   Prepared prepare(
-      String text, List<SqlType> declared, Function<Planned, @Nullable Call> foreseen) {
+      String text,
+      List<SqlType> declared,
+      boolean named,
+      Function<Planned, @Nullable Call> foreseen) {
     Prepared prepared = transaction.failed() ? null : planning.find(text, declared);
     if (prepared == null) {
       List<Sourced<Statement>> script = parse(text);
@@ -76,6 +79,9 @@ final class Statements {
           script.isEmpty()
               ? new Prepared.Empty(text, declared)
               : prepare(text, script.getFirst().tree(), declared);
+    }
+    if (named && prepared instanceof Planned planned) {
+      prepared = planning.toKeep(planned, declared);
     }
     if (prepared instanceof Planned planned
         && planned.tellsNothingOfDefinitions(declared)

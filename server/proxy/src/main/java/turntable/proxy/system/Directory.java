@@ -18,6 +18,7 @@ import turntable.proxy.spi.SystemCatalog;
 import turntable.sql.bind.Binder;
 import turntable.sql.pack.FixedZone;
 import turntable.sql.parse.Identifiers;
+import turntable.sql.parse.RelationLiterals;
 import turntable.sql.parse.TokenEdits;
 import turntable.sql.schema.Access;
 import turntable.sql.schema.Definition;
@@ -240,6 +241,12 @@ record Directory(SessionInfo session, Entries entries, Layouts layouts) {
 
   /** An expression over the columns of a table or of an index's table, as PostgreSQL shows it. */
   String show(String written, SqlType type, RelationInfo table, boolean pretty) {
+    return RelationLiterals.map(
+        showWithStoredNames(written, type, table, pretty), new RegisteredNames(this)::shown);
+  }
+
+  private String showWithStoredNames(
+      String written, SqlType type, RelationInfo table, boolean pretty) {
     if (table.domain() instanceof NamedType.Domain domain) {
       Relation row = new Relation(table.id(), domain.schema(), domain.name(), domain.asTable());
       return TokenEdits.capitalize(

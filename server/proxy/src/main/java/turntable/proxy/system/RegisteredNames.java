@@ -2,6 +2,7 @@ package turntable.proxy.system;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import turntable.metadata.Item;
@@ -15,6 +16,7 @@ import turntable.sql.schema.MissingRelations;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.TypeName;
 import turntable.sql.type.ObjectNames;
+import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
 
@@ -61,6 +63,26 @@ record RegisteredNames(Directory directory) implements ObjectNames {
         yield oid;
       }
     };
+  }
+
+  @Override
+  public String stored(TypeKind kind, String name) {
+    return kind == TypeKind.REGCLASS && relation(name).index() == null
+        ? relation(name).qualifiedName()
+        : Long.toString(oidOf(kind, name));
+  }
+
+  /** A stored name as this session would write it. */
+  String shown(TypeKind kind, String stored) {
+    try {
+      long oid = stored.matches("[0-9]{1,10}") ? Long.parseLong(stored) : oidOf(kind, stored);
+      SqlType builtIn = kind == TypeKind.REGTYPE ? Types.ofOid((int) oid) : null;
+      return builtIn != null
+          ? Types.displayName(builtIn)
+          : Objects.requireNonNullElse(nameOf(kind, oid), stored);
+    } catch (SqlException _) {
+      return stored;
+    }
   }
 
   @Override

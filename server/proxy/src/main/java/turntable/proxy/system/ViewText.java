@@ -10,6 +10,7 @@ import turntable.sql.SqlException;
 import turntable.sql.bind.Binder;
 import turntable.sql.parse.Identifiers;
 import turntable.sql.parse.Parser;
+import turntable.sql.parse.RelationLiterals;
 import turntable.sql.parse.TableRenamer;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.schema.Definition;
@@ -17,9 +18,11 @@ import turntable.sql.schema.Definition.Dependency;
 import turntable.sql.schema.Definition.TableColumn;
 import turntable.sql.schema.MissingRelations;
 import turntable.sql.show.Definitions;
+import turntable.sql.show.Style;
 import turntable.sql.syntax.FromItem;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.Query;
+import turntable.sql.type.TypeKind;
 
 /**
  * A view's query as PostgreSQL shows it. Failing that, it is as it was written, changed only where
@@ -35,11 +38,21 @@ record ViewText(Definition.View view, Directory directory) {
       return null;
     }
     ViewText text = new ViewText(view, directory);
-    return directory
-            .definitions(pretty)
+    Style style = directory.definitions(pretty).style();
+    return new Definitions(new Style(pretty, style.session(), style.namespace(), text::shownName))
             .view(relation.asView(), text::source)
             .orElseGet(() -> " " + text.query(relation.name()))
         + ";";
+  }
+
+  /** The string of a regclass or its kin, as this session would write it now. */
+  private String shownName(TypeKind kind, String stored) {
+    Dependency read =
+        kind == TypeKind.REGCLASS && !stored.matches("-|[0-9]+")
+            ? dependency(Parser.parseRelationName(stored))
+            : null;
+    return new RegisteredNames(directory)
+        .shown(kind, read == null ? stored : Long.toString(read.id()));
   }
 
   private Definitions.Source source(QualifiedName name) {
@@ -58,7 +71,8 @@ record ViewText(Definition.View view, Directory directory) {
   }
 
   private String query(String viewName) {
-    String query = TableRenamer.rename(view.query(), this::presentForm);
+    String query =
+        RelationLiterals.map(TableRenamer.rename(view.query(), this::presentForm), this::shownName);
     List<String> names = view.columns().stream().map(TableColumn::name).toList();
     return names.equals(ownNames(query))
         ? query

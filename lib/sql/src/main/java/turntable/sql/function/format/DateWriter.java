@@ -91,7 +91,10 @@ public record DateWriter(
     String keyword = item.keyword();
     IsoWeeks iso = new IsoWeeks(year, month, day);
     return switch (keyword) {
-      case "HH", "HH12" -> digits(item, time / HOUR % 12 == 0 ? 12 : time / HOUR % 12, 2);
+      case "HH", "HH12" ->
+          time / HOUR % 12 == 0
+              ? digits(item, 12, time / HOUR < 0 ? 3 : 2)
+              : digits(item, time / HOUR % 12, 2);
       case "HH24" -> digits(item, time / HOUR, 2);
       case "MI" -> digits(item, time / MINUTE % 60, 2);
       case "SS" -> digits(item, time / SECOND % 60, 2);

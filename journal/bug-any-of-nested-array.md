@@ -1,0 +1,9 @@
+# `= ANY` of an array of two dimensions was `XX000` (B63)
+
+**Showed.** `id = ANY ('{{1,2},{5,8}}')` threw a ClassCastException.
+
+**Cause.** The scan's `Bound` took the inner arrays for values.
+
+**Fix.** It flattens the array.
+
+**Test.** `cases/single-values.txt`.

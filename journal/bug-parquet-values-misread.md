@@ -1,0 +1,10 @@
+# Two Parquet values were misread (B60)
+
+**Showed.** The string `\x01ff` loaded into `bytea` as six bytes. The least 64-bit integer, which pandas writes for a missing time, loaded as
+`-infinity`.
+
+**Cause.** A string took the short way meant for binary, and any count at or below DuckDB's `-infinity` was taken for it.
+
+**Fix.** A string is read as `COPY` reads text. That integer gives `22008`.
+
+**Test.** `ParquetRowsTest.valuesAreExactOrRefused` and `FileTypeTest.refusesTheLeastIntegerAsATime`.

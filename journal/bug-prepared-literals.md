@@ -1,0 +1,12 @@
+# A prepared statement's literals were read again (B58)
+
+**Showed.** After `SET TIME ZONE`, a prepared insert stored another instant. `'now'` moved with each run, and a label meant another value after
+`RENAME VALUE`.
+
+**Cause.** A prepared statement is text, and those literals are casts that run each time.
+
+**Fix.** At `PREPARE`, or the Parse of a named statement, `PreparedText` reads them, and the statement is planned with their values written in. Labels
+are kept by rank, and spelt anew whenever it is bound again. Preparing such a statement costs a read point and one more binding. PostgreSQL reads the
+literals again when a table changes under the statement; here they stay.
+
+**Test.** `cases/prepared-literals.txt`.

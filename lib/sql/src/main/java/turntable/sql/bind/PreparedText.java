@@ -1,0 +1,84 @@
+package turntable.sql.bind;
+
+import java.time.ZoneId;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import turntable.sql.SqlException;
+import turntable.sql.function.Casts;
+import turntable.sql.function.ScalarFunction.Volatility;
+import turntable.sql.pack.FixedZone;
+import turntable.sql.parse.Identifiers;
+import turntable.sql.parse.Parser;
+import turntable.sql.parse.TokenEdits;
+import turntable.sql.schema.Namespace;
+import turntable.sql.syntax.Statement;
+import turntable.sql.type.Environment;
+import turntable.sql.type.SqlType;
+import turntable.sql.type.TypeKind;
+import turntable.sql.type.Types;
+
+/**
+ * A statement whose times and enum labels keep the values that they had when it was prepared,
+ * though it is bound again.
+ */
+public final class PreparedText {
+  private record Value(Object value, SqlType type) {}
+
+  private final String text;
+  private final Map<Integer, Value> values = new HashMap<>();
+
+  /** The session's, so that a time keeps its day and hour if its column loses the zone. */
+  private final ZoneId zone;
+
+  private PreparedText(String text, ZoneId zone) {
+    this.text = text;
+    this.zone = zone;
+  }
+
+  /** Null if no literal could ever be read otherwise. */
+  public static @Nullable PreparedText of(
+      String text, List<SqlType> declared, Namespace namespace, Environment session) {
+    Statement.Plannable tree = (Statement.Plannable) Parser.parseStatement(text);
+    Runnable binding =
+        WriteSteps.areNeeded(tree)
+            ? () -> WriteSteps.bind(tree, namespace, declared)
+            : () -> Binder.bindAsWritten(tree, namespace, declared);
+    PreparedText prepared = new PreparedText(text, session.timeZone());
+    Literals.of(tree, binding)
+        .forEach((position, literal) -> {
+          SqlType type = literal.type().unmodified();
+          if (literal.isString() && mayChange(literal.text(), type)) {
+            prepared.values.put(
+                position, new Value(Types.codec(type).fromText(literal.text(), session), type));
+          }
+        });
+    return prepared.values.isEmpty() ? null : prepared;
+  }
+
+  private static boolean mayChange(String literal, SqlType type) {
+    Volatility volatility = Casts.literalVolatility(literal, type);
+    return type.kind() == TypeKind.ENUM
+        || ((volatility == Volatility.ZONED || volatility == Volatility.STABLE)
+            && RowExpression.readsSession(session -> Types.codec(type).fromText(literal, session)));
+  }
+
+  /** {@code current} gives an enum as it is now. */
+  public String text(UnaryOperator<SqlType> current) {
+    Environment shown = new FixedZone(FixedZone.UTC, zone);
+    Map<Integer, String> edits = new HashMap<>();
+    values.forEach((position, kept) -> {
+      try {
+        edits.put(
+            position,
+            Identifiers.literal(
+                Types.codec(current.apply(kept.type())).toText(kept.value(), shown)));
+      } catch (SqlException _) {
+        // The label has gone, so it is read as it was written.
+      }
+    });
+    return TokenEdits.replace(text, edits);
+  }
+}
