@@ -8,12 +8,10 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.InaccessibleObjectException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedTransferQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.AbstractOwnableSynchronizer;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -44,10 +42,10 @@ public final class EagerThreads {
   /**
    * Strictly in order of arrival. The JDK's own pool takes a thread that gave way straight back.
    */
-  private static final ThreadPoolExecutor POOL = pool("work-", OWN_PROCESSORS);
+  private static final Workers POOL = new Workers("work-", Math.max(2, OWN_PROCESSORS));
 
   /** Not at a low priority, since a long write ends by holding locks that short ones wait for. */
-  private static final ThreadPoolExecutor LONG_WORK = pool("long-work-", OWN_PROCESSORS);
+  private static final Workers LONG_WORK = new Workers("long-work-", Math.max(2, OWN_PROCESSORS));
 
   private static final ScopedValue<Scheduler> OWN = ScopedValue.newInstance();
   private static final @Nullable Constructor<?> BUILDER = findBuilder();
@@ -193,18 +191,13 @@ public final class EagerThreads {
     }
   }
 
-  private static ThreadPoolExecutor pool(String name, int wanted) {
-    int threads = Math.max(2, wanted);
-    ThreadPoolExecutor pool =
-        new ThreadPoolExecutor(
-            threads,
-            threads,
-            1,
-            TimeUnit.MINUTES,
-            new LinkedTransferQueue<>(),
-            Thread.ofPlatform().daemon().name(name, 0).factory());
-    pool.allowCoreThreadTimeOut(true);
-    return pool;
+  /** Tells, on any thread, whether the calling one is ready to run and waits for its turn. */
+  public static BooleanSupplier queueWatch() {
+    if (!OWN.isBound()) {
+      return () -> false;
+    }
+    Scheduler own = OWN.get();
+    return () -> own.queued;
   }
 
   private static final class Scheduler implements Executor, Loop.Turn {
@@ -212,13 +205,14 @@ public final class EagerThreads {
 
     // Of the present turn: the loop or the pool that runs it, and when it began.
     private @Nullable Loop host;
-    private @Nullable ThreadPoolExecutor hostPool;
+    private @Nullable Workers hostPool;
     private long turnStart;
     private boolean urgent;
 
     private volatile @Nullable Thread thread;
     private volatile @Nullable Trace trace;
     private long wokenAt;
+    private volatile boolean queued;
 
     /**
      * The JDK passes the same object for each turn of a thread. Any other is of a thread that this
@@ -226,7 +220,7 @@ public final class EagerThreads {
      */
     private volatile @Nullable Runnable ownTurn;
 
-    private volatile ThreadPoolExecutor pool = POOL;
+    private volatile Workers pool = POOL;
 
     /**
      * Also true during a turn, so a thread that asks for its next one then, by giving way, leaves
@@ -251,6 +245,7 @@ public final class EagerThreads {
         POOL.execute(turn);
         return;
       }
+      queued = true;
       if (trace != null) {
         wokenAt = System.nanoTime();
       }
@@ -278,7 +273,7 @@ public final class EagerThreads {
 
     @Override
     public void runInPool() {
-      ThreadPoolExecutor chosen = pool;
+      Workers chosen = pool;
       chosen.execute(() -> run(null, chosen));
     }
 
@@ -294,12 +289,13 @@ public final class EagerThreads {
       }
       boolean staysOn =
           urgent && pool == LONG_WORK && System.nanoTime() - turnStart < URGENT_TURN_NANOS;
-      return hostPool != pool || (!staysOn && !pool.getQueue().isEmpty());
+      return hostPool != pool || (!staysOn && pool.hasQueue());
     }
 
-    private void run(@Nullable Loop loop, @Nullable ThreadPoolExecutor workers) {
+    private void run(@Nullable Loop loop, @Nullable Workers workers) {
       Runnable turn = requireNonNull(ownTurn);
       long start = System.nanoTime();
+      queued = false;
       host = loop;
       hostPool = workers;
       turnStart = start;

@@ -23,6 +23,25 @@ class LongWorkTest {
   }
 
   @Test
+  void workThatNeverGivesWayDoesNotStopTheRest() {
+    AtomicBoolean over = new AtomicBoolean();
+    CompletableFuture<Void> ran = new CompletableFuture<>();
+    try {
+      for (int i = 0; i < 2 * Runtime.getRuntime().availableProcessors() + 2; i++) {
+        EagerThreads.start(() -> {
+          while (!over.get()) {
+            Thread.onSpinWait();
+          }
+        });
+      }
+      EagerThreads.start(() -> ran.complete(null));
+      assertThat(ran).succeedsWithin(Duration.ofSeconds(20));
+    } finally {
+      over.set(true);
+    }
+  }
+
+  @Test
   void oneWhoseTurnAtAMonitorHasComeDoesNotQueueBehindLongWork() throws InterruptedException {
     Object monitor = new Object();
     CompletableFuture<Void> entered = new CompletableFuture<>();

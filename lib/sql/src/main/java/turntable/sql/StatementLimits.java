@@ -37,6 +37,9 @@ public final class StatementLimits {
    */
   public static final int MAX_EXPRESSIONS = 8 << 20;
 
+  /** An estimate of what an expression takes while it is bound, folded and compiled. */
+  public static final int BYTES_PER_EXPRESSION = 256;
+
   private StatementLimits() {}
 
   public static SqlException tooDeep() {

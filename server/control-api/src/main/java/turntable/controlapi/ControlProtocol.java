@@ -25,6 +25,10 @@ public final class ControlProtocol {
   public static final Method<String, Readiness> DRY_RUN =
       Method.of("control.dryRun", String.class, Readiness.class);
 
+  /** A number that grows for as long as the controller is having shapes checked. */
+  public static final Method<Nothing, Long> CHECKING =
+      Method.of("control.checking", Nothing.class, Long.class);
+
   public static final Method<Nothing, Traffic> TRAFFIC =
       Method.of("control.traffic", Nothing.class, Traffic.class);
 

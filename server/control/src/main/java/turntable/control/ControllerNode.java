@@ -17,7 +17,6 @@ import turntable.controlapi.ControlProtocol;
 import turntable.controlapi.ControlProtocol.*;
 import turntable.controlapi.Quarantine;
 import turntable.controlapi.RecordWriter;
-import turntable.net.Deadline;
 import turntable.net.Method;
 import turntable.net.RpcException;
 import turntable.net.Transport;
@@ -31,7 +30,6 @@ public final class ControllerNode implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ControllerNode.class);
   private static final Duration DRY_RUN_FOR_SINGLES = Duration.ofSeconds(20);
 
-  private final Transport transport;
   private final Catalog catalog;
   private final Member self;
   private final EntryCache entries;
@@ -40,13 +38,16 @@ public final class ControllerNode implements AutoCloseable {
   private final ShapeArchive archive;
   private final Reused<Needs> recentNeeds;
   private final StorageChores storage;
+  private final ShapeChecks checks;
   private final List<Thread> chores = new ArrayList<>();
 
   public ControllerNode(Transport transport, Catalog catalog, BlobStore store, Member self) {
-    this.transport = transport;
+
     this.catalog = catalog;
     this.self = self;
     entries = new EntryCache(catalog);
+    checks = new ShapeChecks(transport, catalog);
+    transport.serveBlocking(ControlProtocol.CHECKING, _ -> checks.progress());
     archive = new ShapeArchive(store, registry, usage, entries::refresh);
     TrafficWindow traffic = new TrafficWindow();
     WarmUpPhase stage = new WarmUpPhase(traffic);
@@ -151,18 +152,7 @@ public final class ControllerNode implements AutoCloseable {
         Quarantine.TYPE.readAll(entries.records()).stream()
             .anyMatch(quarantine -> !quarantine.bans().isEmpty()),
         forSingles,
-        shape -> {
-          List<Member> proxies = catalog.fleet().withRole(Member.Role.PROXY);
-          if (proxies.isEmpty()) {
-            throw new RpcException(RpcException.Reason.NOT_SENT, "no proxy is running");
-          }
-          return Transport.await(
-              transport.call(
-                  proxies.get(Math.floorMod(shape.key(), proxies.size())).address(),
-                  ControlProtocol.CHECK,
-                  shape,
-                  Deadline.after(Survey.LONGEST_CHECK)));
-        });
+        checks::check);
   }
 
   private Method.Nothing remember(ControlProtocol.Logged logged) {

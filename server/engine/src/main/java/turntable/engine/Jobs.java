@@ -36,6 +36,7 @@ final class Jobs {
   CompletableFuture<Reply> start(
       Request request, @Nullable LongConsumer timer, Function<Job, CompletableFuture<Reply>> work) {
     Job job = new Job(request);
+    job.memory().pauseBy(job::checkCancelled);
     running.put(job.id(), job);
     Function<Job, CompletableFuture<Reply>> counted =
         _ -> job.memory().computing(() -> work.apply(job));

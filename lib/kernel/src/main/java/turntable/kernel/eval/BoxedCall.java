@@ -37,6 +37,9 @@ final class BoxedCall implements Evaluator {
    */
   private static final int ROWS_BETWEEN_PAUSES = 32;
 
+  /** Each call with an argument of more characters, bytes or elements gets a pause. */
+  private static final int LONG_VALUE = 4096;
+
   private final ScalarFunction function;
   private final List<Evaluator> arguments;
   private final Form form;
@@ -143,13 +146,20 @@ final class BoxedCall implements Evaluator {
     ValueMeter meter = new ValueMeter(this);
     @Nullable Object[] values = new Object[vectors.length];
     for (int row = 0; row < size; row++) {
-      if ((row + 1) % ROWS_BETWEEN_PAUSES == 0) {
-        environment.checkCancelled();
-      }
       boolean anyNull = false;
+      boolean anyLong = false;
       for (int i = 0; i < values.length; i++) {
         values[i] = vectors[i].get(row);
         anyNull |= values[i] == null;
+        anyLong |=
+            values[i] instanceof String text
+                ? text.length() > LONG_VALUE
+                : values[i] instanceof byte[] bytes
+                    ? bytes.length > LONG_VALUE
+                    : values[i] instanceof List<?> list && list.size() > LONG_VALUE;
+      }
+      if (anyLong || (row + 1) % ROWS_BETWEEN_PAUSES == 0) {
+        environment.checkCancelled();
       }
       Object result = anyNull && function.strict() ? null : body.apply(values, environment);
       results.append(result);

@@ -9,7 +9,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import turntable.kernel.vector.RowOrder;
 import turntable.kernel.vector.Vector;
-import turntable.kernel.vector.Vectors;
+import turntable.sql.memory.ValueSizes;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.TypeCodec;
 import turntable.sql.type.Types;
@@ -134,7 +134,7 @@ final class BoxedDictionary extends Dictionary {
     if (id == ABSENT && add && value != null) {
       id = seen(size());
       table.put(value, id);
-      bytes += ENTRY_BYTES + Vectors.valueBytes(value);
+      bytes += ENTRY_BYTES + ValueSizes.of(value);
     }
     return id;
   }

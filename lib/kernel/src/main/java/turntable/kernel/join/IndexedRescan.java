@@ -13,6 +13,7 @@ import turntable.kernel.runtime.Rows;
 import turntable.kernel.runtime.Run;
 import turntable.kernel.runtime.Slot;
 import turntable.sql.SqlException;
+import turntable.sql.memory.Effort;
 import turntable.sql.type.SqlType;
 
 /**
@@ -51,7 +52,8 @@ public record IndexedRescan(
   private @Nullable Rows wanted(Run run) {
     try {
       return new Rows(Evaluator.evaluateAll(keys, Rows.ONE, run), 1);
-    } catch (SqlException _) {
+    } catch (SqlException e) {
+      Effort.rethrowIfStopped(e);
       // The filter above raises the same error if a row reaches this value, and none may.
       return null;
     }

@@ -2,7 +2,7 @@ package turntable.kernel.runtime;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import turntable.kernel.vector.Vectors;
+import turntable.sql.memory.ValueSizes;
 import turntable.sql.memory.WorkMemory;
 
 /** Charges the statement for the boxed values that one expression makes for one batch. */
@@ -18,7 +18,7 @@ public final class ValueMeter {
 
   /** Returns the batch's bytes so far. It may wait for memory, or throw. */
   public long add(@Nullable Object value) {
-    long size = Vectors.valueBytes(value);
+    long size = ValueSizes.of(value);
     bytes += size;
     if (bytes >= nextCharge) {
       nextCharge = bytes + bytes / 4;

@@ -3,14 +3,11 @@ package turntable.kernel.vector;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import turntable.sql.memory.ValueSizes;
 import turntable.sql.type.SqlType;
 
 /** Makes vectors from vectors and values. */
 public final class Vectors {
-  private static final int REFERENCE_BYTES = 4;
-  private static final int NUMBER_BYTES = 20;
-  private static final int OBJECT_BYTES = 40;
-  private static final int SIZE_SAMPLES = 32;
 
   private Vectors() {}
 
@@ -212,37 +209,18 @@ public final class Vectors {
    */
   public static long bytes(Vector vector) {
     long size = vector.size();
-    return OBJECT_BYTES
+    return ValueSizes.OBJECT_BYTES
         + switch (vector) {
           case Vector.Booleans _ -> 2 * size;
           case Vector.Longs _, Vector.Doubles _, Vector.Decimals _ -> (Long.BYTES + 1) * size;
           case Vector.Boxed v -> {
-            int step = v.size() / SIZE_SAMPLES + 1;
+            int step = v.size() / ValueSizes.SIZE_SAMPLES + 1;
             long sampled = 0;
             for (int row = 0; row < size; row += step) {
-              sampled += valueBytes(v.get(row));
+              sampled += ValueSizes.of(v.get(row));
             }
-            yield REFERENCE_BYTES * size + sampled * step;
+            yield ValueSizes.REFERENCE_BYTES * size + sampled * step;
           }
         };
-  }
-
-  /** About how much heap a boxed value takes. */
-  public static long valueBytes(@Nullable Object value) {
-    return switch (value) {
-      case null -> 0;
-      case String text -> OBJECT_BYTES + text.length();
-      case byte[] bytes -> OBJECT_BYTES + bytes.length;
-      case List<?> list -> {
-        int step = list.size() / SIZE_SAMPLES + 1;
-        long sampled = 0;
-        for (int i = 0; i < list.size(); i += step) {
-          sampled += valueBytes(list.get(i));
-        }
-        yield OBJECT_BYTES + Math.max(sampled * step, (long) REFERENCE_BYTES * list.size());
-      }
-      case Long _, Double _, Boolean _ -> NUMBER_BYTES;
-      default -> OBJECT_BYTES;
-    };
   }
 }

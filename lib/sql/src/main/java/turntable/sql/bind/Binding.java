@@ -13,6 +13,8 @@ import turntable.sql.StatementLimits;
 import turntable.sql.function.Functions;
 import turntable.sql.function.ScalarFunction;
 import turntable.sql.function.ScalarFunction.Volatility;
+import turntable.sql.memory.Effort;
+import turntable.sql.memory.WorkMemory;
 import turntable.sql.plan.BoundStatement;
 import turntable.sql.plan.BoundStatement.ResultColumn;
 import turntable.sql.plan.Column;
@@ -34,6 +36,8 @@ import turntable.sql.type.TypeKind;
 
 /** Everything that accumulates while one statement is bound. */
 final class Binding {
+  private static final int EXPRESSIONS_PER_CHARGE = 1024;
+
   private final Slots slots;
   private final Parameters parameters;
   private final Map<Integer, Origin> origins = new HashMap<>();
@@ -265,6 +269,10 @@ final class Binding {
       throw new SqlException(
           SqlState.STATEMENT_TOO_COMPLEX,
           "statement expands to more than " + StatementLimits.MAX_EXPRESSIONS + " expressions");
+    }
+    if (expressions % EXPRESSIONS_PER_CHARGE == 0) {
+      WorkMemory.expect((long) expressions * StatementLimits.BYTES_PER_EXPRESSION);
+      Effort.pause();
     }
   }
 

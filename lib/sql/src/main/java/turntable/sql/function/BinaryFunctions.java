@@ -31,7 +31,7 @@ final class BinaryFunctions {
         a ->
             TextFunctions.slice(asChars(a, 0), a.int8(1), TextFunctions.substringEnd(a))
                 .getBytes(ISO_8859_1));
-    r.add("position(bytea, bytea): int4", a -> asChars(a, 0).indexOf(asChars(a, 1)) + 1L);
+    r.add("position(bytea, bytea): int4", a -> Texts.indexOf(asChars(a, 0), asChars(a, 1), 0) + 1L);
     r.add("get_byte(bytea, int4): int4", a -> a.bytes(0)[index(a)] & 0xffL);
     r.add("set_byte(bytea, int4, int4): bytea", BinaryFunctions::setByte);
     r.add("encode(bytea, text): text", a -> encode(a.bytes(0), a.text(1)));

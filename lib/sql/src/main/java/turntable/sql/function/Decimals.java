@@ -3,6 +3,7 @@ package turntable.sql.function;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import turntable.sql.memory.Effort;
 import turntable.sql.type.Numerics;
 
 /**
@@ -73,7 +74,12 @@ final class Decimals {
       return BigDecimal.ZERO.setScale(SIGNIFICANT_DIGITS);
     }
     int spare = GUARD_DIGITS + Math.max(0, exponent(exponent));
-    double estimate = ln(base.abs(), spare).multiply(exponent).doubleValue();
+    // A few digits show that a result is out of range, which with a large exponent nearly all are.
+    int few = GUARD_DIGITS + Math.max(0, -logarithmExponent(base.abs()));
+    double estimate = ln(base.abs(), Math.min(few, spare)).multiply(exponent).doubleValue();
+    if (few < spare && Math.abs(estimate) <= 2 * MAX_EXPONENT) {
+      estimate = ln(base.abs(), spare).multiply(exponent).doubleValue();
+    }
     if (Math.abs(estimate) > MAX_EXPONENT) {
       return exp(BigDecimal.valueOf(Math.signum(estimate) * MAX_EXPONENT), MAX_RESULT_SCALE);
     }
@@ -122,7 +128,9 @@ final class Decimals {
     BigDecimal small = x.divide(BigDecimal.TWO.pow(halvings));
     BigDecimal sum = BigDecimal.ONE;
     BigDecimal term = small;
+    Effort effort = new Effort();
     for (int n = 2; term.signum() != 0; n++) {
+      effort.add(cost(digits + small.scale()));
       sum = sum.add(term);
       term =
           term.multiply(small)
@@ -140,17 +148,25 @@ final class Decimals {
     MathContext digits = new MathContext(scale + GUARD_DIGITS);
     BigDecimal near = x;
     long factor = 2;
+    Effort effort = new Effort();
     for (; !isNearOne(near); factor *= 2) {
+      effort.add(cost(digits.getPrecision()));
       near = near.sqrt(digits);
     }
     BigDecimal term = near.subtract(BigDecimal.ONE).divide(near.add(BigDecimal.ONE), digits);
     BigDecimal ratio = term.multiply(term, digits);
     BigDecimal sum = BigDecimal.ZERO;
     for (int n = 1; term.signum() != 0 && exponent(term) > -digits.getPrecision(); n += 2) {
+      effort.add(cost(digits.getPrecision()));
       sum = sum.add(term.divide(BigDecimal.valueOf(n), digits), digits);
       term = term.multiply(ratio, digits);
     }
     return sum.multiply(BigDecimal.valueOf(factor)).setScale(scale, RoundingMode.HALF_UP);
+  }
+
+  /** Roughly the steps of multiplying numbers of so many digits. */
+  private static long cost(long digits) {
+    return digits * digits;
   }
 
   private static boolean isNearOne(BigDecimal x) {

@@ -9,17 +9,21 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import turntable.sql.memory.Effort;
 import turntable.sql.type.Json;
 import turntable.sql.type.Json.Fields;
 import turntable.sql.type.Json.Items;
 import turntable.sql.type.SqlArrays;
 import turntable.sql.type.SqlType;
+import turntable.sql.type.Texts;
 import turntable.sql.type.TypeKind;
 import turntable.sql.type.Types;
 
 /** Looks into json and jsonb values. */
 @SuppressWarnings("BadInstanceof") // A pattern names a value that may be null.
 final class JsonFunctions {
+  private static final int STEPS_TO_COMPARE = 256;
+
   private JsonFunctions() {}
 
   static void register(Registry r) {
@@ -32,8 +36,12 @@ final class JsonFunctions {
           type + "_object_keys(" + type + "): text",
           a -> fields(a).stream().map(Map.Entry::getKey).iterator());
     }
-    r.add("@> or jsonb_contains(jsonb, jsonb): bool", a -> contains(json(a, 0), json(a, 1), true));
-    r.add("<@ or jsonb_contained(jsonb, jsonb): bool", a -> contains(json(a, 1), json(a, 0), true));
+    r.add(
+        "@> or jsonb_contains(jsonb, jsonb): bool",
+        a -> contains(json(a, 0), json(a, 1), true, new Effort()));
+    r.add(
+        "<@ or jsonb_contained(jsonb, jsonb): bool",
+        a -> contains(json(a, 1), json(a, 0), true, new Effort()));
     r.add("? or jsonb_exists(jsonb, text): bool", a -> keys(json(a, 0)).contains(a.text(1)));
     r.add(
         "?| or jsonb_exists_any(jsonb, text[]): bool",
@@ -165,23 +173,24 @@ final class JsonFunctions {
   }
 
   /** Only at the top may an array contain a bare scalar. */
-  private static boolean contains(Json whole, Json part, boolean top) {
+  private static boolean contains(Json whole, Json part, boolean top, Effort effort) {
+    effort.add(STEPS_TO_COMPARE + (whole instanceof Fields object ? object.fields().size() : 0));
     return switch (part) {
       case Fields wanted ->
           whole instanceof Fields object
               && wanted.fields().stream()
                   .allMatch(field ->
                       object.get(field.getKey()) instanceof Json value
-                          && contains(value, field.getValue(), false));
+                          && contains(value, field.getValue(), false, effort));
       case Items wanted ->
           whole instanceof Items array
               && wanted.items().stream()
                   .allMatch(item ->
                       array.items().stream()
-                          .anyMatch(candidate -> contains(candidate, item, false)));
+                          .anyMatch(candidate -> contains(candidate, item, false, effort)));
       case Json.Text _, Json.Literal _ ->
           whole instanceof Items
-              ? top && contains(whole, Json.array(List.of(part)), false)
+              ? top && contains(whole, Json.array(List.of(part)), false, effort)
               : whole.typeName().equals(part.typeName())
                   && Types.codec(SqlType.of(TypeKind.JSONB)).compare(whole.text(), part.text())
                       == 0;
@@ -192,14 +201,19 @@ final class JsonFunctions {
     String inner = newline + "    ";
     return switch (json) {
       case Items array ->
-          array.items().stream()
-              .map(item -> inner + pretty(item, inner))
-              .collect(Collectors.joining(",", "[", newline + "]"));
+          Texts.join(
+              array.items().stream().map(item -> inner + pretty(item, inner)),
+              ",",
+              "[",
+              newline + "]");
       case Fields object ->
-          object.fields().stream()
-              .map(field ->
-                  inner + Json.quote(field.getKey()) + ": " + pretty(field.getValue(), inner))
-              .collect(Collectors.joining(",", "{", newline + "}"));
+          Texts.join(
+              object.fields().stream()
+                  .map(field ->
+                      inner + Json.quote(field.getKey()) + ": " + pretty(field.getValue(), inner)),
+              ",",
+              "{",
+              newline + "}");
       case Json.Text _, Json.Literal _ -> json.text();
     };
   }

@@ -3,6 +3,8 @@ package turntable.sql.function;
 import java.util.List;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.memory.Effort;
+import turntable.sql.memory.WorkMemory;
 import turntable.sql.type.Texts;
 
 /** LIKE and ILIKE. */
@@ -31,6 +33,7 @@ final class LikePatterns {
     int p = 0;
     int retryText = 0;
     int retryPattern = -1;
+    Effort effort = new Effort();
     while (t < text.length()) {
       char wanted = p < pattern.length() ? pattern.charAt(p++) : 0;
       if (wanted == '%') {
@@ -46,6 +49,7 @@ final class LikePatterns {
       } else if (retryPattern < 0) {
         return false;
       } else {
+        effort.add(p - retryPattern + 1);
         retryText += Character.charCount(text.codePointAt(retryText));
         char next = pattern.charAt(retryPattern);
         retryText =
@@ -80,6 +84,7 @@ final class LikePatterns {
   }
 
   private static String withBackslashes(String pattern, int escape) {
+    WorkMemory.expectValue(2L * pattern.length());
     StringBuilder out = new StringBuilder();
     boolean afterEscape = false;
     for (int c : pattern.codePoints().toArray()) {

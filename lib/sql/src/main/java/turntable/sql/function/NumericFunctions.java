@@ -8,11 +8,11 @@ import java.util.function.BinaryOperator;
 import java.util.function.DoubleBinaryOperator;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.UnaryOperator;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.function.ScalarFunction.Intrinsic;
+import turntable.sql.memory.Effort;
 import turntable.sql.type.Integers;
 import turntable.sql.type.NonFinite;
 import turntable.sql.type.Numerics;
@@ -22,6 +22,7 @@ import turntable.sql.type.TypeKind;
 /** Arithmetic on numerics. NaN and the infinities behave as their floats do. */
 final class NumericFunctions {
   private static final int MAX_FACTORIAL = 32_177;
+  private static final int QUICK_GCD_BITS = 4096;
 
   private NumericFunctions() {}
 
@@ -185,8 +186,16 @@ final class NumericFunctions {
 
   private static BigDecimal gcd(BigDecimal x, BigDecimal y) {
     int scale = Math.max(x.scale(), y.scale());
-    return new BigDecimal(
-        x.setScale(scale).unscaledValue().gcd(y.setScale(scale).unscaledValue()), scale);
+    BigInteger larger = x.setScale(scale).unscaledValue().abs();
+    BigInteger smaller = y.setScale(scale).unscaledValue().abs();
+    // The library's own takes seconds over large numbers, with no pause.
+    for (Effort effort = new Effort(); smaller.bitLength() > QUICK_GCD_BITS; ) {
+      effort.add(larger.bitLength());
+      BigInteger rest = larger.mod(smaller);
+      larger = smaller;
+      smaller = rest;
+    }
+    return new BigDecimal(larger.gcd(smaller), scale);
   }
 
   private static BigDecimal lcm(BigDecimal x, BigDecimal y) {
@@ -204,10 +213,13 @@ final class NumericFunctions {
     if (n > MAX_FACTORIAL) {
       throw Numerics.overflow();
     }
-    return new BigDecimal(
-        LongStream.rangeClosed(2, n)
-            .mapToObj(BigInteger::valueOf)
-            .reduce(BigInteger.ONE, BigInteger::multiply));
+    BigInteger product = BigInteger.ONE;
+    Effort effort = new Effort();
+    for (long factor = 2; factor <= n; factor++) {
+      effort.add(factor);
+      product = product.multiply(BigInteger.valueOf(factor));
+    }
+    return new BigDecimal(product);
   }
 
   private static Object widthBucket(Arguments a) {

@@ -192,7 +192,8 @@ final class RegexFunctions {
     String text = a.text(0);
     List<String> parts = new ArrayList<>();
     int start = 0;
-    for (Match match : matches(a, single(a, 2), 1).toList()) {
+    for (Iterator<Match> found = matches(a, single(a, 2), 1).iterator(); found.hasNext(); ) {
+      Match match = found.next();
       if (match.start(0) < text.length() && match.end(0) > start) {
         parts.add(text.substring(start, match.start(0)));
         SqlArrays.expectElements(parts.size());
@@ -209,6 +210,7 @@ final class RegexFunctions {
    */
   private static String fromSimilar(String pattern, String escapeText) {
     int escape = LikePatterns.escapeCharacter(escapeText);
+    Texts.checkLength(3L * pattern.length());
     Iterator<String> markers = List.of("){1,1}?(", "){1,1}(?:").iterator();
     StringBuilder out = new StringBuilder("^(?:");
     boolean afterEscape = false;

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.memory.Effort;
 import turntable.sql.type.Integers;
 import turntable.sql.type.SqlArrays;
 import turntable.sql.type.SqlType;
@@ -149,21 +150,25 @@ final class TextFunctions {
   }
 
   private static long position(String text, String sought) {
-    int index = text.indexOf(sought);
+    int index = Texts.indexOf(text, sought, 0);
     return index < 0 ? 0 : text.codePointCount(0, index) + 1L;
   }
 
   private static String trimStart(String text, String characters) {
+    Effort effort = new Effort();
     int start = 0;
     while (start < text.length() && characters.indexOf(text.codePointAt(start)) >= 0) {
+      effort.add(characters.length());
       start = text.offsetByCodePoints(start, 1);
     }
     return text.substring(start);
   }
 
   private static String trimEnd(String text, String characters) {
+    Effort effort = new Effort();
     int end = text.length();
     while (end > 0 && characters.indexOf(text.codePointBefore(end)) >= 0) {
+      effort.add(characters.length());
       end = text.offsetByCodePoints(end, -1);
     }
     return text.substring(0, end);
@@ -196,8 +201,10 @@ final class TextFunctions {
   private static String translate(String text, String from, String to) {
     int[] replacements = to.codePoints().toArray();
     StringBuilder out = new StringBuilder();
+    Effort effort = new Effort();
     text.codePoints()
         .forEach(c -> {
+          effort.add(from.length());
           int index = from.indexOf(c);
           int position = index < 0 ? -1 : from.codePointCount(0, index);
           if (position < replacements.length) {
@@ -210,9 +217,9 @@ final class TextFunctions {
   private static List<String> split(String text, String separator) {
     List<String> parts = new ArrayList<>();
     int start = 0;
-    for (int end = separator.isEmpty() ? -1 : text.indexOf(separator);
+    for (int end = separator.isEmpty() ? -1 : Texts.indexOf(text, separator, 0);
         end >= 0;
-        end = text.indexOf(separator, start)) {
+        end = Texts.indexOf(text, separator, start)) {
       parts.add(text.substring(start, end));
       SqlArrays.expectElements(parts.size());
       start = end + separator.length();

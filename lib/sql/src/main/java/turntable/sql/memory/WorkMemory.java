@@ -37,6 +37,7 @@ public final class WorkMemory {
   private final MemoryAccount account;
   private final Charge charge;
   private final Runnable checkCancelled;
+  private volatile Runnable pause;
   private final Allowance allowance;
   private final boolean confined;
 
@@ -99,6 +100,16 @@ public final class WorkMemory {
     this.account = account;
     this.charge = account.open(PURPOSE);
     this.checkCancelled = checkCancelled;
+    this.pause = checkCancelled;
+  }
+
+  /** Has {@link Effort#pause} do this, on any thread, in place of only checking for a cancel. */
+  public void pauseBy(Runnable action) {
+    pause = action;
+  }
+
+  void pause() {
+    pause.run();
   }
 
   /** For a check that should be tiny. It never waits for other work, and fails past this much. */
@@ -147,6 +158,17 @@ public final class WorkMemory {
       memory.raiseScratch(bytes);
     } else {
       MemoryAccount.ofHeap().open(PURPOSE).requireThatItCouldFit(bytes);
+    }
+  }
+
+  /** The most that any step of this thread's statement has asked for so far. */
+  public static long largestStep() {
+    WorkMemory memory = current();
+    if (memory == null) {
+      return 0;
+    }
+    synchronized (memory) {
+      return memory.scratch;
     }
   }
 

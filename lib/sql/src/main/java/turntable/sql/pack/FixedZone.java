@@ -3,6 +3,7 @@ package turntable.sql.pack;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import turntable.sql.SqlException;
+import turntable.sql.memory.Effort;
 import turntable.sql.type.Environment;
 
 /** An environment whose time zone is replaced. */
@@ -13,6 +14,11 @@ public record FixedZone(Environment base, ZoneId timeZone) implements Environmen
         @Override
         public ZoneId timeZone() {
           return ZoneOffset.UTC;
+        }
+
+        @Override
+        public void checkCancelled() {
+          Effort.pause();
         }
 
         @Override

@@ -10,6 +10,9 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.function.ScalarFunction;
+import turntable.sql.memory.Effort;
+import turntable.sql.memory.ValueSizes;
+import turntable.sql.memory.WorkMemory;
 import turntable.sql.pack.FixedZone;
 import turntable.sql.plan.Expr.Comparison;
 import turntable.sql.type.Environment;
@@ -50,6 +53,9 @@ public final class Folding {
   /** Null unless every function is to be called, and not only those that a planner would call. */
   private @Nullable Environment environment;
 
+  /** The size of the values that it has worked out and still holds. */
+  private long heldBytes;
+
   /** With {@code parameters}, a constant that fails throws. */
   Folding(@Nullable List<@Nullable Object> parameters, UnaryOperator<Plan> subqueries) {
     this.parameters = parameters;
@@ -77,7 +83,7 @@ public final class Folding {
     if (!isMadeOfConstants(expr)) {
       return Optional.empty();
     }
-    Folded folded = fold(expr);
+    Folded folded = hold(fold(expr));
     return folded.known() == Knowledge.VALUE && !folded.raises()
         ? Optional.of(new Expr.Constant(folded.value(), type))
         : Optional.empty();
@@ -150,8 +156,18 @@ public final class Folding {
 
   private List<Folded> foldAll(List<Expr> exprs) {
     List<Folded> folded = new ArrayList<>(exprs.size());
+    long before = heldBytes;
     for (Expr expr : exprs) {
-      folded.add(fold(expr));
+      folded.add(hold(fold(expr)));
+    }
+    heldBytes = before;
+    return folded;
+  }
+
+  private Folded hold(Folded folded) {
+    if (!(folded.expr() instanceof Expr.Constant || folded.expr() instanceof Expr.Parameter)) {
+      heldBytes += ValueSizes.of(folded.value());
+      WorkMemory.expectValue(heldBytes);
     }
     return folded;
   }
@@ -216,9 +232,11 @@ public final class Folding {
     for (int i = 0; i < values.length; i++) {
       values[i] = operands.get(i).value();
     }
+    Effort.pause();
     try {
       return valued(node, compute.apply(values));
     } catch (SqlException e) {
+      Effort.rethrowIfStopped(e);
       if (parameters != null) {
         throw e;
       }

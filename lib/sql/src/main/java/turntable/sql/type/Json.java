@@ -7,7 +7,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,9 +32,7 @@ public sealed interface Json {
   record Items(List<Json> items, @Nullable String source) implements Json {
     @Override
     public String text() {
-      return source != null
-          ? source
-          : items.stream().map(Json::text).collect(Collectors.joining(", ", "[", "]"));
+      return source != null ? source : Texts.join(items.stream().map(Json::text), ", ", "[", "]");
     }
   }
 
@@ -44,9 +41,11 @@ public sealed interface Json {
     public String text() {
       return source != null
           ? source
-          : fields.stream()
-              .map(field -> quote(field.getKey()) + ": " + field.getValue().text())
-              .collect(Collectors.joining(", ", "{", "}"));
+          : Texts.join(
+              fields.stream().map(field -> quote(field.getKey()) + ": " + field.getValue().text()),
+              ", ",
+              "{",
+              "}");
     }
 
     /** The last field of that name. */

@@ -1,5 +1,6 @@
 package turntable.sql.type;
 
+import turntable.sql.memory.Effort;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import turntable.sql.SqlException;
@@ -10,7 +11,9 @@ public final class Numerics {
   public static final int MAX_INTEGER_DIGITS = 131_072;
   public static final int MAX_SCALE = 16_383;
 
-  private Numerics() {}
+  private static final int LONG_DIGITS = 2000;
+
+ private Numerics() {}
 
   public static int compare(Object left, Object right) {
     if (left instanceof BigDecimal a && right instanceof BigDecimal b) {
@@ -25,9 +28,11 @@ public final class Numerics {
   }
 
   public static String toText(Object value) {
-    return value instanceof BigDecimal number
-        ? number.toPlainString()
-        : Double.toString(signOrSpecial(value));
+    if (value instanceof BigDecimal number) {
+      pauseIfLong(number);
+      return number.toPlainString();
+    }
+    return Double.toString(signOrSpecial(value));
   }
 
   public static Object parse(String text) {
@@ -86,7 +91,15 @@ public final class Numerics {
         || (value.signum() != 0 && (long) value.precision() - value.scale() > MAX_INTEGER_DIGITS)) {
       throw overflow();
     }
+    pauseIfLong(value);
     return value.scale() < 0 ? value.setScale(0) : value;
+  }
+
+  /** Anything that is done with so many digits takes milliseconds. */
+  private static void pauseIfLong(BigDecimal value) {
+    if ((long) value.precision() + Math.abs((long) value.scale()) > LONG_DIGITS) {
+      Effort.pause();
+    }
   }
 
   public static SqlException overflow() {

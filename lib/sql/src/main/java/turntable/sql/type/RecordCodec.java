@@ -59,6 +59,8 @@ record RecordCodec() implements TypeCodec {
       Object field = row.get(i);
       out.add(
           field == null ? "" : quote(Types.codec(row.types().get(i)).toText(field, environment)));
+      // Quotes double at each level of nesting.
+      Texts.checkLength(out.length());
     }
     return out.toString();
   }
@@ -83,6 +85,7 @@ record RecordCodec() implements TypeCodec {
     for (int i = 0; i < row.size(); i++) {
       Wire.writeInt(out, Types.oid(row.types().get(i)));
       Wire.writeElement(out, row.get(i), Types.codec(row.types().get(i)));
+      Texts.checkLength(out.size());
     }
     return out.toByteArray();
   }

@@ -1,5 +1,7 @@
 package turntable.sql.type;
 
+import turntable.sql.memory.ValueSizes;
+import turntable.sql.memory.Effort;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -88,8 +90,15 @@ public final class SqlArrays {
   /** Converts each element, NULLs included, and keeps the shape. */
   public static List<?> map(List<?> array, Function<@Nullable Object, @Nullable Object> convert) {
     List<@Nullable Object> converted = new ArrayList<>(array.size());
+    Effort effort = new Effort();
+    long bytes = 0;
     for (Object element : array) {
-      converted.add(isSubArray(element) ? map((List<?>) element, convert) : convert.apply(element));
+      Object value = isSubArray(element) ? map((List<?>) element, convert) : convert.apply(element);
+      converted.add(value);
+      long size = ValueSizes.of(value);
+      effort.add(size);
+      bytes += size;
+      WorkMemory.expect(bytes);
     }
     return of(converted);
   }

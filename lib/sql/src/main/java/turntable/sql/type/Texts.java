@@ -4,14 +4,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.util.StringJoiner;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.memory.Effort;
 import turntable.sql.memory.WorkMemory;
 
 /** Text under the C collation: ordered by code point, with letter case known only for ASCII. */
 public final class Texts {
   /** The most characters in one computed value; enough for any document, and safe for the heap. */
   public static final int MAX_LENGTH = 256 << 20;
+
+  private static final int COMPARISONS_BETWEEN_PAUSES = 1 << 22;
 
   private Texts() {}
 
@@ -118,6 +124,30 @@ public final class Texts {
     }
     WorkMemory.expectValue(length);
     return (int) length;
+  }
+
+  /** As {@link Collectors#joining}, but checks the length as the parts come. */
+  public static String join(Stream<String> parts, String separator, String prefix, String suffix) {
+    StringJoiner out = new StringJoiner(separator, prefix, suffix);
+    Effort effort = new Effort();
+    parts.forEachOrdered(part -> {
+      effort.add(part.length());
+      checkLength(out.add(part).length());
+    });
+    return out.toString();
+  }
+
+  /** As {@link String#indexOf(String, int)}, whose time is at worst the product of the lengths. */
+  public static int indexOf(String text, String sought, int from) {
+    int starts = Math.max(1, COMPARISONS_BETWEEN_PAUSES / Math.max(1, sought.length()));
+    for (int start = from; ; start += starts) {
+      int end = (int) Math.min(text.length(), (long) start + starts + sought.length());
+      int found = text.indexOf(sought, start, end);
+      if (found >= 0 || end == text.length()) {
+        return found;
+      }
+      Effort.pause();
+    }
   }
 
   /** Fits text to a string type. Losing anything but spaces is an error unless {@code truncate}. */

@@ -7,7 +7,7 @@ import turntable.engineapi.Reply;
 import turntable.kernel.vector.Batch;
 import turntable.kernel.vector.BatchStream;
 import turntable.kernel.vector.Vector;
-import turntable.kernel.vector.Vectors;
+import turntable.sql.memory.ValueSizes;
 import turntable.sql.memory.WorkMemory;
 import turntable.sql.type.Environment;
 import turntable.sql.type.SqlType;
@@ -83,7 +83,7 @@ public final class DataRows implements AutoCloseable {
     }
     Object value = vector.get(row);
     if (value != null) {
-      long size = Vectors.valueBytes(value);
+      long size = ValueSizes.of(value);
       if (size > WorkMemory.LARGE_BYTES && !(value instanceof List)) {
         WorkMemory.expectValue(out.size() + size);
       }

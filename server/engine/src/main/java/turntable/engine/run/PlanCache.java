@@ -9,6 +9,7 @@ import turntable.engineapi.PlanHash;
 import turntable.engineapi.Reply;
 import turntable.engineapi.Slots;
 import turntable.engineapi.StatementText;
+import turntable.sql.memory.WorkMemory;
 import turntable.sql.plan.Rewritten;
 import turntable.sql.schema.Relation;
 
@@ -80,6 +81,8 @@ public final class PlanCache {
               postgres.form() instanceof StatementText.Plain(String sql) ? sql.length() : 0;
           case StatementText.Spark(Rewritten spark) -> spark.program().toString().length();
         };
-    return Math.clamp(PLAN_BYTES + characters * BYTES_PER_CHARACTER, 0, Integer.MAX_VALUE);
+    // A short text may expand to a huge plan, which shows in the memory that compiling it took.
+    long bytes = Math.max(characters * BYTES_PER_CHARACTER, WorkMemory.largestStep());
+    return Math.clamp(PLAN_BYTES + bytes, 0, Integer.MAX_VALUE);
   }
 }

@@ -3,16 +3,19 @@ package turntable.proxy.admin;
 import java.time.Duration;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Member;
+import turntable.controlapi.ControlProtocol;
 import turntable.net.Deadline;
 import turntable.net.Method;
+import turntable.net.TimeLimits;
 import turntable.net.Transport;
+import turntable.proxy.dispatch.Errand;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 
 /** Puts questions to the controller. */
 public record ControllerClient(Transport transport, Catalog catalog) {
-  /** It may have to check every table first. */
-  private static final Duration WAIT = Duration.ofMinutes(5);
+  /** It may have to check every table first. Only its progress keeps a statement waiting. */
+  private static final Duration LONGEST_WORK = Duration.ofHours(1);
 
   <Q, R> R ask(Method<Q, R> method, Q request) {
     Member controller =
@@ -20,7 +23,14 @@ public record ControllerClient(Transport transport, Catalog catalog) {
             .findFirst()
             .orElseThrow(
                 () -> new SqlException(SqlState.SERIALIZATION_FAILURE, "no controller is running"));
-    return Transport.await(
-        transport.call(controller.address(), method, request, Deadline.after(WAIT)));
+    return new Errand(
+            () -> catalog.fleet().members().contains(controller),
+            () ->
+                transport.call(
+                    controller.address(),
+                    ControlProtocol.CHECKING,
+                    Method.NOTHING,
+                    Deadline.after(TimeLimits.SILENCE)))
+        .await(transport.call(controller.address(), method, request, Deadline.after(LONGEST_WORK)));
   }
 }

@@ -3,7 +3,6 @@ package turntable.proxy.admin;
 import static turntable.proxy.admin.Procedures.action;
 import static turntable.proxy.admin.Procedures.text;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -19,8 +18,9 @@ import turntable.controlapi.RecordWriter;
 import turntable.controlapi.TablePattern;
 import turntable.metadata.Entries;
 import turntable.metadata.Item;
-import turntable.net.Deadline;
 import turntable.net.Transport;
+import turntable.proxy.dispatch.Effect;
+import turntable.proxy.dispatch.RetryBudget;
 import turntable.proxy.spi.Procedure;
 import turntable.proxy.spi.SessionInfo;
 import turntable.sql.SqlException;
@@ -139,7 +139,7 @@ public final class MigrationProcedures {
         return;
       }
       entry =
-          Transport.await(catalog.entry(entry.name(), Deadline.after(Duration.ofSeconds(8))))
+          Transport.await(catalog.entry(entry.name(), RetryBudget.current().remaining()))
               .orElseThrow();
     }
     throw new SqlException(SqlState.SERIALIZATION_FAILURE, "the migration keeps changing");
@@ -159,6 +159,7 @@ public final class MigrationProcedures {
     }
     if (last.state() == State.RUNNING) {
       change(session, Set.of(State.RUNNING), State.PAUSED);
+      Effect.notePossible();
     }
     commit(
         start(

@@ -35,13 +35,20 @@ public final class Effect {
     }
   }
 
+  /** Also for a statement that has committed only a part of its effect so far. */
+  public static void notePossible() {
+    if (CURRENT.isBound()) {
+      CURRENT.get().state = State.POSSIBLE;
+    }
+  }
+
   /** Makes the statement's own commit, whose outcome may remain unknown. */
   public static <T> T committing(Supplier<T> commit) {
     try {
       return commit.get();
     } catch (SqlException failure) {
-      if (failure.state() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN && CURRENT.isBound()) {
-        CURRENT.get().state = State.POSSIBLE;
+      if (failure.state() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
+        notePossible();
       }
       throw failure;
     }

@@ -1,8 +1,9 @@
 package turntable.proxy.dispatch;
 
 import java.time.Duration;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Member;
 import turntable.catalog.api.ReadPoint;
@@ -13,22 +14,19 @@ import turntable.engineapi.EngineProtocol;
 import turntable.net.Deadline;
 import turntable.net.Method;
 import turntable.net.RpcException;
-import turntable.net.Transport;
-import turntable.sql.SqlException;
-import turntable.sql.SqlState;
+import turntable.net.TimeLimits;
 import turntable.sql.schema.Definition;
 
 /**
  * Has an engine node work on a table's indexes, a step at a time. If that node fails, another goes
- * on. Each call throws if it is cancelled, or no node has got on for a while.
+ * on. Each call throws if it is cancelled, or at the statement's deadline.
  */
 public final class IndexBuilding {
   /** A smaller table is read quickly anyway, and is left to the controller. */
   private static final long MIN_ROWS = 2048;
 
-  private static final Duration ANSWER_WAIT = Duration.ofSeconds(8);
-  private static final Duration MAX_TROUBLE = Duration.ofSeconds(30);
-  private static final Duration PAUSE = Duration.ofMillis(200);
+  /** Only to free the call. An {@link Errand} ends the wait far sooner. */
+  private static final Duration LONGEST_STEP = Duration.ofHours(1);
 
   private record Newest(TableHead head, long position) {}
 
@@ -38,6 +36,8 @@ public final class IndexBuilding {
 
   /** It stays with one node through flips, as any can do the work. */
   private @Nullable Member node;
+
+  private @Nullable Errand errand;
 
   IndexBuilding(Links links, long tableId, Cancellation cancellation) {
     this.links = links;
@@ -57,7 +57,8 @@ public final class IndexBuilding {
                       || ask(
                           table,
                           EngineProtocol.BUILD_INDEXES,
-                          new EngineProtocol.TableAt(tableId, table.position)));
+                          new EngineProtocol.TableAt(tableId, table.position),
+                          done -> done));
     }
   }
 
@@ -93,39 +94,60 @@ public final class IndexBuilding {
                         definition,
                         index,
                         unique,
-                        last));
+                        last),
+                    _ -> true);
               });
     }
     return reached;
   }
 
   private <R> R step(R ifDropped, Function<Newest, R> work) {
-    Deadline patience = Deadline.after(MAX_TROUBLE);
-    while (true) {
-      cancellation.throwIfCancelled();
-      try {
-        ReadPoint point =
-            Transport.await(
-                links.catalog().readPoint(new long[] {tableId}, Deadline.after(ANSWER_WAIT)));
+    try (RetryBudget budget = RetryBudget.resume()) {
+      while (true) {
+        cancellation.throwIfCancelled();
+        ReadPoint point = links.readPoint(new long[] {tableId}, budget);
         TableHead head = point.tables().get(tableId);
-        return head == null ? ifDropped : work.apply(new Newest(head, point.position()));
-      } catch (RpcException e) {
-        if (patience.passed()) {
-          throw new SqlException(SqlState.SERIALIZATION_FAILURE, String.valueOf(e.getMessage()));
+        try {
+          return head == null ? ifDropped : work.apply(new Newest(head, point.position()));
+        } catch (RpcException e) {
+          node = null;
+          budget.backOff("no engine node could work on the index in time: " + e.getMessage());
         }
-        node = null;
-        LockSupport.parkNanos(PAUSE.toNanos());
       }
     }
   }
 
-  private <Q, R> R ask(Newest table, Method<Q, R> method, Q request) {
-    node = node != null ? node : links.nodes().writer(table.head.route().engine(), tableId);
-    if (node == null) {
-      throw new RpcException(
-          RpcException.Reason.NOT_SENT, "no node of the table's engine is running");
+  private <Q, R> R ask(Newest table, Method<Q, R> method, Q request, Predicate<R> isProgress) {
+    if (node == null || errand == null) {
+      Member chosen = links.nodes().writer(table.head.route().engine(), tableId);
+      if (chosen == null) {
+        throw new RpcException(
+            RpcException.Reason.NOT_SENT, "no node of the table's engine is running");
+      }
+      node = chosen;
+      errand =
+          new Errand(
+              () -> links.nodes().isInFleet(chosen) && !links.nodes().isSuspect(chosen),
+              () -> stepsDoneOn(chosen));
     }
-    return Transport.await(
-        links.transport().call(node.address(), method, request, Deadline.after(ANSWER_WAIT)));
+    R answer =
+        errand.await(
+            links.transport().call(node.address(), method, request, Deadline.after(LONGEST_STEP)));
+    if (isProgress.test(answer)) {
+      errand.noteProgress(RetryBudget.current());
+    }
+    return answer;
+  }
+
+  /** Of all its builds, since this table's may be queued behind them. */
+  private CompletableFuture<Long> stepsDoneOn(Member builder) {
+    return links
+        .transport()
+        .call(
+            builder.address(),
+            EngineProtocol.INDEX_BUILDS,
+            Method.NOTHING,
+            Deadline.after(TimeLimits.SILENCE))
+        .thenApply(all -> all.builds().stream().mapToLong(EngineProtocol.IndexBuild::done).sum());
   }
 }

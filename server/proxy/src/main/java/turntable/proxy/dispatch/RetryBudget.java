@@ -32,8 +32,11 @@ public final class RetryBudget implements AutoCloseable {
   /** Less may be a run of waits that were each too brief to tell from computing. */
   private static final long SURELY_COMPUTED_NANOS = Duration.ofMillis(500).toNanos();
 
-  /** A long script could never finish if all its waits were added up. */
-  private static final int MAX_SHARERS = 16;
+  /**
+   * A script of any length meets some slow steps even on a calm cluster. So it may wait this much
+   * longer in all: one part for so many that its finished statements did not wait.
+   */
+  private static final int WORK_PER_SPARE_WAIT = 10;
 
   private static final long LONG_WORK_NANOS = TimeLimits.LONGEST_SILENCE.toNanos();
 
@@ -50,8 +53,8 @@ public final class RetryBudget implements AutoCloseable {
 
   private int retries;
 
-  /** How many statements have had this deadline before the present one. */
-  private int sharers;
+  /** How far the deadline has been put off since the present statement began. */
+  private long earnedNanos;
 
   /** The last attempt's work, as far as it still counts against the deadline. */
   private long workedNanos;
@@ -124,6 +127,7 @@ public final class RetryBudget implements AutoCloseable {
     creditedNanos += measured + estimated;
     if (measured + estimated > doubted) {
       deadline = new Deadline(deadline.nanoTime() + measured + estimated - doubted);
+      earnedNanos += measured + estimated - doubted;
     }
   }
 
@@ -134,9 +138,10 @@ public final class RetryBudget implements AutoCloseable {
   public void goOnToNext() {
     firstLost = null;
     lostTwo = false;
-    if (++sharers >= MAX_SHARERS) {
-      restart();
-    }
+    deadline =
+        new Deadline(deadline.nanoTime() + earnedNanos / WORK_PER_SPARE_WAIT)
+            .atMost(TimeLimits.STATEMENT);
+    earnedNanos = 0;
   }
 
   /** For the first statement of a request. */
@@ -144,7 +149,7 @@ public final class RetryBudget implements AutoCloseable {
     changedAt = System.nanoTime();
     deadline = new Deadline(changedAt + TimeLimits.STATEMENT.toNanos());
     doubtedNanos = TimeLimits.DOUBTED.toNanos();
-    sharers = 0;
+    earnedNanos = 0;
     piecesNanos = 0;
     firstLost = null;
     lostTwo = false;
@@ -245,6 +250,13 @@ public final class RetryBudget implements AutoCloseable {
       piecesNanos = 0;
       deadline = Deadline.after(TimeLimits.STATEMENT);
     }
+  }
+
+  /** For time within a step in which another node was seen to get on with the statement's work. */
+  void noteWork(long nanos) {
+    attemptNanos = nanos;
+    noteProgress();
+    noteGettingOn();
   }
 
   /** For when the last attempt finished one part of the work, and others follow in this step. */

@@ -17,6 +17,7 @@ import turntable.metadata.Entries;
 import turntable.metadata.Item;
 import turntable.metadata.Mirror;
 import turntable.net.Deadline;
+import turntable.net.RpcException;
 import turntable.proxy.dispatch.RetryBudget;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
@@ -85,7 +86,11 @@ public final class Quarantines {
               : Quarantine.TYPE.replace(item.entry(), next);
       if (writer.commit(
           Stream.concat(Stream.of(own), Stream.of(also)).toArray(EntryChange[]::new))) {
-        mirror.confirmed(deadline);
+        try {
+          mirror.confirmed(deadline);
+        } catch (RpcException _) {
+          // The change is made, and the next read point brings it to the mirror.
+        }
         return;
       }
     }

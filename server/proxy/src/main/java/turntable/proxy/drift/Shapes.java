@@ -17,10 +17,10 @@ import org.jspecify.annotations.Nullable;
 import turntable.controlapi.Caller;
 import turntable.controlapi.ControlProtocol;
 import turntable.controlapi.KnownShape;
-import turntable.kernel.vector.Vectors;
 import turntable.proxy.dispatch.Statement;
 import turntable.proxy.plan.PlanCache;
 import turntable.sql.function.ScalarFunction;
+import turntable.sql.memory.ValueSizes;
 
 /** The shapes that this proxy has seen, and what it has yet to tell the controller about them. */
 final class Shapes {
@@ -70,7 +70,7 @@ final class Shapes {
   }
 
   private static long bytesOf(List<@Nullable Object> parameters) {
-    return parameters.stream().mapToLong(Vectors::valueBytes).sum();
+    return parameters.stream().mapToLong(ValueSizes::of).sum();
   }
 
   /** Notes a run. After a statement's first in a zone, this is one look-up. */

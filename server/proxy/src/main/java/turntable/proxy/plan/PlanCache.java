@@ -6,8 +6,11 @@ import com.github.benmanes.caffeine.cache.Interner;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.engineapi.StatementText;
+import turntable.sql.memory.ValueSizes;
 import turntable.sql.plan.BoundStatement;
+import turntable.sql.plan.Expr;
 import turntable.sql.plan.Plan;
+import turntable.sql.plan.Plans;
 import turntable.sql.plan.Program;
 import turntable.sql.plan.Source;
 import turntable.sql.type.SqlType;
@@ -33,6 +36,9 @@ public final class PlanCache {
 
   /** Longer statements are bulk inserts, which seldom come twice. */
   private static final int MAX_TEXT_LENGTH = 1 << 16;
+
+  /** More than the views and wide tables of everyday statements add. */
+  private static final int LEAST_EXCESS_BYTES = 256 << 10;
 
   private record Weighed(CachedPlan plan, int bytes) {}
 
@@ -120,7 +126,9 @@ public final class PlanCache {
         key,
         plan,
         program == bound.program() ? TREE_BYTES_PER_CHARACTER : SHARED_BYTES_PER_CHARACTER);
-    templates.learn(key, plan, names);
+    if (excessBytes(key, plan) == 0) {
+      templates.learn(key, plan, names);
+    }
     return plan;
   }
 
@@ -130,8 +138,29 @@ public final class PlanCache {
     return plan;
   }
 
+  /** What its trees take if views, copied operands or constants make them far outgrow its text. */
+  private static long excessBytes(Key key, CachedPlan plan) {
+    long[] bytes = {0};
+    for (Plan query : plan.bound().program().queries()) {
+      boolean _ =
+          Plans.anyExpression(
+              query,
+              expr -> {
+                bytes[0] +=
+                    TREE_BYTES_PER_CHARACTER
+                        + (expr instanceof Expr.Constant constant
+                            ? ValueSizes.of(constant.value())
+                            : 0);
+                return false;
+              });
+    }
+    return bytes[0] > bytesOfUnshared(key.text()) + LEAST_EXCESS_BYTES ? bytes[0] : 0;
+  }
+
   private void put(Key key, CachedPlan plan, int bytesPerCharacter) {
-    Weighed entry = new Weighed(plan, BYTES_PER_PLAN + bytesPerCharacter * key.text().length());
+    long bytes =
+        BYTES_PER_PLAN + (long) bytesPerCharacter * key.text().length() + excessBytes(key, plan);
+    Weighed entry = new Weighed(plan, Math.clamp(bytes, 0, Integer.MAX_VALUE));
     if (bytesPerCharacter == SHARED_BYTES_PER_CHARACTER) {
       plans.put(key, entry);
     } else if (plans.asMap().replace(key, entry) == null) {

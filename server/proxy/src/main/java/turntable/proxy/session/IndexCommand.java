@@ -22,7 +22,6 @@ import turntable.proxy.dispatch.Cancellation;
 import turntable.proxy.dispatch.Effect;
 import turntable.proxy.dispatch.IndexBuilding;
 import turntable.proxy.dispatch.Result;
-import turntable.proxy.dispatch.RetryBudget;
 import turntable.proxy.dispatch.StalePlanException;
 import turntable.proxy.rows.RowSource;
 import turntable.proxy.session.Planned.Recipe;
@@ -165,7 +164,7 @@ final class IndexCommand {
   }
 
   private void checkWhole(Candidate candidate) {
-    RetryBudget.current().restart();
+
     TableHead head = head(candidate.tableId());
     Editor editor = editor();
     tableOf(candidate, editor);
@@ -247,7 +246,7 @@ final class IndexCommand {
           FIRST_WAIT_MILLIS << Math.min(Integer.numberOfTrailingZeros(attempt), MAX_DOUBLINGS);
       cancellation.limitLockWaits(concurrently ? wait : 0);
       try {
-        RetryBudget.current().restart();
+
         T result = change.apply(editor());
         indexed = transaction.newlyIndexed();
         if (result instanceof Candidate) {

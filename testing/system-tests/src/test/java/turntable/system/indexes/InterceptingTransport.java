@@ -7,10 +7,10 @@ import turntable.net.Method;
 import turntable.net.Transport;
 
 /** A node's network, whose calls a test steps into. */
-abstract class InterceptingTransport implements Transport {
+public abstract class InterceptingTransport implements Transport {
   private final Transport network;
 
-  InterceptingTransport(Transport network) {
+  protected InterceptingTransport(Transport network) {
     this.network = network;
   }
 

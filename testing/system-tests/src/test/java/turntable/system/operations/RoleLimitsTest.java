@@ -91,6 +91,26 @@ class RoleLimitsTest {
     }
   }
 
+  @Test
+  void aTimeLimitCoversPlanningTheCommitAndAComparison() throws SQLException {
+    asAdministrator(
+        "CREATE TABLE compared (id int); INSERT INTO compared VALUES (1); GRANT ALL ON compared TO PUBLIC");
+    asAdministrator("ALTER TABLE compared SET ENGINE b");
+    asAdministrator("CALL turntable.verify_table('public', 'compared', true)");
+    String pairs =
+        "SELECT count(*) FROM compared, generate_series(1, %1$d) a, generate_series(1, %1$d) b WHERE a + b + id < 0";
+    // Only a shape that has passed its check is compared.
+    asAdministrator("SET turntable.engine = 'b'; " + pairs.formatted(2));
+    try (Connection connection = role("brief", "turntable.time_limit = '500ms'").connect()) {
+      connection.setNetworkTimeout(Runnable::run, 30_000);
+      assertFails(connection, "SELECT strpos(repeat('a', 4000000), repeat('a', 2000000) || 'b')", "57014");
+      assertFails(connection, "DECLARE k CURSOR WITH HOLD FOR SELECT pg_sleep(600)", "57014");
+      assertFails(connection, pairs.formatted(500_000), "57014");
+    } finally {
+      asAdministrator("CALL turntable.verify_table('public', 'compared', false)");
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"a", "b"})
   void beyondItsMemoryAQuerySpillsOrFails(String engine) throws SQLException {

@@ -17,6 +17,7 @@ public final class NumberReader {
   private final StringBuilder digits = new StringBuilder();
   private String sign = "";
   private int at;
+  private int point = -1;
 
   private NumberReader(String text, NumberTemplate template) {
     this.text = text;
@@ -60,12 +61,13 @@ public final class NumberReader {
       takeSign(template.has("PR") ? "+-<" : "+-");
     }
     char c = peek();
-    int point = digits.indexOf(".");
+
     boolean kept =
         Texts.isDigit(c)
             ? point < 0 || digits.length() - point <= template.after
             : c == '.' && point < 0 && template.has(".");
     if (kept) {
+      point = c == '.' ? digits.length() : point;
       digits.append(c);
     }
     boolean signMayFollow = sign.isEmpty() && !digits.isEmpty();

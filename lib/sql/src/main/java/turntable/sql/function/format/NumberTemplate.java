@@ -13,6 +13,9 @@ import turntable.sql.function.format.Template.Item;
  * sign.
  */
 final class NumberTemplate {
+  /** Room for the longest numeric. */
+  private static final int MAX_DIGITS = 200_000;
+
   final List<Item> items;
   int before;
   int after;
@@ -87,6 +90,10 @@ final class NumberTemplate {
       before++;
     }
     zerosEnd = zero ? before + after : zerosEnd;
+    if (before + after + shift > MAX_DIGITS) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED, "a template can have at most " + MAX_DIGITS + " digits");
+    }
   }
 
   private static void forbid(boolean violated, String message) {

@@ -50,11 +50,18 @@ public final class NumberWriter {
     lastShown =
         fill && template.has(".") && digits.contains(".")
             ? Math.max(
-                digits.replaceFirst("0+$", "").length() - 1,
-                Math.min(digits.length() - 1, template.zerosEnd - blanks))
+                lastNonZero(digits), Math.min(digits.length() - 1, template.zerosEnd - blanks))
             : -1;
     slots =
         width + template.after - (signPending || blanks > 0 ? 0 : 1) + (template.has(".") ? 1 : 0);
+  }
+
+  private static int lastNonZero(String digits) {
+    int last = digits.length() - 1;
+    while (last >= 0 && digits.charAt(last) == '0') {
+      last--;
+    }
+    return last;
   }
 
   /** The value is a Long, a Double, a BigDecimal or a NonFinite. */

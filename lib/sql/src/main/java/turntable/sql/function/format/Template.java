@@ -5,6 +5,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.memory.Effort;
+import turntable.sql.memory.WorkMemory;
 import turntable.sql.type.Texts;
 
 /** A template split into keywords and literal characters. */
@@ -32,6 +34,8 @@ final class Template {
   private static final List<String> NUMBER_KEYWORDS =
       words(", . 0 9 B C D EEEE FM G L MI PL PR RN SG SP S TH V");
 
+  private static final long BYTES_PER_ITEM = 96;
+
   private Template() {}
 
   private static List<String> words(String text) {
@@ -47,11 +51,14 @@ final class Template {
   }
 
   private static List<Item> split(String template, List<String> keywords, boolean dates) {
+    WorkMemory.expect(BYTES_PER_ITEM * template.length());
+    Effort effort = new Effort();
     String upper = Texts.upper(template);
     List<Item> items = new ArrayList<>();
     boolean quoted = false;
     int at = 0;
     while (at < template.length()) {
+      effort.add(keywords.size());
       boolean fill = dates && !quoted && (upper.startsWith("FM", at) || upper.startsWith("TM", at));
       at += fill ? 2 : 0;
       String keyword = quoted ? null : keywordAt(template, upper, at, keywords);

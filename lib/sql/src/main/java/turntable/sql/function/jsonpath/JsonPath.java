@@ -26,7 +26,7 @@ public final class JsonPath {
       Json document, Json.Fields variables, boolean silent, Environment environment) {
     List<Json> found = new ArrayList<>();
     Walk walk = new Walk(lax, document, variables, environment, document, 0);
-    Supplier<Boolean> search = () -> walk.each(root, found::add);
+    Supplier<Boolean> search = () -> walk.each(root, value -> Walk.keep(value, found));
     var _ = silent ? Walk.unlessFailed(search) : search.get();
     return found;
   }

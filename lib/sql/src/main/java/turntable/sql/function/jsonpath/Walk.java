@@ -22,6 +22,7 @@ import turntable.sql.type.Json;
 import turntable.sql.type.Json.Fields;
 import turntable.sql.type.Json.Items;
 import turntable.sql.type.Numerics;
+import turntable.sql.type.SqlArrays;
 import turntable.sql.type.SqlType;
 import turntable.sql.type.Types;
 
@@ -35,6 +36,7 @@ record Walk(
     boolean lax, Json root, Fields variables, Environment environment, Json current, int last) {
   /** Returns false if the sink stopped it. */
   boolean each(Step step, Predicate<Json> sink) {
+    environment.checkCancelled();
     return switch (step) {
       case Step.Context context ->
           sink.test(
@@ -98,8 +100,14 @@ record Walk(
   /** An operand's values. */
   List<Json> all(Step step) {
     List<Json> values = new ArrayList<>();
-    unwrapped(step, values::add);
+    unwrapped(step, value -> keep(value, values));
     return values;
+  }
+
+  /** Subscripts can repeat a value any number of times. */
+  static boolean keep(Json value, List<Json> values) {
+    SqlArrays.expectElements(values.size());
+    return values.add(value);
   }
 
   /** A strict path is followed to its end, as an error anywhere counts. */
@@ -109,7 +117,7 @@ record Walk(
       return all(signed.operand()).stream().anyMatch(value -> value.typeName().equals("number"));
     }
     List<Json> values = new ArrayList<>();
-    each(step, value -> values.add(value) && !lax);
+    each(step, value -> keep(value, values) && !lax);
     return !values.isEmpty();
   }
 
@@ -186,7 +194,7 @@ record Walk(
 
   private int index(Step step) {
     List<Json> values = new ArrayList<>();
-    each(step, values::add);
+    each(step, value -> keep(value, values));
     BigInteger index = single(values, SqlState.INVALID_SQL_JSON_SUBSCRIPT).toBigInteger();
     if (index.bitLength() >= Integer.SIZE) {
       throw badSubscript();

@@ -9,6 +9,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.function.regex.Automaton.Piece;
+import turntable.sql.memory.WorkMemory;
 import turntable.sql.type.Environment;
 import turntable.sql.type.Texts;
 
@@ -33,6 +34,11 @@ public final class Regex {
     }
   }
 
+  /** Far more than fits in an automaton, unless it is nearly all comments or bracket lists. */
+  private static final int MAX_LENGTH = 1 << 20;
+
+  private static final long BYTES_PER_CHARACTER = 64;
+
   private final Piece root;
   private final Node tree;
   private final int stateCount;
@@ -41,6 +47,8 @@ public final class Regex {
   private final boolean hasBackReferences;
 
   public Regex(String pattern, Options options) {
+    RegexParser.require(pattern.length() <= MAX_LENGTH, "regular expression is too complex");
+    WorkMemory.expect(BYTES_PER_CHARACTER * pattern.length());
     RegexParser parser = new RegexParser(pattern, options);
     tree = parser.parse();
     Automaton automaton = new Automaton();

@@ -1,5 +1,6 @@
 package turntable.sql.function.regex;
 
+import turntable.sql.memory.Effort;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -13,6 +14,9 @@ import turntable.sql.type.Texts;
 
 /** Parses PostgreSQL's "advanced" syntax. */
 final class RegexParser {
+  /** Testing one character against so many takes about as long as a pause. */
+  private static final int LONG_LIST = 256;
+
   /** The most parentheses in one expression, which keeps recursion within the stack. */
   private static final int MAX_PARENTHESES = 250;
 
@@ -186,7 +190,10 @@ final class RegexParser {
     IntPredicate[] all = members.toArray(IntPredicate[]::new);
     IntPredicate any =
         folded(c -> {
-          for (IntPredicate member : all) {
+          if (all.length > LONG_LIST) {
+ Effort.pause();
+ }
+ for (IntPredicate member : all) {
             if (member.test(c)) {
               return true;
             }

@@ -16,7 +16,7 @@ import turntable.sql.type.Environment;
 
 /** Runs pieces of an automaton over one text, following every path at once. */
 final class Simulation {
-  private static final int STEPS_BETWEEN_CHECKS = 1 << 14;
+  private static final int VISITS_BETWEEN_CHECKS = 1 << 15;
 
   /** The states that wait for a character, each with the start of its attempt, earliest first. */
   private static final class Threads {
@@ -45,6 +45,7 @@ final class Simulation {
   private final Environment environment;
   private final long[] visitedAt;
   private long step;
+  private long visits;
 
   Simulation(String text, int stateCount, Environment environment) {
     this.text = text;
@@ -150,6 +151,7 @@ final class Simulation {
         continue;
       }
       visitedAt[state.id] = mark;
+      visits++;
       if (state.id == piece.exit().id) {
         into.finished = start;
       } else if (state.condition instanceof Node.OneOf) {
@@ -178,9 +180,10 @@ final class Simulation {
   }
 
   private long nextMark() {
-    if (++step % STEPS_BETWEEN_CHECKS == 0) {
+    if (++visits >= VISITS_BETWEEN_CHECKS) {
+      visits = 0;
       environment.checkCancelled();
     }
-    return step;
+    return ++step;
   }
 }
