@@ -28,7 +28,7 @@ public final class ValueSizes {
         yield OBJECT_BYTES + Math.max(sampled * step, (long) REFERENCE_BYTES * list.size());
       }
       case BigDecimal number -> OBJECT_BYTES + number.precision() / 2;
- case Long _, Double _, Boolean _ -> NUMBER_BYTES;
+      case Long _, Double _, Boolean _ -> NUMBER_BYTES;
       default -> OBJECT_BYTES;
     };
   }

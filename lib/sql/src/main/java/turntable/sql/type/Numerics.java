@@ -1,10 +1,10 @@
 package turntable.sql.type;
 
-import turntable.sql.memory.Effort;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.memory.Effort;
 
 /** The limits, order and text of numerics. A value is a BigDecimal or a {@link NonFinite}. */
 public final class Numerics {
@@ -13,7 +13,7 @@ public final class Numerics {
 
   private static final int LONG_DIGITS = 2000;
 
- private Numerics() {}
+  private Numerics() {}
 
   public static int compare(Object left, Object right) {
     if (left instanceof BigDecimal a && right instanceof BigDecimal b) {

@@ -1,7 +1,5 @@
 package turntable.sql.type;
 
-import turntable.sql.memory.ValueSizes;
-import turntable.sql.memory.Effort;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -12,6 +10,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.memory.Effort;
+import turntable.sql.memory.ValueSizes;
 import turntable.sql.memory.WorkMemory;
 
 /** Array values. Further dimensions are nested lists, and only a catalog's vectors start at 0. */

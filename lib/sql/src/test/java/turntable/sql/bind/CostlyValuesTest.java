@@ -73,7 +73,8 @@ class CostlyValuesTest {
 
   @Test
   void aPowerOutOfRangeIsNotWorkedOut() {
-    assertEnds("power(1.0000001, 1e100000)", PAUSES_BEFORE_CANCEL, SqlState.NUMERIC_VALUE_OUT_OF_RANGE);
+    assertEnds(
+        "power(1.0000001, 1e100000)", PAUSES_BEFORE_CANCEL, SqlState.NUMERIC_VALUE_OUT_OF_RANGE);
   }
 
   @Test

@@ -52,7 +52,7 @@ final class CursorCommands {
   }
 
   private Answer declare(Statement.Declare declare, Prepared.Utility written, Call call) {
-    if (!declare.hold() && !session.transaction().inAnyBlock()) {
+    if (!declare.hold() && call.last() && !session.transaction().inAnyBlock()) {
       throw new SqlException(
           SqlState.NO_ACTIVE_SQL_TRANSACTION,
           "DECLARE CURSOR can only be used in transaction blocks");

@@ -62,7 +62,7 @@ final class SchemaCommands {
   }
 
   Answer lock(Statement.LockTable lock, Call call) {
-    if (!transaction.inAnyBlock()) {
+    if (call.last() && !transaction.inAnyBlock()) {
       throw new SqlException(
           SqlState.NO_ACTIVE_SQL_TRANSACTION, "LOCK TABLE can only be used in transaction blocks");
     }

@@ -32,10 +32,8 @@ class SilencesTest {
   /** Twice the promise, for a busy machine. */
   private static final Duration IN_TIME = Duration.ofSeconds(20);
 
-  private static final BiPredicate<Method<?, ?>, Object> NONE = (_, _) -> false;
-
   private EmbeddedCluster cluster;
-  private volatile BiPredicate<Method<?, ?>, Object> unanswered = NONE;
+  private volatile BiPredicate<Method<?, ?>, Object> unanswered = (_, _) -> false;
 
   @BeforeAll
   void start(@TempDir Path root) {
@@ -51,7 +49,7 @@ class SilencesTest {
 
   @AfterEach
   void heal() {
-    unanswered = NONE;
+    unanswered = (_, _) -> false;
   }
 
   private Transport silenced(Transport network) {

@@ -103,7 +103,8 @@ class RoleLimitsTest {
     asAdministrator("SET turntable.engine = 'b'; " + pairs.formatted(2));
     try (Connection connection = role("brief", "turntable.time_limit = '500ms'").connect()) {
       connection.setNetworkTimeout(Runnable::run, 30_000);
-      assertFails(connection, "SELECT strpos(repeat('a', 4000000), repeat('a', 2000000) || 'b')", "57014");
+      assertFails(
+          connection, "SELECT strpos(repeat('a', 4000000), repeat('a', 2000000) || 'b')", "57014");
       assertFails(connection, "DECLARE k CURSOR WITH HOLD FOR SELECT pg_sleep(600)", "57014");
       assertFails(connection, pairs.formatted(500_000), "57014");
     } finally {

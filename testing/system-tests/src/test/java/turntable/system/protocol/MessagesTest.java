@@ -140,9 +140,8 @@ final class MessagesTest {
             query("VACUUM t; SELECT 1"),
             query("LOCK t")),
         same(
-            "statements before one Sync are no block",
+            "statements before one Sync share a transaction",
             run("LOCK t"),
-            run("SELECT 1"),
             SYNC,
             run("SELECT 1"),
             run("VACUUM t")),

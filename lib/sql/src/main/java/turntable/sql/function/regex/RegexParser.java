@@ -1,6 +1,5 @@
 package turntable.sql.function.regex;
 
-import turntable.sql.memory.Effort;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.function.IntPredicate;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.function.regex.Node.Appetite;
+import turntable.sql.memory.Effort;
 import turntable.sql.type.Texts;
 
 /** Parses PostgreSQL's "advanced" syntax. */
@@ -191,9 +191,9 @@ final class RegexParser {
     IntPredicate any =
         folded(c -> {
           if (all.length > LONG_LIST) {
- Effort.pause();
- }
- for (IntPredicate member : all) {
+            Effort.pause();
+          }
+          for (IntPredicate member : all) {
             if (member.test(c)) {
               return true;
             }
