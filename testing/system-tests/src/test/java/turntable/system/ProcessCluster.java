@@ -24,7 +24,10 @@ public final class ProcessCluster implements Server {
                         "--memory",
                         "8000",
                         "--port",
-                        String.valueOf(FreePorts.block())),
+                        String.valueOf(
+                            directory.exists()
+                                ? EmbeddedCluster.unchecked(directory::description).endpointPort()
+                                : FreePorts.block())),
                     Stream.of(sizeOptions))
                 .toArray(String[]::new))
         .checked();

@@ -1,19 +1,16 @@
 package turntable.cli.monitor;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
-import java.io.IOException;
 import java.net.HttpURLConnection;
-import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
@@ -21,6 +18,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Catalog;
 import turntable.catalog.api.Member;
+import turntable.cli.monitor.MonitorPort.Page;
 import turntable.net.Deadline;
 import turntable.net.RpcException;
 import turntable.net.Transport;
@@ -32,14 +30,22 @@ import turntable.net.Transport;
 public final class Monitor implements AutoCloseable {
   private static final Duration MAX_CATALOG_WAIT = Duration.ofSeconds(2);
 
+  private static final int MAX_THREADS = 256;
+
   private final List<Consumer<Exposition>> sources = new CopyOnWriteArrayList<>();
   private volatile Supplier<Optional<String>> trouble = () -> Optional.of("starting");
-  private volatile @Nullable HttpServer server;
+  private volatile @Nullable MonitorPort server;
   private volatile BooleanSupplier refilling = () -> false;
 
-  /** As many as the server's limit on connections. */
+  /** Not virtual threads: those queue behind statements. */
   private final ExecutorService threads =
-      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("monitor-", 1).factory());
+      new ThreadPoolExecutor(
+          0,
+          MAX_THREADS,
+          1,
+          TimeUnit.MINUTES,
+          new SynchronousQueue<>(),
+          Thread.ofPlatform().daemon().name("monitor-", 1).factory());
 
   /**
    * For a load balancer. To HAProxy, 404 means to send no more clients but leave those that are
@@ -47,26 +53,8 @@ public final class Monitor implements AutoCloseable {
    */
   private volatile IntSupplier accepting = () -> HttpURLConnection.HTTP_UNAVAILABLE;
 
-  public void listen(String host, int port) throws IOException {
-    HttpServer made;
-    try {
-      made = HttpServer.create(new InetSocketAddress(host, port), 0);
-    } catch (IOException e) {
-      throw new IllegalArgumentException(
-          "cannot listen on http_port " + port + ": " + e.getMessage(), e);
-    }
-    made.createContext(
-        "/",
-        exchange -> {
-          try (exchange) {
-            answer(exchange);
-          }
-        });
-    // Not virtual threads: those queue behind statements, and a busy node would pass for a frozen
-    // one.
-    made.setExecutor(threads);
-    made.start();
-    server = made;
+  public void listen(String host, int port) {
+    server = new MonitorPort(host, port, this::answer);
   }
 
   public void add(Consumer<Exposition> source) {
@@ -105,35 +93,33 @@ public final class Monitor implements AutoCloseable {
     trouble = () -> Optional.of("stopping");
   }
 
-  private void answer(HttpExchange exchange) throws IOException {
-    switch (exchange.getRequestMethod() + " " + exchange.getRequestURI().getPath()) {
-      case "GET /health" -> {
-        Optional<String> found = trouble.get();
-        send(exchange, found.isEmpty() ? 200 : 503, found.orElse("ok") + "\n");
-      }
-      case "GET /accepting" -> exchange.sendResponseHeaders(accepting.getAsInt(), -1);
-      case "GET /metrics" -> {
-        Exposition page = new Exposition();
-        page.value("healthy", "1 if /health says ok.", trouble.get().isEmpty() ? 1 : 0);
-        sources.forEach(source -> source.accept(page));
-        send(exchange, 200, page.toString());
-      }
-      default -> exchange.sendResponseHeaders(404, -1);
-    }
+  private CompletableFuture<Page> answer(String request) {
+    return switch (request) {
+      case "GET /health" -> CompletableFuture.supplyAsync(this::health, threads);
+      case "GET /metrics" -> CompletableFuture.supplyAsync(this::metrics, threads);
+      case "GET /accepting" ->
+          CompletableFuture.completedFuture(new Page(accepting.getAsInt(), ""));
+      default -> CompletableFuture.completedFuture(new Page(404, ""));
+    };
   }
 
-  private static void send(HttpExchange exchange, int status, String text) throws IOException {
-    byte[] body = text.getBytes(UTF_8);
-    exchange.getResponseHeaders().set("Content-Type", "text/plain; version=0.0.4; charset=utf-8");
-    exchange.sendResponseHeaders(status, body.length);
-    exchange.getResponseBody().write(body);
+  private Page health() {
+    Optional<String> found = trouble.get();
+    return new Page(found.isEmpty() ? 200 : 503, found.orElse("ok") + "\n");
+  }
+
+  private Page metrics() {
+    Exposition page = new Exposition();
+    page.value("healthy", "1 if /health says ok.", trouble.get().isEmpty() ? 1 : 0);
+    sources.forEach(source -> source.accept(page));
+    return new Page(200, page.toString());
   }
 
   @Override
   public void close() {
-    HttpServer running = server;
+    MonitorPort running = server;
     if (running != null) {
-      running.stop(0);
+      running.close();
     }
     threads.shutdownNow();
   }

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -27,7 +28,7 @@ public final class Console implements AutoCloseable {
   private static final Pattern REPORT = Pattern.compile("/drift/([0-9]{1,18})");
   private static final Map<String, String> FILES =
       Map.of("/console.css", "text/css", "/console.js", "text/javascript");
-  private static final int THREADS = 8;
+  private static final int TURNS = 8;
 
   /** Opens a connection to the endpoint as a user. It must not wait long for a silent proxy. */
   public interface Login {
@@ -45,9 +46,12 @@ public final class Console implements AutoCloseable {
   }
 
   private final HttpServer server;
+
+  /** A request that is still arriving has a thread, but no turn. */
   private final ExecutorService threads =
-      Executors.newFixedThreadPool(
-          THREADS, Thread.ofPlatform().daemon().name("console-", 1).factory());
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("console-", 1).factory());
+
+  private final Semaphore turns = new Semaphore(TURNS, true);
   private final SignIns signIns = new SignIns();
   private final Login login;
   private final Supplier<NodeHealth> health;
@@ -86,7 +90,12 @@ public final class Console implements AutoCloseable {
     try {
       WebRequest request = WebRequest.read(exchange);
       user = signIns.find(request.cookies().getOrDefault(cookie, ""));
-      response = respond(request, user, exchange.getResponseHeaders());
+      turns.acquireUninterruptibly();
+      try {
+        response = respond(request, user, exchange.getResponseHeaders());
+      } finally {
+        turns.release();
+      }
     } catch (IllegalArgumentException _) {
       response = Response.problem(400, "The request is too large, or wrongly encoded.");
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static turntable.system.Monitoring.get;
 
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
@@ -14,6 +15,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -119,6 +122,27 @@ class PortsTest {
       }
     }
     assertThat(get(cluster.description().consolePort(), "/").statusCode()).isEqualTo(401);
+  }
+
+  @Test
+  void unfinishedRequestsDoNotHoldTheConsole() throws Exception {
+    int port = EmbeddedCluster.shared().description().consolePort();
+    List<Socket> unfinished = new ArrayList<>();
+    try {
+      while (unfinished.size() < 16) {
+        unfinished.add(new Socket(InetAddress.getLoopbackAddress(), port));
+        unfinished.getLast().getOutputStream().write("GET / HTTP/1.1\r\n".getBytes(UTF_8));
+      }
+      try (Socket whole = new Socket(InetAddress.getLoopbackAddress(), port)) {
+        whole.setSoTimeout(60_000);
+        whole.getOutputStream().write("GET / HTTP/1.0\r\n\r\n".getBytes(UTF_8));
+        assertThat(new String(whole.getInputStream().readNBytes(12), UTF_8)).endsWith("401");
+      }
+    } finally {
+      for (Socket socket : unfinished) {
+        socket.close();
+      }
+    }
   }
 
   private static Method.Nothing ping(Network from, NodeDescription node) {
