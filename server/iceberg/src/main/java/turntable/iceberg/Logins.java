@@ -6,6 +6,7 @@ import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.Base64;
 import java.util.HexFormat;
 import java.util.Optional;
 import java.util.function.Function;
@@ -33,13 +34,17 @@ import turntable.sql.SqlState;
  * new password ends them.
  */
 final class Logins {
-  static final Duration TOKEN_LIFE = Duration.ofHours(1);
+  private static final Duration TOKEN_LIFE = Duration.ofHours(1);
+
+  /** A client is told that its token ends this much sooner, so it has time to get another. */
+  private static final Duration TOKEN_GRACE = Duration.ofMinutes(1);
 
   /** Readers do not renew keys during a scan. Rights are checked at each use anyway. */
   private static final Duration KEY_LIFE = Duration.ofDays(1);
 
   private static final Duration CATALOG_WAIT = Duration.ofSeconds(8);
   private static final Pattern CLAIM = Pattern.compile("\\p{XDigit}{48}");
+  private static final Pattern TOKEN_PARTS = Pattern.compile("[.-]");
   private static final HexFormat HEX = HexFormat.of();
 
   /** The definitions as of {@code position}, which was confirmed after the request arrived. */
@@ -68,6 +73,13 @@ final class Logins {
                 : Refusal.Kind.FORBIDDEN,
             refused.getMessage());
       }
+    }
+  }
+
+  record Token(String text, long secondsLeft) {
+    @Override
+    public String toString() {
+      return "Token";
     }
   }
 
@@ -118,17 +130,39 @@ final class Logins {
     return caller.admitted();
   }
 
-  String newToken(Caller caller) {
-    Claim claim =
-        new Claim(caller.role().id(), 0, clock.instant().plus(TOKEN_LIFE).getEpochSecond());
-    return claim.text() + "-" + sign(claim, caller);
+  Token newToken(Caller caller) {
+    return token(
+        new Claim(caller.role().id(), 0, clock.instant().plus(TOKEN_LIFE).getEpochSecond()),
+        caller);
+  }
+
+  /**
+   * A token buys no more time. It is not refused, as Iceberg's Java client would then never ask
+   * again: that client sends its password only once it sees that its token has ended.
+   */
+  Token sameToken(String token) {
+    Caller caller = byToken(token);
+    return token(Claim.parse(TOKEN_PARTS.split(token, -1)[0]).orElseThrow(), caller);
+  }
+
+  /** The middle part is laid out as a JSON web token's, where clients look for the end. */
+  private Token token(Claim claim, Caller caller) {
+    long end = claim.expiry() - TOKEN_GRACE.toSeconds();
+    String shown =
+        Base64.getUrlEncoder()
+            .withoutPadding()
+            .encodeToString(("{\"exp\":" + end + "}").getBytes(UTF_8));
+    return new Token(
+        String.join(".", claim.text(), shown, sign(claim, caller)),
+        Math.max(1, end - clock.instant().getEpochSecond()));
   }
 
   Caller byToken(String token) {
-    String[] halves = token.split("-", 2);
-    return Claim.parse(halves[0])
-        .filter(claim -> claim.tableId() == 0 && halves.length == 2)
-        .flatMap(claim -> holder(claim).filter(caller -> same(halves[1], sign(claim, caller))))
+    String[] parts = TOKEN_PARTS.split(token, -1);
+    return Claim.parse(parts[0])
+        .filter(claim -> claim.tableId() == 0)
+        .flatMap(claim ->
+            holder(claim).filter(caller -> same(parts[parts.length - 1], sign(claim, caller))))
         .orElseThrow(
             () -> new Refusal(Refusal.Kind.NOT_LOGGED_IN, "the token is wrong or has expired"))
         .admitted();

@@ -18,6 +18,7 @@ import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
 import turntable.iceberg.Logins.Caller;
 import turntable.metadata.Item;
@@ -192,31 +193,38 @@ final class RestCatalog implements Requests.Service {
     Map<String, String> form =
         form(new String(exchange.getRequestBody().readNBytes(MAX_FORM_BYTES), UTF_8));
     String secret = form.get("client_secret");
-    Caller caller =
+    String earlier = credential(exchange, "Bearer");
+    Logins.Token token =
         secret != null
-            ? logins.byPassword(form.getOrDefault("client_id", ""), secret)
-            : byHeader(exchange);
+            ? logins.newToken(logins.byPassword(form.getOrDefault("client_id", ""), secret))
+            : earlier != null ? logins.sameToken(earlier) : logins.newToken(byHeader(exchange));
     return Map.of(
         "access_token",
-        logins.newToken(caller),
+        token.text(),
         "token_type",
         "bearer",
         "expires_in",
-        Logins.TOKEN_LIFE.toSeconds(),
+        token.secondsLeft(),
         "issued_token_type",
         "urn:ietf:params:oauth:token-type:access_token");
   }
 
-  private Caller byHeader(HttpExchange exchange) {
+  private static @Nullable String credential(HttpExchange exchange, String scheme) {
     String[] words =
         requireNonNullElse(exchange.getRequestHeaders().getFirst("Authorization"), "")
             .split(" ", 2);
-    if (words.length == 2 && words[0].equalsIgnoreCase("Bearer")) {
-      return logins.byToken(words[1]);
+    return words.length == 2 && words[0].equalsIgnoreCase(scheme) ? words[1] : null;
+  }
+
+  private Caller byHeader(HttpExchange exchange) {
+    String token = credential(exchange, "Bearer");
+    if (token != null) {
+      return logins.byToken(token);
     }
-    if (words.length == 2 && words[0].equalsIgnoreCase("Basic")) {
+    String basic = credential(exchange, "Basic");
+    if (basic != null) {
       String[] pair =
-          decoded(() -> new String(Base64.getDecoder().decode(words[1]), UTF_8)).split(":", 2);
+          decoded(() -> new String(Base64.getDecoder().decode(basic), UTF_8)).split(":", 2);
       return logins.byPassword(pair[0], pair.length == 2 ? pair[1] : "");
     }
     throw new Refusal(Refusal.Kind.NOT_LOGGED_IN, "set the catalog's credential to USER:PASSWORD");

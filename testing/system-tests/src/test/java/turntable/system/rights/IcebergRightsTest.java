@@ -10,9 +10,11 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.Base64;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -58,12 +60,24 @@ class IcebergRightsTest {
     }
   }
 
-  private static String newToken() throws IOException, InterruptedException {
+  private static String token(String authorization) throws IOException, InterruptedException {
     return "Bearer "
         + ClusterDirectory.JSON
-            .readTree(send("POST", "/v1/oauth/tokens", PASSWORD).body())
+            .readTree(send("POST", "/v1/oauth/tokens", authorization).body())
             .get("access_token")
             .asText();
+  }
+
+  @Test
+  void aTokenBuysNoMoreTimeAndShowsItsEnd() throws Exception {
+    String first = token(PASSWORD);
+    while (token(PASSWORD).equals(first)) {
+      Thread.sleep(50);
+    }
+    assertThat(token(first)).isEqualTo(first);
+    byte[] claims = Base64.getUrlDecoder().decode(first.split("\\.", -1)[1]);
+    assertThat(ClusterDirectory.JSON.readTree(claims).get("exp").asLong())
+        .isLessThan(Instant.now().plusSeconds(3600).getEpochSecond());
   }
 
   @ParameterizedTest
@@ -75,7 +89,7 @@ class IcebergRightsTest {
   })
   void aPasswordAndAnEarlierTokenAreRefused(String close, String reopen, int status)
       throws Exception {
-    String token = newToken();
+    String token = token(PASSWORD);
     String database = cluster.endpoint().database();
     assertThat(send("GET", TABLE, token).statusCode()).isEqualTo(200);
     admin.must(close.formatted(database));
