@@ -9,6 +9,7 @@ import turntable.sql.SqlState;
 import turntable.sql.function.Casts;
 import turntable.sql.plan.Expr;
 import turntable.sql.plan.Plan;
+import turntable.sql.schema.MissingRelations;
 import turntable.sql.schema.Relation;
 import turntable.sql.syntax.Expression;
 import turntable.sql.type.SqlType;
@@ -116,6 +117,16 @@ record Scope(
     }
     if (SYSTEM_COLUMNS.contains(name)) {
       throw SqlException.unsupported("system column " + name).at(position);
+    }
+    for (Scope level = this; level != null; level = level.parent) {
+      for (Range range : level.ranges) {
+        Relation relation = range.wholeRow().relation();
+        if (relation != null
+            && (parts.size() == 1 || parts.get(parts.size() - 2).equals(range.name()))
+            && MissingRelations.lacks(relation, name)) {
+          throw SqlException.unsupported("the column " + relation.name() + "." + name).at(position);
+        }
+      }
     }
     String shown = parts.size() == 1 ? '"' + name + '"' : parts.get(parts.size() - 2) + "." + name;
     throw new SqlException(SqlState.UNDEFINED_COLUMN, "column " + shown + " does not exist")

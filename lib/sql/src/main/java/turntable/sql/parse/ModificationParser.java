@@ -86,7 +86,7 @@ final class ModificationParser {
     Expression predicate = null;
     boolean inferred = in.at("(");
     if (inferred) {
-      for (Expression key : in.parenthesizedList(OperandParser::operand)) {
+      for (Expression key : in.parenthesizedList(ModificationParser::conflictKey)) {
         if (key instanceof Expression.ColumnName name && name.parts().size() == 1) {
           columns.add(new ColumnTarget(name.parts().getFirst(), name.position()));
         } else {
@@ -110,6 +110,14 @@ final class ModificationParser {
         setClauses(in),
         QueryParser.clause(in, "where"),
         position);
+  }
+
+  private static Expression conflictKey(Tokens in) {
+    Expression key = OperandParser.operand(in);
+    if (in.at("collate") || in.peek().isName()) {
+      throw in.unsupported("a collation or an operator class in ON CONFLICT");
+    }
+    return key;
   }
 
   private static Update update(Tokens in, @Nullable With with) {

@@ -98,6 +98,9 @@ final class OperandParser {
     if (in.accept("array")) {
       return in.at("(") ? new ArrayQuery(QueryParser.parenthesized(in), position) : array(in);
     }
+    if (in.at("collation", "for")) {
+      throw in.unsupported("COLLATION FOR");
+    }
     Expression special = in.peek(1).is("(") ? keywordCall(in, position) : null;
     if (special == null) {
       special = CallParser.valueFunction(in);

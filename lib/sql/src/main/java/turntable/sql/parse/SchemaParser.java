@@ -75,12 +75,24 @@ final class SchemaParser {
         if (options.name() != null) {
           throw Tokens.syntaxError("invalid sequence option SEQUENCE NAME", in.position());
         }
-        yield new CreateSequence(
-            name,
-            temporary,
-            ifNotExists,
-            options,
-            in.accept("owned", "by") ? owningColumn(in) : null);
+        CreateSequence create =
+            new CreateSequence(
+                name,
+                temporary,
+                ifNotExists,
+                options,
+                in.accept("owned", "by") ? owningColumn(in) : null);
+        in.refuse(
+            "a sequence's option after OWNED BY",
+            "as",
+            "no",
+            "cycle",
+            "increment",
+            "start",
+            "minvalue",
+            "maxvalue",
+            "cache");
+        yield create;
       }
       case SCHEMA -> schema(in);
       case MATERIALIZED_VIEW -> {

@@ -118,6 +118,9 @@ final class SessionParser {
     if (in.accept("time", "zone")) {
       return new SetSetting("timezone", timeZone(in), local);
     }
+    if (in.accept("xml", "option")) {
+      return new SetSetting("xmloption", List.of(in.expectAny("content", "document")), local);
+    }
     if (in.accept("session", "authorization")) {
       return new SetSetting("session_authorization", values(in), local);
     }

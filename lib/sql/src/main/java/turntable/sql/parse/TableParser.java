@@ -151,6 +151,7 @@ final class TableParser {
 
   static ColumnDefinition column(String name, Tokens in) {
     TypeName type = TypeParser.type(in);
+    in.refuse("a column's COMPRESSION", "compression");
     String behindSerial = type.array() ? null : SERIAL_TYPES.get(type.name().name());
     Boolean notNull = behindSerial != null ? Boolean.TRUE : null;
     Sourced<Expression> defaultValue = null;

@@ -13,6 +13,13 @@ public final class MissingRelations {
 
   private MissingRelations() {}
 
+  /** Whether PostgreSQL's system relation has a column that this one lacks. */
+  public static boolean lacks(Relation relation, String column) {
+    return relation.definition() instanceof Definition.SystemView
+        && NameList.contains(
+            MissingRelations.class, "postgres-columns.txt", relation.name() + "." + column);
+  }
+
   public static SqlException error(QualifiedName name) {
     String inFull = Objects.requireNonNullElse(name.schema(), "pg_catalog") + "." + name.name();
     return NameList.contains(MissingRelations.class, "postgres-relations.txt", inFull)

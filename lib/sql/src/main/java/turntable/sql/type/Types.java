@@ -68,7 +68,27 @@ public final class Types {
           "regprocedure",
           "regoper",
           "regoperator",
-          "regconfig");
+          "regconfig",
+          "cid",
+          "pg_node_tree",
+          "pg_ndistinct",
+          "pg_dependencies",
+          "pg_mcv_list",
+          "xid8",
+          "aclitem",
+          "refcursor",
+          "regcollation",
+          "gtsvector",
+          "regdictionary",
+          "txid_snapshot",
+          "pg_snapshot",
+          "int4multirange",
+          "int8multirange",
+          "nummultirange",
+          "tsmultirange",
+          "tstzmultirange",
+          "datemultirange",
+          "cstring");
 
   private Types() {}
 
@@ -183,7 +203,7 @@ public final class Types {
   public static SqlType named(String name, List<Integer> modifiers) {
     SqlType type = BY_NAME.get(name);
     if (type == null) {
-      throw KNOWN_BUT_MISSING.contains(name)
+      throw KNOWN_BUT_MISSING.contains(name.startsWith("_") ? name.substring(1) : name)
           ? SqlException.unsupported("type " + name)
           : new SqlException(SqlState.UNDEFINED_OBJECT, "type \"" + name + "\" does not exist");
     }

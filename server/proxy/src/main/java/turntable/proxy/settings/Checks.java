@@ -142,15 +142,17 @@ final class Checks {
     if (!parts.matches()) {
       throw invalid(name, value);
     }
-    long size =
+    double size =
         parts.group(2).isEmpty()
             ? 1
-            : units.stream()
-                .filter(unit -> unit.name().equals(parts.group(2)))
-                .findFirst()
-                .orElseThrow(() -> invalid(name, value))
-                .size();
-    double amount = Math.rint(Double.parseDouble(parts.group(1)) * (double) size);
+            : units.equals(MILLISECONDS) && parts.group(2).equals("us")
+                ? 0.001
+                : units.stream()
+                    .filter(unit -> unit.name().equals(parts.group(2)))
+                    .findFirst()
+                    .orElseThrow(() -> invalid(name, value))
+                    .size();
+    double amount = Math.rint(Double.parseDouble(parts.group(1)) * size);
     if (amount < 0 || amount > Integer.MAX_VALUE) {
       throw invalid(name, value);
     }

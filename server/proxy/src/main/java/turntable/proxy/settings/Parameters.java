@@ -13,6 +13,7 @@ import turntable.proxy.settings.Parameter.Check;
 import turntable.sql.NameList;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.type.Texts;
 
 /** Every setting that a session has. */
 final class Parameters {
@@ -258,8 +259,8 @@ final class Parameters {
                 "synchronous_commit",
                 "on",
                 (name, value) ->
-                    Set.of("local", "remote_write", "remote_apply").contains(value)
-                        ? value
+                    Set.of("local", "remote_write", "remote_apply").contains(Texts.lower(value))
+                        ? Texts.lower(value)
                         : bool(name, value),
                 "Every commit is durable, whatever this says."),
             plain("xmloption", "content", oneOf("content", "document"), NO_EFFECT),

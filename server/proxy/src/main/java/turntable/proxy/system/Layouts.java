@@ -70,7 +70,9 @@ final class Layouts {
             kind,
             new Definition.SystemView(List.copyOf(columns)),
             null);
-    byId.put(id, relation);
+    if (byId.put(id, relation) != null) {
+      throw new IllegalStateException(name + " has another relation's id");
+    }
     bySchema
         .computeIfAbsent(schema, _ -> new ConcurrentSkipListMap<>(Texts::compare))
         .put(name, relation);
