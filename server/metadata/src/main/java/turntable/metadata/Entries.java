@@ -212,6 +212,13 @@ public final class Entries {
     return "nextval(" + Identifiers.literal(sqlName(sequence)) + "::regclass)";
   }
 
+  /** Whether anything outside a schema rests on what is in it. */
+  public boolean isNeededOutside(Item schema) {
+    return dependents(schema.id())
+        .flatMap(item -> Stream.concat(dependents(item.id()), naming(sqlName(item)).stream()))
+        .anyMatch(user -> user.parent() != schema.id());
+  }
+
   /** The tables and partitions whose defaults or checks name a relation by its {@link #sqlName}. */
   public List<Item> naming(String sqlName) {
     return dependents(Item.idOfName(sqlName))

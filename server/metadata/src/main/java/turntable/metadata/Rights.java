@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import turntable.catalog.api.Entry;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.plan.BoundStatement;
@@ -71,7 +72,7 @@ public record Rights(Entries entries, long roleId) {
     requireNames(uses);
     for (BoundStatement.Use use : uses) {
       Item object = administrator && use.viaViewId() == 0 ? null : entries.byId(use.relationId());
-      if (object == null) {
+      if (object == null || object.kind() == Entry.Kind.TYPE) {
         continue;
       }
       Item view = entries.byId(use.viaViewId());
@@ -84,7 +85,10 @@ public record Rights(Entries entries, long roleId) {
     }
   }
 
-  /** What it takes merely to name a statement's relations, as in a view that is being defined. */
+  /**
+   * What it takes merely to name a statement's relations and types, as in a view that is being
+   * defined.
+   */
   public void requireNames(List<BoundStatement.Use> uses) {
     if (administrator()) {
       return;
@@ -102,6 +106,7 @@ public record Rights(Entries entries, long roleId) {
     uses.stream()
         .filter(Rights::isDraw)
         .flatMap(use -> Stream.ofNullable(entries.byId(use.relationId())))
+        .filter(object -> object.kind() == Entry.Kind.SEQUENCE)
         .forEach(this::requireDraw);
   }
 

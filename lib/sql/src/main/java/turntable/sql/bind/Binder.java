@@ -107,13 +107,15 @@ public final class Binder {
   /** Checks a CHECK constraint, and returns the columns that it reads. */
   public static List<Definition.TableColumn> checkConstraint(
       Expression condition, Relation table, Namespace namespace) {
-    return RowExpression.of(condition, true, table, namespace).columns();
+    return RowExpression.of(condition, true, table, namespace.forObjectIn(table.schema()))
+        .columns();
   }
 
   /** Checks a generated column, and returns the columns that it reads. */
   public static List<Definition.TableColumn> checkGenerated(
       Definition.TableColumn column, Relation table, Namespace namespace) {
-    return GeneratedColumns.check(column, table, new Binding(namespace, List.of()));
+    return GeneratedColumns.check(
+        column, table, new Binding(namespace.forObjectIn(table.schema()), List.of()));
   }
 
   public static SqlType resolveType(TypeName name) {
@@ -150,7 +152,7 @@ public final class Binder {
   /** Binds a view's query as any statement that reads the view does. */
   public static BoundStatement bindView(Relation view, Namespace namespace) {
     return Binding.run(
-        namespace,
+        namespace.forObjectIn(view.schema()),
         List.of(),
         scope -> scope.binding().read(FromBinder.viewQuery(view, scope.binding())));
   }

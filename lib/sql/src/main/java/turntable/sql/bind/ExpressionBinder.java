@@ -192,7 +192,7 @@ final class ExpressionBinder {
   }
 
   private static Expr cast(Cast cast, Scope scope) {
-    SqlType type = TypeNames.resolve(cast.type(), scope.binding());
+    SqlType type = TypeNames.resolve(cast.type(), scope.binding(), scope.clause().isStored());
     Expr operand =
         type.array() && cast.operand() instanceof ArrayOf array
             ? CompositeBinder.array(array, type.plain(), scope)

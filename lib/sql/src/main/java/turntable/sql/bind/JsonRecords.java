@@ -56,7 +56,11 @@ final class JsonRecords {
       fields.add(
           new Field(
               column.name(),
-              field(object, column.name(), TypeNames.resolve(column.type(), binding), binding)));
+              field(
+                  object,
+                  column.name(),
+                  TypeNames.resolve(column.type(), binding, false),
+                  binding)));
     }
     return binding.project(objects, fields);
   }

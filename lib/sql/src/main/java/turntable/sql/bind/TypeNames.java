@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
+import turntable.sql.schema.Access;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Namespace;
 import turntable.sql.schema.Relation;
@@ -21,9 +22,10 @@ final class TypeNames {
 
   /**
    * The statement then depends on the type, if that is a declared one. A view's text names those
-   * with their schemas, so no type of the session's can take a built-in one's place there.
+   * with their schemas, so no type of the session's can take a built-in one's place there. Naming a
+   * type takes a right on its schema, unless the text is a stored one.
    */
-  static SqlType resolve(TypeName name, Binding binding) {
+  static SqlType resolve(TypeName name, Binding binding, boolean stored) {
     TypeName meant =
         binding.slots().inView()
             ? new TypeName(
@@ -31,14 +33,16 @@ final class TypeNames {
             : name;
     SqlType type = resolve(meant, binding.slots().namespace());
     if (type.named() instanceof NamedType.Declared declared) {
-      binding
-          .slots()
-          .dependOn(
-              new Relation(
-                  declared.entryId(),
-                  declared.schema(),
-                  declared.name(),
-                  new Definition.Type(declared.type())));
+      Relation entry =
+          new Relation(
+              declared.entryId(),
+              declared.schema(),
+              declared.name(),
+              new Definition.Type(declared.type()));
+      binding.slots().dependOn(entry);
+      if (!stored) {
+        binding.slots().need(entry, Access.Privilege.USAGE);
+      }
     }
     return type;
   }

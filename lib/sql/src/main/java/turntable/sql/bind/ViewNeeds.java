@@ -37,7 +37,7 @@ public final class ViewNeeds {
     }
     ViewNeeds found = new ViewNeeds();
     Binding.run(
-        namespace,
+        namespace.forObjectIn(view.schema()),
         List.of(),
         scope -> {
           found.sources.clear();

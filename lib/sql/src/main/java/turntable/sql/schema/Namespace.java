@@ -32,6 +32,11 @@ public interface Namespace {
     return null;
   }
 
+  /** For the stored texts of an object in this schema, which may be another session's. */
+  default Namespace forObjectIn(String schema) {
+    return this;
+  }
+
   /** Holds just the enums and domains that these columns are made of. */
   static Namespace ofTypes(List<Definition.TableColumn> columns) {
     return new Namespace() {

@@ -20,6 +20,7 @@ import turntable.sql.plan.Exprs;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Namespace;
 import turntable.sql.schema.Relation;
+import turntable.sql.schema.StoredObject;
 import turntable.sql.syntax.Expression;
 import turntable.sql.syntax.QualifiedName;
 import turntable.sql.syntax.SchemaChange;
@@ -200,15 +201,18 @@ final class Domains {
                   + "\" uses it");
         }
         editor.workspace().lock(user);
-        if (editor
-            .workspace()
-            .anyRow(
-                user,
-                "SELECT 1 FROM (SELECT %s AS value FROM %s) AS stored WHERE NOT (%s\n) LIMIT 1"
-                    .formatted(
-                        Identifiers.quote(column.name()),
-                        editor.entries().sqlName(user),
-                        condition))) {
+        // The domain's owner needs no right on the tables that use it.
+        if (!user.rel().options().contains(StoredObject.Rel.UNPOPULATED)
+            && editor
+                    .workspace()
+                    .firstText(
+                        List.of(user),
+                        "SELECT 'found' FROM (SELECT %s AS value FROM %s) AS stored WHERE NOT (%s\n) LIMIT 1"
+                            .formatted(
+                                Identifiers.quote(column.name()),
+                                editor.entries().sqlName(user),
+                                condition))
+                != null) {
           throw new SqlException(
               state,
               "column \""

@@ -24,6 +24,7 @@ import turntable.sql.schema.Access;
 import turntable.sql.schema.Access.Privilege;
 import turntable.sql.schema.Definition;
 import turntable.sql.schema.Definition.TableColumn;
+import turntable.sql.schema.Relation;
 import turntable.sql.schema.StoredObject;
 import turntable.sql.syntax.QualifiedName;
 
@@ -85,14 +86,33 @@ public final class Editor {
                 "column \"" + name + "\" of relation \"" + table.name() + "\" does not exist"));
   }
 
+  /** The system catalog or view that a name means, if it means one. */
+  public @Nullable Relation systemRelation(QualifiedName name) {
+    for (String schema : schemasFor(name)) {
+      if (workspace.scope().find(entries(), schema, name.name()) != null) {
+        return null;
+      }
+      Relation found =
+          SystemCatalog.SCHEMAS.contains(schema)
+              ? workspace.names().find(schema, name.name())
+              : null;
+      if (found != null) {
+        return found;
+      }
+    }
+    return null;
+  }
+
+  private List<String> schemasFor(QualifiedName name) {
+    return name.schema() == null ? workspace.scope().searchPath() : List.of(name.schema());
+  }
+
   /** A table, view, sequence or index. */
   public @Nullable Item findRelation(QualifiedName name) {
-    for (String schema :
-        name.schema() == null ? workspace.scope().searchPath() : List.of(name.schema())) {
-      if (SystemCatalog.SCHEMAS.contains(schema)
-          && workspace.names().find(schema, name.name()) != null) {
-        throw Rights.denied("permission denied: \"" + name.name() + "\" is a system catalog");
-      }
+    if (systemRelation(name) != null) {
+      throw Rights.denied("permission denied: \"" + name.name() + "\" is a system catalog");
+    }
+    for (String schema : schemasFor(name)) {
       Item item = workspace.scope().find(entries(), schema, name.name());
       if (item != null && item.kind() != Entry.Kind.TYPE) {
         rights().require(get(item.parent()), Privilege.USAGE);

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
@@ -80,6 +81,19 @@ public final class RoleUse {
       }
     }
     return conditions;
+  }
+
+  /** Whether it changes a role, but not what that role may do. */
+  public static boolean keepsRights(EntryChange change, Supplier<Entries> entries) {
+    if (!(change instanceof EntryChange.Replace(Entry entry, var _))
+        || entry.kind() != Entry.Kind.ROLE) {
+      return false;
+    }
+    Item before = entries.get().byId(entry.id());
+    StoredObject.Role after = (StoredObject.Role) StoredObject.fromBytes(entry.definition());
+    return before != null
+        && before.role().administrator() == after.administrator()
+        && before.role().memberOf().equals(after.memberOf());
   }
 
   static SqlException dropped(long roleId) {

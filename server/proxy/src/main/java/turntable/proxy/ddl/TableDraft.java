@@ -214,6 +214,7 @@ final class TableDraft {
   }
 
   TableColumn withSequence(TableColumn column, SequenceOptions options, Identity identity) {
+    editor.rights().require(schema, Access.Privilege.CREATE);
     String sequenceName =
         options.name() != null ? options.name() : freeRelationName(List.of(column.name()), "seq");
     Item sequence =
@@ -263,6 +264,7 @@ final class TableDraft {
 
   /** Each of the shape's keys is a column. */
   Key addKey(@Nullable String stated, IndexKind kind, IndexShape shape) {
+    editor.rights().require(schema, Access.Privilege.CREATE);
     boolean primary = kind == IndexKind.PRIMARY_KEY;
     if (primary && primaryKey != null) {
       throw secondPrimaryKey();

@@ -41,6 +41,9 @@ public final class Vacuums {
             SqlState.FEATURE_NOT_SUPPORTED,
             "ANALYZE option must be specified when a column list is provided");
       }
+      if (editor.systemRelation(named.table()) != null) {
+        continue;
+      }
       Item table = editor.relation(named.table());
       if (table.kind() == Entry.Kind.TABLE) {
         named.columns().forEach(column -> Editor.column(table, column));

@@ -65,6 +65,18 @@ public final class Names implements Namespace {
     return item == null || item.kind() != Entry.Kind.TYPE ? null : entries.asRelation(item);
   }
 
+  @Override
+  public Namespace forObjectIn(String schema) {
+    if (!schema.startsWith(Scope.TEMP_PREFIX) || schema.equals(scope.tempSchema())) {
+      return this;
+    }
+    Names theirs =
+        new Names(
+            entries, new Scope(scope.searchPath(), schema, scope.database()), system, aliases);
+    theirs.database = database;
+    return theirs;
+  }
+
   /** Makes the plan depend on the declared types among these, which no text names. */
   public Names dependingOn(List<SqlType> types) {
     for (SqlType type : types) {

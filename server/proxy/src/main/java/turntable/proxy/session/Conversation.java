@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import turntable.net.Deadline;
 import turntable.net.EagerThreads;
 import turntable.proxy.dispatch.Cancellation;
@@ -19,6 +21,7 @@ import turntable.sql.memory.WorkMemory;
 
 /** Answers a client's messages in order, from its login to its goodbye. */
 final class Conversation {
+  private static final Logger LOG = LoggerFactory.getLogger(Conversation.class);
   private final Session session;
   private final Connection connection;
   private final Statements statements;
@@ -61,6 +64,15 @@ final class Conversation {
       memory.finish();
       leavePlace();
       statements.endEarlyRead();
+      tidyUp();
+    }
+  }
+
+  private void tidyUp() {
+    try {
+      new RetryBudget().during(statements::dropWhatRestsOnTemporaries);
+    } catch (RuntimeException failure) {
+      LOG.warn("A session's temporary objects could not be dropped: {}", failure.getMessage());
     }
   }
 

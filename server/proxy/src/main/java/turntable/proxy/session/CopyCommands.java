@@ -119,6 +119,9 @@ final class CopyCommands {
     session.transaction().confirmedEntries();
     Editor editor =
         new Editor(new SessionWorkspace(session, planning, queries, List.of(), List.of()));
+    if (editor.systemRelation(name) != null) {
+      throw SqlException.unsupported("COPY of a system catalog without a query");
+    }
     Item item = editor.relation(name);
     if ((item.kind() != Entry.Kind.TABLE && item.partition() == null)
         || item.partitioning() != null) {

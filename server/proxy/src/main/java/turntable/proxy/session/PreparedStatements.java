@@ -1,5 +1,7 @@
 package turntable.proxy.session;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -30,6 +32,7 @@ final class PreparedStatements {
 
   private final Map<String, Prepared> byName = new HashMap<>();
   private final Map<String, String> commands = new HashMap<>();
+  private final Map<String, Long> times = new HashMap<>();
   private final Set<String> counted = new HashSet<>();
   private final Charge memory = MemoryAccount.ofHeap().open("this session's prepared statements");
 
@@ -57,6 +60,9 @@ final class PreparedStatements {
       counted.add(name);
     }
     byName.put(name, statement);
+    if (!name.isEmpty()) {
+      times.put(name, Session.now());
+    }
   }
 
   private static long bytesOf(Prepared statement) {
@@ -88,6 +94,7 @@ final class PreparedStatements {
             new SessionInfo.PreparedInfo(
                 each.getKey(),
                 commands.getOrDefault(each.getKey(), each.getValue().text()),
+                requireNonNull(times.get(each.getKey())),
                 each.getValue().parameters(),
                 commands.containsKey(each.getKey())))
         .toList();
@@ -95,6 +102,7 @@ final class PreparedStatements {
 
   void close(String name) {
     commands.remove(name);
+    times.remove(name);
     Prepared closed = byName.remove(name);
     if (closed != null && counted.remove(name)) {
       memory.remove(bytesOf(closed));

@@ -53,7 +53,10 @@ final class Session {
   private final long startTime = now();
   private final InetSocketAddress peer;
 
-  private @Nullable Values scopeValues;
+  /** All that a scope is worked out from. */
+  private record Basis(Values settings, long roleId, Object entries, @Nullable String temporary) {}
+
+  private @Nullable Basis scopeBasis;
   private Scope scope = Scope.of(List.of(), null);
 
   private long gaveWayAt;
@@ -70,6 +73,7 @@ final class Session {
   private volatile @Nullable Cancellation cursorRunning;
   private volatile String query = "";
   private volatile long statementTime;
+  private volatile long stateTime;
   private volatile State state = State.ACTIVE;
   private volatile boolean ending;
 
@@ -179,18 +183,23 @@ final class Session {
   }
 
   Scope scope() {
-    if (!settings.values().equals(scopeValues)
-        || !Objects.equals(scope.tempSchema(), temporary.name())) {
-      scopeValues = settings.values();
-      scope = Scope.of(namedSchemas(), temporary.name()).in(database.id());
+    Entries entries = transaction.entries();
+    Basis basis =
+        new Basis(settings.values(), roles.currentUser().id(), entries.stamp(), temporary.name());
+    if (!basis.equals(scopeBasis)) {
+      scopeBasis = basis;
+      scope = Scope.of(namedSchemas(entries), temporary.name()).in(database.id());
     }
     return scope;
   }
 
-  List<String> namedSchemas() {
-    return settings.values().searchPath().stream()
-        .map(name -> name.equals("$user") ? roles.currentName() : name)
-        .toList();
+  /** Without those that the current role may not use. */
+  List<String> namedSchemas(Entries entries) {
+    return UsableSchemas.among(
+        settings.values().searchPath().stream()
+            .map(name -> name.equals("$user") ? roles.currentUser().name() : name)
+            .toList(),
+        roles.rights(entries));
   }
 
   Names names(Entries entries, List<Relation> aliases) {
@@ -215,6 +224,7 @@ final class Session {
     statementTime = now();
     transaction.touch(statementTime);
     boolean wasIdle = state == State.IDLE;
+    stateTime = statementTime;
     state = State.ACTIVE;
     // The proxy may have just seen this session idle and ended it, and the client will then take
     // the statement as not run.
@@ -319,6 +329,7 @@ final class Session {
     cursorRunning = null;
     lastTerms = Terms.NONE;
     char status = transaction.status();
+    stateTime = now();
     state = status == 'I' ? State.IDLE : status == 'T' ? State.IN_TRANSACTION : State.ABORTED;
     settings.report(replies()::parameterStatus);
     replies().readyForQuery(status);
@@ -380,6 +391,7 @@ final class Session {
         startTime,
         transaction.startTime(),
         statementTime,
+        stateTime,
         shown,
         text);
   }

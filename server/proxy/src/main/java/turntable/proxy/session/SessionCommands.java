@@ -27,7 +27,7 @@ final class SessionCommands {
       case Statement.SetSetting set -> new SettingCommands(session).set(set);
       case Statement.Reset reset -> new SettingCommands(session).reset(reset);
       case Statement.Show show -> new SettingCommands(session).show(show, call);
-      case Statement.Discard discard -> discard(discard.what());
+      case Statement.Discard discard -> discard(discard.what(), call);
       case Statement.SetConstraints set -> queries.foreignKeys().setConstraints(set);
       case Statement.Unlisten _ -> Answer.done("UNLISTEN");
       case Statement.Prepare prepare -> {
@@ -98,9 +98,12 @@ final class SessionCommands {
   }
 
   /** Plans are shared and never stale, so they need no discarding. */
-  private Answer discard(Statement.Discarded what) {
+  private Answer discard(Statement.Discarded what, Call call) {
     if (what == Statement.Discarded.ALL) {
       session.transaction().requireAlone("DISCARD ALL");
+      if (session.temporary().isNeededOutside()) {
+        new SchemaCommands(session, planning, queries).discardTemporary(call);
+      }
       session.temporary().discard();
     }
     if (what == Statement.Discarded.ALL || what == Statement.Discarded.SEQUENCES) {

@@ -89,7 +89,7 @@ final class SessionView implements SessionInfo {
   @Override
   public List<String> schemas() {
     List<String> schemas = new ArrayList<>();
-    for (String name : session.namedSchemas().stream().distinct().toList()) {
+    for (String name : session.namedSchemas(entries()).stream().distinct().toList()) {
       // At the head of the path, the temporary schema counts before it is made.
       if (name.equals(Scope.TEMP) && (schemas.isEmpty() || tempSchema() != null)) {
         schemas.add(Scope.TEMP_PREFIX + processId());
@@ -135,6 +135,7 @@ final class SessionView implements SessionInfo {
                     each.user(),
                     each.application(),
                     "",
+                    0,
                     0,
                     0,
                     0,

@@ -124,7 +124,9 @@ final class SessionWorkspace implements Workspace {
 
   @Override
   public BoundStatement bind(Query query) {
-    return Binder.bindAsWritten(query, names(), types);
+    BoundStatement bound = Binder.bindAsWritten(query, names(), types);
+    session.roles().rights(entries).requireNames(bound.uses());
+    return bound;
   }
 
   @Override

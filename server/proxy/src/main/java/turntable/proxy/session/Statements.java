@@ -138,6 +138,9 @@ final class Statements {
         if (countsAsQuery(utility.tree())) {
           transaction.noteQueried();
         }
+        if (!(utility.tree() instanceof Statement.TransactionControl)) {
+          UsableSchemas.requireNamedBy(utility.tree(), session);
+        }
         yield execute(utility, call);
       }
     };
@@ -158,6 +161,21 @@ final class Statements {
   /** Only then may the last statement of an implicit transaction commit by itself. */
   boolean nothingAwaitsCommit() {
     return transaction.inBlock() || session.portals().toHold().isEmpty();
+  }
+
+  /** For a session that is ending, while it can still change the lasting tables. */
+  void dropWhatRestsOnTemporaries() {
+    if (session.temporary().name() == null) {
+      return;
+    }
+    transaction.rollback();
+    session.portals().closeAll();
+    if (session.temporary().isNeededOutside()) {
+      session.clock().forgetCancel();
+      session.clock().start(session.settings().values());
+      transaction.touch(Session.now());
+      schema.discardTemporary(new Call(List.of(), null, true));
+    }
   }
 
   /** For when the client is about to be told that it may send more, or has gone. */

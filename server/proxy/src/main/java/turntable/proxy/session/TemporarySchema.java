@@ -86,6 +86,16 @@ public final class TemporarySchema {
     }
   }
 
+  /** Whether a lasting default, check or column rests on a temporary object. */
+  boolean isNeededOutside() {
+    return name != null && isNeededOutside(RetryBudget.waitFor(services.mirror()::confirmed), name);
+  }
+
+  private static boolean isNeededOutside(Entries entries, String name) {
+    Item schema = entries.schema(name);
+    return schema != null && entries.isNeededOutside(schema);
+  }
+
   /** For a session that has ended. */
   void abandon() {
     if (name != null) {
@@ -96,7 +106,11 @@ public final class TemporarySchema {
   /** If the schema cannot be dropped now, goes on trying for as long as the proxy runs. */
   private static void abandon(Services services, String name) {
     try {
-      drop(services, name);
+      if (isNeededOutside(RetryBudget.waitFor(services.mirror()::confirmed), name)) {
+        LOG.warn("Lasting tables rest on schema {}: remove it with DROP SCHEMA ... CASCADE", name);
+      } else {
+        drop(services, name);
+      }
     } catch (SqlException | RpcException | StalePlanException failure) {
       LOG.warn("Schema {} could not be dropped yet: {}", name, failure.getMessage());
       try {

@@ -125,6 +125,9 @@ final class TransactionState {
   /** Whether the overlay hides a change that another session has committed. */
   private boolean overtaken;
 
+  /** Staged changes of a role's password or settings. A later committed change shows instead. */
+  private final Set<EntryChange> personal = new HashSet<>();
+
   /** Under REPEATABLE READ, once a statement has taken the snapshot. */
   private @Nullable SnapshotDefinitions snapshot;
 
@@ -389,8 +392,12 @@ final class TransactionState {
     }
     if (!committed.equals(overlayBase)) {
       overlayBase = committed;
-      overlay = committed.with(staged, overlay);
-      overtaken = staged.stream().anyMatch(committed::overtakes);
+      List<EntryChange> shown =
+          staged.stream()
+              .filter(change -> !(committed.overtakes(change) && personal.contains(change)))
+              .toList();
+      overlay = committed.with(shown, overlay);
+      overtaken = shown.stream().anyMatch(committed::overtakes);
     }
     return overlay;
   }
@@ -529,6 +536,9 @@ final class TransactionState {
   }
 
   void stage(EntryChange change) {
+    if (RoleUse.keepsRights(change, this::entries)) {
+      personal.add(change);
+    }
     work().stage(change);
     staged.add(change);
     if (change instanceof EntryChange.KeepSequence(long id, long alteration)) {
@@ -785,6 +795,7 @@ final class TransactionState {
     staged.subList(count, staged.size()).clear();
     overlayBase = null;
     overtaken = false;
+    personal.retainAll(staged);
     overlay = Entries.EMPTY;
   }
 

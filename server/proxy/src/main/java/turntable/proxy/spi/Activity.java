@@ -13,5 +13,6 @@ public record Activity(
     long sessionStart,
     long transactionStart,
     long statementStart,
+    long stateChange,
     String state,
     String query) {}

@@ -30,8 +30,9 @@ public interface SessionInfo {
     SOME
   }
 
-  /** A named prepared statement. */
-  record PreparedInfo(String name, String text, List<SqlType> parameters, boolean fromSql) {}
+  /** A named prepared statement, with when it was made in microseconds since 1970. */
+  record PreparedInfo(
+      String name, String text, long time, List<SqlType> parameters, boolean fromSql) {}
 
   record CursorInfo(
       String name, String text, boolean holdable, boolean binary, boolean scrollable) {}

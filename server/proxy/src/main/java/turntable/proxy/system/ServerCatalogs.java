@@ -110,6 +110,9 @@ final class ServerCatalogs {
             .with("backend_start", a -> timeOrNull(a.sessionStart()))
             .with("xact_start", a -> timeOrNull(a.transactionStart()))
             .with("query_start", a -> timeOrNull(a.statementStart()))
+            .with("state_change", a -> timeOrNull(a.stateChange()))
+            .with("wait_event_type", a -> a.state().startsWith("idle") ? "Client" : null)
+            .with("wait_event", a -> a.state().startsWith("idle") ? "ClientRead" : null)
             .with("state", Activity::state)
             .with("query", Activity::query)
             .constant("backend_type", "client backend"));
@@ -120,6 +123,7 @@ final class ServerCatalogs {
                 seek -> seek.directory().session().preparedStatements().stream())
             .with("name", SessionInfo.PreparedInfo::name)
             .with("statement", SessionInfo.PreparedInfo::text)
+            .with("prepare_time", SessionInfo.PreparedInfo::time)
             .with("from_sql", SessionInfo.PreparedInfo::fromSql)
             .with(
                 "parameter_types",

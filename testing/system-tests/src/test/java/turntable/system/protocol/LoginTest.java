@@ -6,12 +6,16 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static turntable.system.protocol.TwoProxiesTest.run;
 import static turntable.system.protocol.TwoProxiesTest.stateAfter;
 
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
+import java.util.Base64;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 import turntable.catalog.LocalCatalog;
 import turntable.catalog.api.Member;
 import turntable.client.Endpoint;
+import turntable.metadata.Verifier;
 import turntable.net.Address;
 import turntable.net.Network;
 import turntable.proxy.ProxyNode;
@@ -66,6 +71,25 @@ final class LoginTest {
     run(ann, "ALTER ROLE ann PASSWORD 'changed'");
     assertThat(refusal(() -> connect(port, "ann", "pässword"))).isEqualTo("28P01");
     assertThat(run(connect(port, "ann", "changed"), "SHOW is_superuser")).isEqualTo("off");
+  }
+
+  @Test
+  void anUnknownRolesSaltDoesNotComeFromThePassword() throws IOException {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), start(null).sqlPort())) {
+      int port = socket.getPort();
+      byte[] hello = "n,,n=,r=nonce".getBytes(UTF_8);
+      socket.getOutputStream().write(RawClient.startup(endpoint(port, "nobody", "")));
+      DataInputStream in = new DataInputStream(socket.getInputStream());
+      in.readByte();
+      in.skipNBytes(in.readInt() - 4L);
+      socket.getOutputStream().write(RawClient.message('p', "SCRAM-SHA-256", hello.length, hello));
+      in.readByte();
+      String challenge = new String(in.readNBytes(in.readInt() - 4), UTF_8);
+      byte[] salt = Verifier.decoy("nobody", "secret".getBytes(UTF_8)).salt();
+      assertThat(challenge)
+          .contains(",s=")
+          .doesNotContain(Base64.getEncoder().encodeToString(salt));
+    }
   }
 
   @Test

@@ -76,18 +76,17 @@ class HiddenValuesTest {
     try (Client admin = new Client(CLUSTER.connect(), "staged")) {
       admin.must(
           """
-          CREATE ROLE staged_group; CREATE USER staged_user PASSWORD 'pw' IN ROLE staged_group;
-          CREATE TABLE t AS SELECT 'secret' AS card;
-          GRANT USAGE ON SCHEMA staged TO staged_user; GRANT SELECT ON t TO staged_group
+          CREATE ROLE staged_group; CREATE USER staged_user PASSWORD 'pw';
+          CREATE TABLE t AS SELECT 'secret' AS card
           """);
       try (Client user = logIn("staged_user", "staged")) {
-        for (String read : List.of("TABLE t", "DECLARE c CURSOR FOR TABLE t")) {
-          admin.must("GRANT staged_group TO staged_user");
-          user.must("BEGIN", "ALTER ROLE staged_user SET work_mem = '8MB'", "TABLE t");
-          admin.must("REVOKE staged_group FROM staged_user");
+        for (String read : List.of("TABLE staged.t", "DECLARE c CURSOR FOR TABLE staged.t")) {
+          admin.must("ALTER ROLE staged_user SUPERUSER");
+          user.must("BEGIN", "GRANT staged_group TO staged_user", "TABLE staged.t");
+          admin.must("ALTER ROLE staged_user NOSUPERUSER");
           assertThat(user.run(read)).isEqualTo("error 40001");
           user.must("ROLLBACK");
-          assertThat(user.run(read)).isIn("error 42501", "error 25P01");
+          assertThat(user.run("TABLE staged.t")).isEqualTo("error 42501");
         }
       }
     }
