@@ -203,6 +203,14 @@ final class Alterations {
       case ValidateConstraint validate -> {
         hasConstraint(item, validate.name(), false);
         ForeignKeys keys = new ForeignKeys(editor);
+        if (Indexes.of(item, editor).stream()
+            .anyMatch(index ->
+                index.name().equals(validate.name()) && Indexes.index(index).isConstraint())) {
+          throw new SqlException(
+              SqlState.WRONG_OBJECT_TYPE,
+              "constraint \"%s\" of relation \"%s\" is not a foreign key or check constraint"
+                  .formatted(validate.name(), item.name()));
+        }
         keys.find(item, validate.name()).ifPresent(keys::validate);
       }
       case SchemaChange.RetimeConstraint retime -> {
@@ -269,7 +277,7 @@ final class Alterations {
         .options()
         .forEach(option -> options.removeIf(old -> old.startsWith(option.name() + "=")));
     if (change.set()) {
-      options.addAll(NewTables.storageOptions(change.options(), editor));
+      options.addAll(StorageOptions.of(change.options(), table.partitioning() != null, editor));
     }
     editor.replace(table, rel.withOptions(options));
   }
@@ -319,6 +327,7 @@ final class Alterations {
         || editor.isTemporary(item)) {
       throw SqlException.unsupported("moving this " + item.noun() + " to another schema");
     }
+    requireUnowned(item, "move an owned sequence into another schema");
     if (schema.id() == item.parent()) {
       return;
     }
@@ -379,7 +388,18 @@ final class Alterations {
     }
   }
 
+  private static void requireUnowned(Item item, String what) {
+    if (item.kind() == Entry.Kind.SEQUENCE
+        && ((Definition.Sequence) item.rel().definition()).ownerTableId() != 0) {
+      throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "cannot " + what)
+          .with('D', "Sequence \"" + item.name() + "\" is linked to a table.");
+    }
+  }
+
   private void setOwner(Item item, Item owner) {
+    if (item.kind() == Entry.Kind.SEQUENCE && item.access().owner() != owner.id()) {
+      requireUnowned(item, "change the owner of an owned sequence");
+    }
     Roles.requireMember(owner, editor);
     if (item.kind() != Entry.Kind.INDEX
         && item.access().owner() != owner.id()

@@ -54,6 +54,12 @@ final class Columns {
               "column \"" + name + "\" of relation \"" + table.name() + "\" already exists"));
       return;
     }
+    if (add.column().identity() != null
+        && !new PartitionTree(editor.entries(), table).partitions().isEmpty()) {
+      throw new SqlException(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "cannot recursively add identity column to table that has child tables");
+    }
     TableColumn column = draft.addColumn(add.column());
     String stored = column.generated() ? null : column.effectiveDefault();
     String expression = stored == null ? null : TypeMentions.closeExpression(stored);

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import turntable.catalog.api.Entry;
 import turntable.metadata.Item;
 import turntable.metadata.Link;
+import turntable.metadata.PartitionTree;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.function.Casts;
@@ -89,10 +90,44 @@ final class ForeignKeys {
   private String name(Item table, ForeignKeyConstraint written) {
     TableDraft draft = TableDraft.of(editor, table);
     if (written.name() == null) {
-      return GeneratedNames.choose(table.name(), written.columns(), "fkey", draft::hasConstraint);
+      Set<String> copies = namesOfCopies(table);
+      return GeneratedNames.choose(
+          table.name(),
+          written.columns(),
+          "fkey",
+          name -> draft.hasConstraint(name) || copies.contains(name));
     }
     draft.requireFreeConstraintName(written.name());
     return written.name();
+  }
+
+  /**
+   * PostgreSQL copies a key for each partition that it refers to, so a dump must leave it those
+   * names.
+   */
+  private Set<String> namesOfCopies(Item table) {
+    Set<String> names = new HashSet<>();
+    List<Item> keys = editor.entries().foreignKeysFrom(table.id()).toList();
+    for (Item key : keys) {
+      List<String> columns =
+          key.foreignKey().child().columnsIn(table.table()).stream()
+              .map(TableColumn::name)
+              .toList();
+      new PartitionTree(editor.entries(), editor.get(key.foreignKey().parent().tableId()))
+          .partitions()
+          .forEach(_ ->
+              names.add(
+                  GeneratedNames.choose(
+                      table.name(),
+                      columns,
+                      "fkey",
+                      name ->
+                          names.contains(name)
+                              || keys.stream()
+                                  .takeWhile(each -> each.id() <= key.id())
+                                  .anyMatch(each -> each.name().equals(name)))));
+    }
+    return names;
   }
 
   private static List<Integer> ids(Item table, List<String> columns) {

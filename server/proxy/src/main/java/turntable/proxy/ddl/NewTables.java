@@ -5,10 +5,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import turntable.catalog.api.Entry;
 import turntable.metadata.Item;
-import turntable.proxy.settings.Options;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.plan.BoundStatement;
@@ -21,20 +19,9 @@ import turntable.sql.schema.StoredObject.IndexKind;
 import turntable.sql.syntax.IndexShape;
 import turntable.sql.syntax.SchemaChange;
 import turntable.sql.syntax.SchemaChange.*;
-import turntable.sql.syntax.Statement;
 
 /** CREATE TABLE and CREATE TABLE AS. */
 final class NewTables {
-  private static final Set<String> STORAGE_OPTIONS =
-      Set.of(
-          "fillfactor",
-          "parallel_workers",
-          "toast_tuple_target",
-          "vacuum_truncate",
-          "vacuum_index_cleanup",
-          "log_autovacuum_min_duration",
-          "user_catalog_table");
-
   private final Editor editor;
 
   NewTables(Editor editor) {
@@ -64,7 +51,7 @@ final class NewTables {
     draft.checkGeneratedColumns();
     addConstraints(create.constraints(), draft);
     create.likes().forEach(like -> copyConstraints(like, draft));
-    long tableId = finish(draft, header).id();
+    long tableId = finish(draft, header, create.partitionBy() != null).id();
     sources.forEach((like, source) -> copyIndexesAndComments(like, source, tableId));
     if (create.partitionBy() != null) {
       new Partitions(editor).divide(editor.get(tableId), create.partitionBy());
@@ -111,11 +98,11 @@ final class NewTables {
       draft.addColumn(
           column.name(), create.withData() ? column.type().withModifier(folded) : column.type());
     }
-    return finish(draft, create.header());
+    return finish(draft, create.header(), false);
   }
 
-  private Item finish(TableDraft draft, TableHeader header) {
-    Item table = draft.create(storageOptions(header.storage(), editor));
+  private Item finish(TableDraft draft, TableHeader header, boolean partitioned) {
+    Item table = draft.create(StorageOptions.of(header.storage(), partitioned, editor));
     if (header.onCommit() != OnCommit.PRESERVE_ROWS && !editor.isTemporary(table)) {
       throw new SqlException(
           SqlState.INVALID_TABLE_DEFINITION, "ON COMMIT can only be used on temporary tables");
@@ -235,31 +222,5 @@ final class NewTables {
 
   private List<Item> copiedIndexes(LikeTable like, Item source) {
     return like.including().contains("indexes") ? Indexes.of(source, editor) : List.of();
-  }
-
-  static List<String> storageOptions(List<Statement.Option> stated, Editor editor) {
-    if (stated.stream().anyMatch(option -> option.name().equals("oids") && Options.flag(option))) {
-      throw new SqlException(
-          SqlState.FEATURE_NOT_SUPPORTED, "tables declared WITH OIDS are not supported");
-    }
-    return stated.stream()
-        .filter(option -> !option.name().equals("oids"))
-        .map(option -> {
-          if (option.name().equals(StoredObject.Rel.MERGE_INCREMENTS)) {
-            editor.rights().requireAdministrator("set a table to merge increments");
-            return option.name() + (Options.flag(option) ? "=on" : "=off");
-          }
-          if (!STORAGE_OPTIONS.contains(option.name())
-              && !option.name().startsWith("autovacuum_")
-              && !option.name().startsWith("toast.")) {
-            throw new SqlException(
-                SqlState.INVALID_PARAMETER_VALUE,
-                "unrecognized parameter \"" + option.name() + "\"");
-          }
-          return option.name()
-              + "="
-              + (option.values().isEmpty() ? "true" : option.values().getFirst());
-        })
-        .toList();
   }
 }

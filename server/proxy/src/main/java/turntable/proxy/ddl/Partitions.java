@@ -82,7 +82,7 @@ final class Partitions {
                 parent.rel().definition(),
                 Access.ownedBy(editor.rights().roleId()),
                 Map.of(),
-                NewTables.storageOptions(header.storage(), editor))
+                StorageOptions.of(header.storage(), create.partitionBy() != null, editor))
             .withPartitioning(
                 create.partitionBy() == null
                     ? null

@@ -270,6 +270,11 @@ final class TableDraft {
       throw secondPrimaryKey();
     }
     requireFewKeys(shape);
+    if (kind == IndexKind.UNIQUE
+        && shape.keys().stream().map(IndexShape.Key::column).distinct().count()
+            < shape.keys().size()) {
+      throw SqlException.unsupported("a unique index that repeats a column");
+    }
     shape.included().forEach(this::namedInKey);
     List<Integer> ids = new ArrayList<>();
     for (IndexShape.Key part : shape.keys()) {

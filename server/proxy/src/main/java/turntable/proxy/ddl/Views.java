@@ -211,8 +211,7 @@ final class Views {
   private void replace(Item old, Definition.View view, BoundStatement query) {
     editor.rights().requireOwner(old);
     if (query.dependencies().stream().anyMatch(read -> read.id() == old.id())) {
-      throw new SqlException(
-          SqlState.INVALID_TABLE_DEFINITION, "view \"" + old.name() + "\" would read itself");
+      throw SqlException.unsupported("a view that reads itself");
     }
     List<TableColumn> before = ((Definition.View) old.rel().definition()).columns();
     if (view.columns().size() < before.size()) {

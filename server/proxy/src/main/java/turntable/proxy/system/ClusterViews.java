@@ -1,5 +1,7 @@
 package turntable.proxy.system;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -47,7 +49,10 @@ record ClusterViews(Catalog catalog, Dispatcher dispatcher) {
             .with("engine", r -> label(r.head().route().engine()))
             .with("epoch", r -> r.head().route().epoch())
             .with("version", r -> r.head().version())
-            .with("estimated_rows", r -> r.head().rows()));
+            .with("estimated_rows", r -> r.head().rows())
+            .with(
+                "merge_increments",
+                r -> requireNonNull(r.table().item()).rel().mergesIncrements()));
     add.accept(
         "commits",
         new Contents<>(Contents.PER_COLUMN, this::commits)

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import turntable.catalog.api.Entry;
 import turntable.metadata.Item;
+import turntable.proxy.ddl.StorageOptions;
 import turntable.sql.SqlException;
 import turntable.sql.bind.RowExpression;
 import turntable.sql.parse.Identifiers;
@@ -163,7 +164,7 @@ record RelationInfo(
   }
 
   List<String> options() {
-    return stored() instanceof StoredObject.Rel rel ? rel.storageOptions() : List.of();
+    return stored() instanceof StoredObject.Rel rel ? StorageOptions.shown(rel) : List.of();
   }
 
   boolean hasRowSecurity() {

@@ -13,6 +13,8 @@ import turntable.client.Endpoint;
 
 /** Creates and fills the tables, unless an earlier run left them. */
 public final class Loader {
+  private static final String UNDEFINED_TABLE = "42P01";
+
   /** The dataset in the server, and whether it has had traffic before. */
   public record Loaded(Dataset dataset, boolean reused) {}
 
@@ -85,13 +87,16 @@ public final class Loader {
     try (Connection connection = endpoint.connect();
         PreparedStatement statement =
             connection.prepareStatement(
-                "SELECT relname FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace"
-                    + " WHERE nspname = ? AND 'merge_increments=on' = ANY (reloptions)")) {
+                "SELECT table_name FROM turntable.routes WHERE table_schema = ? AND merge_increments")) {
       statement.setString(1, schema);
       try (ResultSet names = statement.executeQuery()) {
         while (names.next()) {
           mergingNow.add(names.getString(1));
         }
+      }
+    } catch (SQLException failure) {
+      if (!UNDEFINED_TABLE.equals(failure.getSQLState())) {
+        throw failure;
       }
     }
     String change = merging ? " SET (merge_increments = on)" : " RESET (merge_increments)";
