@@ -9,4 +9,7 @@
 are kept by rank, and spelt anew whenever it is bound again. Preparing such a statement costs a read point and one more binding. PostgreSQL reads the
 literals again when a table changes under the statement; here they stay.
 
-**Test.** `cases/prepared-literals.txt`.
+A cursor also kept the text of its first zone. `ZoneChanges` shows its `timestamptz` columns in the zone of each fetch. Text that the query itself
+makes from an instant is still that of the first.
+
+**Test.** `cases/prepared-literals.txt`, and `DeclaredTypesTest` for Parse.

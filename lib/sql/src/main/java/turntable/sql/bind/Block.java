@@ -16,6 +16,8 @@ import turntable.sql.plan.Plan;
 import turntable.sql.plan.SortKey;
 import turntable.sql.plan.WindowCall;
 import turntable.sql.syntax.Expression;
+import turntable.sql.syntax.Query;
+import turntable.sql.syntax.Spelling;
 import turntable.sql.syntax.WindowSpec;
 
 /** What one level of a query reads, and what its expressions ask to have computed before them. */
@@ -41,6 +43,38 @@ final class Block {
   final Map<Expression, Expr> drawnKeys = new LinkedHashMap<>();
 
   final List<Plan.FunctionScan> setFunctions = new ArrayList<>();
+
+  /** Each subquery with what was written for it, in the order of binding. */
+  private final List<Map.Entry<Expr, Query>> subqueries = new ArrayList<>();
+
+  Expr noteSubquery(Expr bound, Query written) {
+    subqueries.add(Map.entry(bound, written));
+    return bound;
+  }
+
+  /**
+   * Each binding of a subquery has columns of its own. Here the first that was written alike takes
+   * its place, so that the result can be compared.
+   */
+  Expr comparable(Expr value) {
+    Query written =
+        Exprs.subquery(value) == null
+            ? null
+            : subqueries.stream()
+                .filter(each -> each.getKey().equals(value))
+                .map(Map.Entry::getValue)
+                .findFirst()
+                .orElse(null);
+    return written == null
+        ? Exprs.mapChildren(value, this::comparable)
+        : subqueries.stream()
+            .filter(each ->
+                each.getKey().getClass() == value.getClass()
+                    && Spelling.same(each.getValue(), written))
+            .findFirst()
+            .orElseThrow()
+            .getKey();
+  }
 
   void addInputs(String range, List<Column> columns) {
     columns.forEach(column -> inputs.put(column.id(), range));

@@ -42,6 +42,9 @@ final class Groups {
    */
   private final Map<Integer, Integer> keysOfItems = new TreeMap<>();
 
+  /** By their {@linkplain Block#comparable comparable} forms. */
+  private final Map<Expr, Expr> keysWithSubqueries = new HashMap<>();
+
   private final boolean hasSets;
   private final List<Set<Integer>> sets;
 
@@ -162,6 +165,9 @@ final class Groups {
           SqlState.TOO_MANY_COLUMNS,
           "GROUP BY can have at most " + StatementLimits.MAX_COLUMNS + " keys");
     }
+    if (Exprs.any(value, node -> Exprs.subquery(node) != null)) {
+      keysWithSubqueries.putIfAbsent(scope.block().comparable(value), value);
+    }
     keys.add(
         scope
             .binding()
@@ -208,6 +214,13 @@ final class Groups {
     }
     if (keyIndexes.containsKey(value)) {
       return item(value);
+    }
+    Expr alike =
+        keysWithSubqueries.isEmpty()
+            ? null
+            : keysWithSubqueries.get(scope.block().comparable(value));
+    if (alike != null) {
+      return item(alike);
     }
     Expr outside = Exprs.mapChildren(value, this::over);
     return Exprs.mapSubquery(

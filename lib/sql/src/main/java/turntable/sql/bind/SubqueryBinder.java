@@ -38,14 +38,15 @@ final class SubqueryBinder {
   /** The select list is checked but never computed, so it raises no error. */
   static Expr exists(Query query, Scope scope) {
     Plan plan = query(query, scope);
-    return new Expr.Exists(
+    Plan rows =
         plan instanceof Plan.Project last
             ? scope.binding().project(last.input(), List.of(new Field("found", Exprs.TRUE)))
-            : plan);
+            : plan;
+    return scope.block().noteSubquery(new Expr.Exists(rows), query);
   }
 
   static Expr scalar(Query query, Scope scope) {
-    return scalar(oneColumn(query, scope));
+    return scope.block().noteSubquery(scalar(oneColumn(query, scope)), query);
   }
 
   static Expr scalar(Plan plan) {

@@ -11,7 +11,7 @@ import java.util.Objects;
 public final class Spelling {
   private Spelling() {}
 
-  public static boolean same(Expression one, Expression other) {
+  public static boolean same(Object one, Object other) {
     Deque<Object> left = new ArrayDeque<>(List.of(one));
     Deque<Object> right = new ArrayDeque<>(List.of(other));
     while (!left.isEmpty() && left.size() == right.size()) {

@@ -7,7 +7,6 @@ import turntable.proxy.dispatch.Result.Chunk;
 import turntable.sql.SqlException;
 import turntable.sql.SqlState;
 import turntable.sql.memory.Charge;
-import turntable.sql.memory.MemoryAccount;
 
 /**
  * A position in an answer. One that scrolls or is held keeps its rows; any other only streams them.
@@ -32,6 +31,7 @@ final class Cursor {
 
   private final Answer answer;
   private final Charge memory;
+  private final ZoneChanges zones;
   private final boolean held;
   private Scrolling scrolling;
   private long keptBytes;
@@ -49,8 +49,9 @@ final class Cursor {
   /** True during a move, and for good once one has failed. */
   private boolean unsettled;
 
-  Cursor(Answer answer, Scrolling scrolling, boolean held, MemoryAccount memory) {
-    this.memory = memory.open("the rows of this cursor");
+  Cursor(Answer answer, Scrolling scrolling, boolean held, Session session) {
+    this.zones = new ZoneChanges(session, answer.fields());
+    this.memory = session.services().memory().open("the rows of this cursor");
     this.answer = answer;
     this.held = held;
     this.scrolling = held && scrolling != Scrolling.NEVER ? Scrolling.ALWAYS : scrolling;
@@ -98,7 +99,7 @@ final class Cursor {
     afterLast = rows == null;
     position += rows == null ? 1 : rows.rows();
     unsettled = false;
-    return rows;
+    return rows == null ? null : zones.applyTo(rows);
   }
 
   /** Moves back one row and returns it; null at the start. */
@@ -115,7 +116,7 @@ final class Cursor {
     unsettled = false;
     afterLast = false;
     position = Math.max(0, position - 1);
-    return position == 0 ? null : kept.get((int) position - 1);
+    return position == 0 ? null : zones.applyTo(kept.get((int) position - 1));
   }
 
   /** Called before the first fetch, if other statements may run before the last. */

@@ -73,7 +73,7 @@ final class CursorCommands {
                 queries.run(query, portal.call(false)),
                 scrolling(declare),
                 declare.hold(),
-                session.services().memory()));
+                session));
     session.portals().put(declare.name(), portal);
     cursor.keepSnapshot();
     return Answer.done("DECLARE CURSOR");
@@ -103,10 +103,7 @@ final class CursorCommands {
     if (portal.cursor(fetch.name()) == null && portal.statement() instanceof Planned write) {
       portal.start(() ->
           new Cursor(
-              queries.run(write, portal.call(false)),
-              Cursor.Scrolling.NEVER,
-              false,
-              session.services().memory()));
+              queries.run(write, portal.call(false)), Cursor.Scrolling.NEVER, false, session));
     }
     Cursor cursor = portal.cursor(fetch.name());
     List<Field> stored = cursor == null ? null : cursor.answer().fields();

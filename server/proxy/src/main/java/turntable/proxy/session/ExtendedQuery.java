@@ -74,7 +74,7 @@ final class ExtendedQuery {
             statements.execute(portal.statement(), portal.call(last)),
             Cursor.Scrolling.NEVER,
             false,
-            session.services().memory()));
+            session));
   }
 
   void parse(Message message) {

@@ -7,13 +7,42 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Types;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGStatement;
 import turntable.system.EmbeddedCluster;
+import turntable.system.transactions.Client;
 
 /** Prepared statements outlive changes that another session makes to their parameters' types. */
 final class DeclaredTypesTest {
+  @Test
+  void aParsedStatementKeepsItsLabelsAndTimes() throws SQLException {
+    try (Connection connection = EmbeddedCluster.shared().connect();
+        Client client = new Client(EmbeddedCluster.shared().connect(), "declared_literals");
+        PreparedStatement insert =
+            connection.prepareStatement(
+                "INSERT INTO declared_literals.t VALUES ('due', 'now', ?)")) {
+      client.must(
+          "CREATE TYPE stage AS ENUM ('due')",
+          "CREATE TABLE t (s stage, at timestamptz, note text)");
+      insert.unwrap(PGStatement.class).setPrepareThreshold(1);
+      insert.setString(1, "x");
+      insert.execute();
+      client.must("ALTER TYPE stage RENAME VALUE 'due' TO 'late'");
+      insert.execute();
+      assertThat(client.run("SELECT s, count(*) FROM t GROUP BY s, at")).isEqualTo("late|2");
+    }
+  }
+
+  @Test
+  void anArrayOfADomainOverAnArrayIsRefused() throws SQLException {
+    try (Client client = new Client(EmbeddedCluster.shared().connect(), "declared_arrays")) {
+      client.must("CREATE DOMAIN pair AS int[]");
+      assertThat(client.run("SELECT ARRAY[ARRAY[1, 2]::pair]")).isEqualTo("error 0A000");
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"a", "b"})
   void parametersAreReadUnderTheNewestDefinition(String engine) throws SQLException {
