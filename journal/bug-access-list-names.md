@@ -1,0 +1,9 @@
+# Access lists did not quote role names (B93)
+
+**Showed.** `svc=x=r/admin` could not be read back.
+
+**Cause.** Names were pasted in.
+
+**Fix.** They are quoted as PostgreSQL does.
+
+**Test.** `cases/rights.txt`.

@@ -1,0 +1,9 @@
+# `DISCARD ALL` succeeded and kept temporary tables (B85)
+
+**Showed.** A pool's next client read the last one's rows, after a lost race or while the catalog was away.
+
+**Cause.** A failed drop was only logged.
+
+**Fix.** A lost race is tried again. Any other failure fails the statement.
+
+**Test.** `SessionEndsTest`.

@@ -1,0 +1,9 @@
+# `pg_dump` failed once a session had a temporary table (B44)
+
+**Showed.** `role with OID 4294967295 does not exist`.
+
+**Cause.** A temporary schema belongs to no role, and `pg_namespace` showed that as an id.
+
+**Fix.** It shows the built-in role.
+
+**Test.** `cases/rights.txt`, `SeparateDatabasesTest`.

@@ -1,0 +1,9 @@
+# The Iceberg port ignored row security and `CONNECT` (B83)
+
+**Showed.** A role that SQL refused loaded the table and read its files.
+
+**Cause.** The port had checks of its own, for `SELECT`, `USAGE` and `LOGIN` only.
+
+**Fix.** It calls `Rights.requireReader` and `DatabaseRights.requireEntry`, as SQL does, at every request.
+
+**Test.** `IcebergRightsTest`.

@@ -1,0 +1,9 @@
+# Keys, sequences and `OWNER TO` needed no `CREATE` on the schema (B93)
+
+**Showed.** A table's owner made indexes and sequences where it had no right to.
+
+**Cause.** Only `CREATE` statements checked.
+
+**Fix.** These check too.
+
+**Test.** `cases/rights.txt`.

@@ -1,0 +1,11 @@
+# `nextval` checked the wrong role and right (B93)
+
+**Showed.** In a view it took the owner's right. It refused a role with only `UPDATE`. An old snapshot's `pg_sequences` showed a revoked sequence's
+value.
+
+**Cause.** A draw was checked as a read of a table is, and the catalogs took rights from the snapshot.
+
+**Fix.** A draw takes the caller's `USAGE` or `UPDATE`. Rights come from the newest entries. Still open: a view that selects from a sequence refuses a
+reader with no right on it.
+
+**Test.** `cases/rights.txt`.

@@ -1,0 +1,9 @@
+# `ON CONFLICT (key)` needed no `SELECT` (B93)
+
+**Showed.** A role with only `INSERT` could test which keys exist.
+
+**Cause.** Naming the key noted no right.
+
+**Fix.** It notes `SELECT`.
+
+**Test.** `cases/rights.txt`.
