@@ -40,7 +40,8 @@ final class IndexChore {
   /** The tables to be looked at, each with the node that has begun if there is one. */
   private final Map<Long, Optional<Member>> due = new HashMap<>();
 
-  private long definitionsAt = -1;
+  private final Setbacks setbacks = new Setbacks(System::nanoTime);
+private long definitionsAt = -1;
 
   IndexChore(Transport transport, Catalog catalog, EntryCache entries) {
     this.transport = transport;
@@ -58,12 +59,13 @@ final class IndexChore {
     Map<Long, TableHead> heads = entries.heads(List.copyOf(due.keySet()));
     heads.values().removeIf(head -> head.rows() <= MIN_ROWS);
     due.keySet().retainAll(heads.keySet());
+setbacks.keepOnly(due.keySet());
     due.replaceAll((id, node) ->
         node.or(() ->
             Optional.ofNullable(
                 catalog.fleet().writer(requireNonNull(heads.get(id)).route().engine(), id))));
     Map.copyOf(due).entrySet().stream()
-        .filter(table -> table.getValue().isPresent())
+        .filter(table -> table.getValue().isPresent() && !setbacks.holdBack(table.getKey()))
         .gather(
             Gatherers.mapConcurrent(
                 TABLES_AT_ONCE,
@@ -74,7 +76,10 @@ final class IndexChore {
         .forEach(answer -> {
           switch (answer.getValue()) {
             case BUILT -> due.remove(answer.getKey());
-            case FAILED -> due.put(answer.getKey(), Optional.empty());
+            case FAILED -> {
+              due.put(answer.getKey(), Optional.empty());
+              setbacks.note(answer.getKey());
+            }
             case BUILDING -> {}
           }
         });
@@ -113,6 +118,7 @@ final class IndexChore {
       long definedAt = requireNonNull(objects.get(known.getKey())).definedAt();
       if (known.setValue(definedAt) != definedAt) {
         due.putIfAbsent(known.getKey(), Optional.empty());
+setbacks.forget(known.getKey());
       }
     }
   }

@@ -1,5 +1,8 @@
 package turntable.control;
 
+import turntable.net.Codec;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -24,6 +27,17 @@ final class ShapeRegistry {
 
   static final int MAX_USES = 2_000_000;
 
+  private static final Codec<KnownShape> CODEC = Codec.of(KnownShape.class);
+
+  /** A shape is held decoded, and while it is saved also encoded, in a buffer that doubles. */
+  private static final int COPIES_OF_A_SHAPE = 4;
+
+  private static final int SHAPE_BYTES = 200;
+  private static final int USE_BYTES = 100;
+  private static final int BYTES_PER_USED_TABLE = 32;
+
+  private record Pass(long shape, long checkedUnder) {}
+
   /** The registry as it is saved. */
   record Contents(List<Known> shapes) {}
 
@@ -32,12 +46,30 @@ final class ShapeRegistry {
 
   private final Map<Long, KnownShape> shapes = new LinkedHashMap<>();
   private final Map<Long, Set<List<Long>>> uses = new HashMap<>();
-  private final NavigableMap<Long, KnownShape> recentPasses = new TreeMap<>();
+  private final NavigableMap<Long, Pass> recentPasses = new TreeMap<>();
   // Starts from the clock so that a proxy's cursor from before a restart is behind it.
   private long passCount = System.currentTimeMillis() * 1_000;
   private int useCount;
   private long builds;
   private long changes;
+  private final long maxWeight;
+  private long weight;
+
+  ShapeRegistry() {
+    this(Runtime.getRuntime().maxMemory() / 4);
+  }
+
+  ShapeRegistry(long maxWeight) {
+    this.maxWeight = maxWeight;
+  }
+
+  private static long weightOf(@Nullable KnownShape shape) {
+    return shape == null ? 0 : SHAPE_BYTES + (long) COPIES_OF_A_SHAPE * CODEC.toBytes(shape).length;
+  }
+
+  private static long weightOf(List<Long> use) {
+    return USE_BYTES + (long) BYTES_PER_USED_TABLE * use.size();
+  }
 
   synchronized Verdicts observe(Observations seen, boolean rehearse) {
     builds = seen.builds();
@@ -47,8 +79,7 @@ final class ShapeRegistry {
     return new Verdicts(
         passCount,
         recentPasses.tailMap(seen.verdictsSeen(), false).values().stream()
-            .filter(shape -> shape.checkedUnder() == builds)
-            .mapToLong(KnownShape::key)
+            .filter(pass -> pass.checkedUnder() == builds).mapToLong(Pass::shape)
             .toArray(),
         rehearse);
   }
@@ -59,16 +90,16 @@ final class ShapeRegistry {
     shapes.put(
         shape.key(),
         old != null && (old.repeated() || reported.repeated()) ? shape.seenAgain() : shape);
-    if (reported.verdict() == Verdict.PASSED) {
-      recentPasses.put(++passCount, reported);
+    weight += weightOf(shape) - weightOf(old);
+if (reported.verdict() == Verdict.PASSED) { recentPasses.put(++passCount, new Pass(reported.key(), reported.checkedUnder()));
     }
     changes++;
   }
 
   synchronized void addUse(long shape, long[] tableIds) {
-    if (shapes.containsKey(shape)
-        && uses.computeIfAbsent(shape, _ -> new HashSet<>())
-            .add(Arrays.stream(tableIds).boxed().toList())) {
+    List<Long> use = Arrays.stream(tableIds).boxed().toList();
+    if (shapes.containsKey(shape) && uses.computeIfAbsent(shape, _ -> new HashSet<>()).add(use)) {
+      weight += weightOf(use);
       useCount++;
       changes++;
     }
@@ -78,7 +109,7 @@ final class ShapeRegistry {
     while (recentPasses.size() > MAX_SHAPES) {
       recentPasses.pollFirstEntry();
     }
-    if (shapes.size() <= MAX_SHAPES && useCount <= MAX_USES) {
+    if (shapes.size() <= MAX_SHAPES && useCount <= MAX_USES && weight <= maxWeight) {
       return;
     }
     for (KnownShape shape :
@@ -86,12 +117,13 @@ final class ShapeRegistry {
             .sorted(
                 Comparator.comparing(each -> each.repeated() || each.verdict() == Verdict.BLOCKED))
             .toList()) {
-      if (shapes.size() < MAX_SHAPES * 0.9 && useCount < MAX_USES * 0.9) {
+      if (shapes.size() < MAX_SHAPES * 0.9 && useCount < MAX_USES * 0.9 && weight < maxWeight * 0.9) {
         return;
       }
       shapes.remove(shape.key());
-      Set<List<Long>> dropped = uses.remove(shape.key());
-      useCount -= dropped == null ? 0 : dropped.size();
+      Set<List<Long>> dropped = Objects.requireNonNullElse(uses.remove(shape.key()), Set.of());
+      useCount -= dropped.size();
+      weight -= weightOf(shape) + dropped.stream().mapToLong(ShapeRegistry::weightOf).sum();
     }
   }
 
@@ -132,6 +164,7 @@ final class ShapeRegistry {
         put(known.shape());
       }
       known.uses().forEach(tables -> addUse(known.shape().key(), tables));
-    }
+}
+trim();
   }
 }

@@ -17,7 +17,10 @@ final class Usage {
   /** An application may put a process id in its name. Past this, the longest silent one goes. */
   private static final int MAX_CALLERS_PER_SHAPE = 32;
 
-  /** The usage as it is saved. */
+  /** With many shapes, each keeps fewer. */
+private static final int MAX_CALLERS = 50_000;
+
+/** The usage as it is saved. */
   record Contents(List<Calls> calls, List<FirstUse> firstUses, List<Long> dismissed) {}
 
   record FirstUse(long tableId, long atMillis) {}
@@ -44,7 +47,7 @@ final class Usage {
   private void add(Calls more) {
     Map<Caller, Calls> callers = calls.computeIfAbsent(more.shape(), _ -> new HashMap<>());
     callers.merge(more.caller(), more, Calls::plus);
-    if (callers.size() > MAX_CALLERS_PER_SHAPE) {
+    while (callers.size() > Math.clamp(MAX_CALLERS / calls.size(), 1, MAX_CALLERS_PER_SHAPE)) {
       callers.remove(
           Collections.min(callers.values(), Comparator.comparingLong(Calls::lastMillis)).caller());
     }

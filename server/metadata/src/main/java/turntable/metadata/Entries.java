@@ -1,5 +1,6 @@
 package turntable.metadata;
 
+import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Comparator;
@@ -352,21 +353,20 @@ public final class Entries {
     Item known = byId(entry.id());
     return known != null && known.entry().equals(entry)
         ? known
-        : new Item(entry, UnaryOperator.identity());
+        : new Item(entry, UnaryOperator.identity(), true);
   }
 
-  Entries updated(EntryUpdates updates, UnaryOperator<List<Definition.TableColumn>> share) {
-    Entries result = updates.complete() ? EMPTY : this;
-    for (long id : updates.dropped()) {
+  /** What has not changed is shared with these, also if the update lists every entry. */
+  Entries updated(EntryUpdates updates, Function<Entry, Item> items) {
+    Entries result = this;
+    for (long id : updates.idsGoneFrom(byId.keySet())) {
       result = result.remove(id);
     }
     for (Entry entry : updates.put()) {
       Item known = byId(entry.id());
-      result =
-          result.put(
-              known != null && known.entry().definedAt() == entry.definedAt()
-                  ? known
-                  : new Item(entry, share));
+      if (known == null || known.entry().definedAt() != entry.definedAt()) {
+        result = result.put(items.apply(entry));
+      }
     }
     return new Entries(
         updates.definitionsAt(),

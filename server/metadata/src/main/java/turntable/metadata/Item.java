@@ -1,5 +1,6 @@
 package turntable.metadata;
 
+import java.lang.ref.SoftReference;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -25,24 +26,45 @@ import turntable.sql.type.SqlType;
 @SuppressWarnings("BadInstanceof") // A pattern names a value that may be null.
 public final class Item {
   private final Entry entry;
-  private final @Nullable StoredObject object;
+  private final UnaryOperator<List<Definition.TableColumn>> share;
+  private final @Nullable StoredObject kept;
+  private volatile @Nullable SoftReference<StoredObject> cached;
 
-  /** {@code share} may swap a table's columns for an equal list that other tables use. */
-  Item(Entry entry, UnaryOperator<List<Definition.TableColumn>> share) {
+  /**
+   * {@code share} may swap a table's columns for an equal list that other tables use. Decoded, an
+   * entry is several times its size, so without {@code keep} the collector may take that form.
+   */
+  Item(Entry entry, UnaryOperator<List<Definition.TableColumn>> share, boolean keep) {
     this.entry = entry;
-    StoredObject decoded =
-        entry.kind() == Entry.Kind.RECORD ? null : StoredObject.fromBytes(entry.definition());
-    this.object =
-        decoded instanceof Rel rel && rel.definition() instanceof Definition.Table table
-            ? rel.with(
-                new Definition.Table(
-                    share.apply(table.columns()),
-                    table.primaryKey(),
-                    table.uniqueKeys(),
-                    table.checks(),
-                    table.nextColumnId(),
-                    table.indexes()))
-            : decoded;
+    this.share = share;
+    kept = keep && entry.kind() != Entry.Kind.RECORD ? decode() : null;
+  }
+
+  private @Nullable StoredObject decoded() {
+    if (kept != null || entry.kind() == Entry.Kind.RECORD) {
+      return kept;
+    }
+    SoftReference<StoredObject> last = cached;
+    StoredObject object = last == null ? null : last.get();
+    if (object == null) {
+      object = decode();
+      cached = new SoftReference<>(object);
+    }
+    return object;
+  }
+
+  private StoredObject decode() {
+    StoredObject decoded = StoredObject.fromBytes(entry.definition());
+    return decoded instanceof Rel rel && rel.definition() instanceof Definition.Table table
+        ? rel.with(
+            new Definition.Table(
+                share.apply(table.columns()),
+                table.primaryKey(),
+                table.uniqueKeys(),
+                table.checks(),
+                table.nextColumnId(),
+                table.indexes()))
+        : decoded;
   }
 
   public Entry entry() {
@@ -54,7 +76,7 @@ public final class Item {
   }
 
   public String name() {
-    return object instanceof StoredObject.ForeignKey key ? key.name() : entry.name().name();
+    return decoded() instanceof StoredObject.ForeignKey key ? key.name() : entry.name().name();
   }
 
   public Entry.Kind kind() {
@@ -75,7 +97,7 @@ public final class Item {
 
   /** Not for the kind RECORD, whose bytes are its writer's own. */
   public StoredObject object() {
-    return requireNonNull(object);
+    return requireNonNull(decoded());
   }
 
   /** For a table, view or sequence. */
@@ -89,7 +111,7 @@ public final class Item {
 
   /** The query of a view, materialized or not; else null. */
   public Definition.@Nullable View view() {
-    return object instanceof Rel rel ? rel.view() : null;
+    return decoded() instanceof Rel rel ? rel.view() : null;
   }
 
   public @Nullable Partition partition() {
@@ -97,11 +119,11 @@ public final class Item {
   }
 
   public Partition.@Nullable Key partitioning() {
-    return object instanceof Rel rel ? rel.partitioning() : null;
+    return decoded() instanceof Rel rel ? rel.partitioning() : null;
   }
 
   public boolean isMaterialized() {
-    return object instanceof Rel rel && rel.source() != null;
+    return decoded() instanceof Rel rel && rel.source() != null;
   }
 
   public SqlType type() {
@@ -121,12 +143,12 @@ public final class Item {
     StoredObject bare = new StoredObject.Role(false, false, null, -1, List.of(), Map.of());
     return new Item(
         new Entry(entry.name(), id(), kind(), entry.definedAt(), bare.toBytes()),
-        UnaryOperator.identity());
+        UnaryOperator.identity(), true);
   }
 
   /** For a schema, table, view or sequence. */
   public Access access() {
-    return object instanceof StoredObject.Schema schema ? schema.access() : rel().access();
+    return decoded() instanceof StoredObject.Schema schema ? schema.access() : rel().access();
   }
 
   /**
@@ -162,21 +184,21 @@ public final class Item {
   /** The ids of what this entry relies on. */
   public List<Long> supports() {
     List<Long> ids = new ArrayList<>();
-    if (object != null) {
+    if (kind() != Entry.Kind.RECORD) {
       ids.add(parent());
     }
-    if (object instanceof StoredObject.Index index) {
+    if (decoded() instanceof StoredObject.Index index) {
       ids.add(index.tableId());
-    } else if (object instanceof StoredObject.ForeignKey key) {
+    } else if (decoded() instanceof StoredObject.ForeignKey key) {
       ids.add(idOfForeignKeys(key.child().tableId()));
       ids.add(idOfForeignKeys(key.parent().tableId()));
     } else if (view() instanceof Definition.View view) {
       view.dependencies().forEach(read -> ids.add(read.id()));
-    } else if (object instanceof Rel rel
+    } else if (decoded() instanceof Rel rel
         && rel.definition() instanceof Definition.Sequence sequence) {
       ids.add(sequence.ownerTableId());
     }
-    if (object instanceof Rel rel) {
+    if (decoded() instanceof Rel rel) {
       ids.addAll(rel.typeIds());
     }
     namedRelations().forEach(name -> ids.add(idOfName(name)));

@@ -1,5 +1,8 @@
 package turntable.metadata;
 
+import turntable.catalog.api.Entry;
+import java.util.function.UnaryOperator;
+import java.util.concurrent.atomic.AtomicLong;
 import com.github.benmanes.caffeine.cache.Interner;
 import java.util.List;
 import turntable.catalog.api.Catalog;
@@ -16,9 +19,18 @@ public final class Mirror {
 
   /** What the mirrors of all databases share. */
   private static final class Copy {
-    final Interner<List<Definition.TableColumn>> columns = Interner.newWeakInterner();
+    static final long KEPT_BYTES = Runtime.getRuntime().maxMemory() / 128;
+
+    final UnaryOperator<List<Definition.TableColumn>> share =
+        Interner.<List<Definition.TableColumn>>newWeakInterner()::intern;
     final CatalogTurns pulling = new CatalogTurns();
+    final AtomicLong keptBytes = new AtomicLong();
     volatile Entries current = Entries.EMPTY;
+
+    /** The first entries stay decoded, so a catalog of modest size is never decoded twice. */
+    Item itemOf(Entry entry) {
+      return new Item(entry, share, keptBytes.addAndGet(entry.definition().length) < KEPT_BYTES);
+    }
   }
 
   public Mirror(Catalog catalog) {
@@ -60,7 +72,7 @@ public final class Mirror {
       copy.current =
           known.updated(
               Transport.await(catalog.entriesSince(known.definitionsAt(), position, deadline)),
-              copy.columns::intern);
+              copy::itemOf);
     }
     return current();
   }

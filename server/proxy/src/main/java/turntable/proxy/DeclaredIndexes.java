@@ -1,5 +1,6 @@
 package turntable.proxy;
 
+import turntable.sql.SqlState;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -49,6 +50,10 @@ final class DeclaredIndexes {
         // Another proxy has done these.
         deadline = Deadline.after(wait);
       } catch (SqlException lost) {
+        if (lost.state() == SqlState.PROGRAM_LIMIT_EXCEEDED) {
+          // A full catalog must start, so that it can be emptied. Reads scan until the next start.
+          return;
+        }
         if (deadline.passed()) {
           throw lost;
         }

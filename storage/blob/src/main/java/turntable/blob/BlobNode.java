@@ -52,6 +52,9 @@ public final class BlobNode implements AutoCloseable {
   /** Each way. A quarter of a gigabit link, and a fifth of a spinning disk. */
   private static final long REPAIR_BYTES_PER_SECOND = 32 << 20;
 
+  /** An object that frees space may use all of the reserve but one part in this many. */
+  private static final int RESERVE_PARTS = 8;
+
   private static final int MAX_LISTED_NAMES = 100_000;
 
   private final Settings settings;
@@ -194,7 +197,8 @@ public final class BlobNode implements AutoCloseable {
   }
 
   private boolean hasRoomFor(BlobProtocol.Put put) {
-    return directory.usableBytes() - put.contents().length >= settings.reserveBytes();
+    long reserve = settings.reserveBytes() / (put.name().endsWith(BlobStore.FREES_SPACE) ? RESERVE_PARTS : 1);
+    return directory.usableBytes() - put.contents().length >= reserve;
   }
 
   private void fence(long version) {

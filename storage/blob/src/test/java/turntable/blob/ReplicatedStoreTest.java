@@ -309,4 +309,15 @@ class ReplicatedStoreTest {
           .containsEntry("b0", BlobProtocol.Stored.STALE_MAP);
     }
   }
+
+  @Test
+  void aFullDiskStillTakesWhatLeadsToFreeSpace() {
+    try (BlobCluster cluster = new BlobCluster(root, 1)) {
+      cluster.stop("b0");
+      cluster.start("b0", 2 * root.toFile().getUsableSpace());
+      assertFails(Reason.FULL, () -> cluster.store.put("tables/a.parquet", new byte[1]));
+      cluster.store.put("tables/a.history", new byte[1]);
+      assertThat(cluster.files("b0")).hasSize(1);
+    }
+  }
 }

@@ -1,5 +1,6 @@
 package turntable.catalog;
 
+import turntable.catalog.api.Room;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import turntable.catalog.api.Addition;
@@ -22,8 +23,10 @@ abstract class CommandCatalog implements Catalog {
   @Override
   public CompletableFuture<Outcome> commit(
       Commit commit, List<LockTrace> locks, List<Addition> additions, Deadline deadline) {
-    return outcomeOf(
-        !additions.isEmpty()
+    if (commit.entryBytes() > Room.COMMIT_BYTES) {
+      return CompletableFuture.completedFuture(new Outcome.Rejected(Outcome.Reason.NO_ROOM, 0));
+    }
+    return outcomeOf(!additions.isEmpty()
             ? new Command.WriteAdding(commit, locks, additions)
             : locks.isEmpty()
                 ? new Command.Write(commit)
@@ -74,6 +77,11 @@ abstract class CommandCatalog implements Catalog {
   @Override
   public CompletableFuture<Long> advanceHorizon(long position, Deadline deadline) {
     return valueOf(new Command.AdvanceHorizon(position), deadline);
+  }
+
+  /** Returns the position from which it holds. */
+  public CompletableFuture<Long> setRoom(Room room, Deadline deadline) {
+    return valueOf(new Command.SetRoom(room), deadline);
   }
 
   private CompletableFuture<Outcome> outcomeOf(Command command, Deadline deadline) {

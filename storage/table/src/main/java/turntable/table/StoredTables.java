@@ -1,5 +1,8 @@
 package turntable.table;
 
+import turntable.table.upkeep.FlushMemory;
+import turntable.sql.memory.MemoryAccount;
+import turntable.table.format.KeyLimit;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -78,7 +81,8 @@ public final class StoredTables implements Tables, AutoCloseable {
   private final VersionCache versions;
   private final Upkeep upkeep;
   private final IndexUpkeep indexes;
-  private final Background flushes = new Background("flush", 2);
+  private final FlushMemory flushMemory = new FlushMemory(MemoryAccount.ofHeap());
+private final Background flushes = new Background("flush", 2);
   private final Background compactions = new Background("compaction", 1);
 
   public StoredTables(Catalog catalog, BlobStore blobs, Settings settings) {
@@ -207,7 +211,18 @@ public final class StoredTables implements Tables, AutoCloseable {
 
   @Override
   public byte[] encode(Change change, Definition.Table definition) {
-    return Edits.of(change, schemas.of(definition)).toBytes();
+    Schema schema = schemas.of(definition);
+    checkKeys(change, schema);
+    return Edits.of(change, schema).toBytes();
+  }
+
+  /** Those in files were checked as they were written. */
+  private static void checkKeys(Change change, Schema schema) {
+    if (change instanceof Change.Rows(List<Row> rows)) {
+      rows.forEach(row -> KeyLimit.check(row, schema));
+    } else if (change instanceof Change.Several(List<Change> changes)) {
+      changes.forEach(each -> checkKeys(each, schema));
+    }
   }
 
   @Override
@@ -326,11 +341,13 @@ public final class StoredTables implements Tables, AutoCloseable {
   /** Returns whether the table then needs compaction. */
   private boolean flush(long tableId, long position, boolean now) {
     Optional<TableLog> current = history.findLog(tableId, Long.MAX_VALUE, position);
-    if (current.isEmpty()) {
-      return false;
-    }
+    return current.isPresent() && flushMemory.admit(current.get(), () -> flush(current.get(), position, now));
+  }
+
+  private boolean flush(TableLog current, long position, boolean now) {
+    long tableId = current.head().id();
     // Another node may have flushed. Its files are opened before readers here are moved onto them.
-    Checkpoint.of(current.get()).runs().forEach(store::openRoot);
+    Checkpoint.of(current).runs().forEach(store::openRoot);
     Contents contents = versions.refresh(tableId, position);
     if (now || needsFlush(contents)) {
       TableLog log = history.log(tableId, 0, position);

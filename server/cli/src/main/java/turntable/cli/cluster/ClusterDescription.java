@@ -1,5 +1,8 @@
 package turntable.cli.cluster;
 
+import turntable.catalog.api.Member.Role;
+import turntable.catalog.api.Room;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -164,5 +167,19 @@ public record ClusterDescription(
 
   public List<Address> catalogAddresses() {
     return withRole(Member.Role.CATALOG).stream().map(NodeDescription::address).toList();
+  }
+
+  /** What the smallest heaps can hold of the catalog's state. */
+  public Room room() {
+    return Room.forHeaps(
+        leastHeapMb(Set.of(Role.CATALOG)), leastHeapMb(Set.of(Role.PROXY, Role.CONTROLLER)));
+  }
+
+  private long leastHeapMb(Set<Role> roles) {
+    return nodes.stream()
+        .filter(node -> roles.contains(node.memberRole()))
+        .mapToLong(NodeDescription::memoryMb)
+        .min()
+        .orElse(Integer.MAX_VALUE);
   }
 }

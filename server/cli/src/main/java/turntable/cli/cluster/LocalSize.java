@@ -24,8 +24,8 @@ public final class LocalSize {
 
   private static final int LEAST_MB = 256;
 
-  /** Room for a few thousand sessions beside the work that the node accounts for. */
-  private static final int LEAST_PROXY_MB = 384;
+  /** For a proxy or a controller: room for the definitions of 40,000 tables, beside its work. */
+  private static final int LEAST_MIRROR_MB = 384;
 
   @Option(names = "--proxies", description = "Proxies in a new cluster.")
   int proxies = 2;
@@ -57,7 +57,7 @@ public final class LocalSize {
     int leastMb() {
       return role == Role.CATALOG
           ? CatalogNode.LEAST_HEAP_MB
-          : role == Role.PROXY ? LEAST_PROXY_MB : LEAST_MB;
+          : role == Role.PROXY || role == Role.CONTROLLER ? LEAST_MIRROR_MB : LEAST_MB;
     }
 
     int heapMb(double mbPerWeight) {

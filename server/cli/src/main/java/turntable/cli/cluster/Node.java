@@ -1,5 +1,6 @@
 package turntable.cli.cluster;
 
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -59,6 +60,10 @@ public final class Node implements AutoCloseable {
    * Set aside first, or in a small heap a full cache and a full account leave the collector none.
    */
   private static final long UNCACHED_MB = 256;
+
+  /** Their heaps bound the catalog, and a heap changes only with a restart. */
+  private static final Set<Member.Role> HOLD_ENTRIES =
+      Set.of(Member.Role.CATALOG, Member.Role.PROXY, Member.Role.CONTROLLER);
 
   private static final Duration MAX_FLEET_WAIT = Duration.ofSeconds(5);
   private static final Duration FLEET_POLL = Duration.ofMillis(10);
@@ -260,7 +265,11 @@ public final class Node implements AutoCloseable {
     }
     while (true) {
       try {
-        Transport.await(catalog.readPoint(new long[0], Deadline.after(Duration.ofSeconds(10))));
+        Deadline deadline = Deadline.after(Duration.ofSeconds(10));
+        Transport.await(catalog.readPoint(new long[0], deadline));
+        if (HOLD_ENTRIES.contains(self.memberRole())) {
+          Transport.await(catalog.setRoom(cluster.room(), deadline));
+        }
         return catalog;
       } catch (RpcException e) {
         if (stopped.isDone()) {

@@ -1,5 +1,6 @@
 package turntable.engine.write;
 
+import turntable.engineapi.CatalogFull;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -406,7 +407,8 @@ final class WriteRequest {
       head.settleSoon();
       return switch (ended) {
         case Outcome.Committed _ -> answer;
-        case Outcome.Rejected _ -> new Reply.Again(Reply.Why.OVERTAKEN);
+        case Outcome.Rejected(var reason, var _) when reason == Outcome.Reason.NO_ROOM -> throw CatalogFull.error();
+case Outcome.Rejected _ -> new Reply.Again(Reply.Why.OVERTAKEN);
         case Outcome.Unknown _ -> new Reply.InDoubt(answer);
       };
     });

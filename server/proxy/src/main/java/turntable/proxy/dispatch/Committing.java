@@ -1,5 +1,6 @@
 package turntable.proxy.dispatch;
 
+import turntable.engineapi.CatalogFull;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -133,6 +134,7 @@ final class Committing {
     switch (rejected.reason()) {
       case FENCE, ROWS, FLOOR, ORDER, TAIL_FULL, LOCKS, CANCELLED -> {}
       case DISTRUSTED -> throw distrusted();
+case NO_ROOM -> throw CatalogFull.error();
       case FILES ->
           throw RetryBudget.refusal("the transaction's files are older than clean-up allows");
       case NAME_TAKEN, NOT_EMPTY -> throw new StalePlanException();

@@ -23,6 +23,8 @@ public sealed interface Outcome {
     NOT_EMPTY,
     TAIL_FULL,
     LOCKS,
-    CANCELLED
+    CANCELLED,
+    /** Past the {@link Room}. The subject is the table or the entry that is too large, or 0. */
+    NO_ROOM
   }
 }

@@ -33,6 +33,13 @@ public record Part(
     String operation,
     long shape,
     byte[] change) {
+  private static final int EMPTYING_BYTES = 64;
+
+  /** Whether it holds nothing but the emptying of its table, which takes a few bytes. */
+  public boolean onlyEmpties() {
+    return operation.equals("truncate") && change.length <= EMPTYING_BYTES;
+  }
+
   public Part withChange(byte[] other) {
     return new Part(
         tableId,

@@ -54,7 +54,7 @@ public final class CommandStream {
                       default -> null;
                     };
                 if (commit != null) {
-                  bytes += COMMAND_BYTES * commit.changes().size();
+                  bytes += COMMAND_BYTES * commit.changes().size() + commit.entryBytes();
                   for (Part part : commit.parts()) {
                     bytes += part.change().length;
                   }

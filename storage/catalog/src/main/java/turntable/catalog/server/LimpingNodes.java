@@ -28,6 +28,9 @@ final class LimpingNodes {
 
   private static final long LONGEST_CALM_TICKS = 32 * FIRST_CALM_TICKS;
 
+  /** 3 s, in which a node whose own link has failed connects to the others again. */
+  private static final long DOUBT_TICKS = 60;
+
   /** A heartbeat, and the name of the relay that carried it, or the empty string. */
   record Report(Beat beat, String via) {}
 
@@ -43,6 +46,11 @@ final class LimpingNodes {
   }
 
   private final Map<String, Case> cases = new TreeMap<>();
+
+  /** By name, when each node was last in the fleet, and when its own link last seemed at fault. */
+  private final Map<String, Long> present = new HashMap<>();
+
+  private final Map<String, Long> troubled = new HashMap<>();
 
   /** Sorted. */
   List<String> names() {
@@ -68,6 +76,7 @@ final class LimpingNodes {
       }
     }
     for (Beat beat : standingOut(leader, reports)) {
+troubled.put(beat.member().name(), tick);
       changed |=
           noteSlow(
               tick,
@@ -80,8 +89,9 @@ final class LimpingNodes {
                   + " ms late");
     }
     for (Report report : reports) {
+      boolean believed = isBelieved(tick, report.beat(), reports);
       for (Member far : report.beat().unreachable()) {
-        if (isCutOffFromFew(report.beat(), far, reports)) {
+        if (believed && peersOf(far, reports).contains(far)) {
           changed |=
               noteSlow(tick, far, reports, report.beat().member().name() + " cannot reach it");
         }
@@ -159,18 +169,30 @@ final class LimpingNodes {
 
   /**
    * A proxy that cannot reach a live writer would use a stand-in, and the two would keep rejecting
-   * each other's commits. One that misses most of an engine is itself to blame, and so may one be
-   * that is too busy to read its answers.
+   * each other's commits. But it is itself to blame if lately it was away, slow or missed most of
+   * an engine, and may be if it is too busy to read its answers.
    */
-  private static boolean isCutOffFromFew(Beat caller, Member far, Collection<Report> reports) {
-    List<Member> peers =
-        reports.stream()
-            .map(each -> each.beat().member())
-            .filter(each -> each.role() == far.role())
-            .toList();
-    return peers.contains(far)
-        && caller.queueing().usualMillis() < Lag.NOTICEABLE_MILLIS
-        && 2 * peers.stream().filter(caller.unreachable()::contains).count() <= peers.size();
+  private boolean isBelieved(long tick, Beat caller, Collection<Report> reports) {
+    String name = caller.member().name();
+    Long last = present.put(name, tick);
+    if ((last != null && last < tick - 1)
+        || caller.unreachable().stream().anyMatch(far -> missesMost(caller, peersOf(far, reports)))) {
+      troubled.put(name, tick);
+    }
+    Long trouble = troubled.get(name);
+    return (trouble == null || tick - trouble > DOUBT_TICKS)
+        && caller.queueing().usualMillis() < Lag.NOTICEABLE_MILLIS;
+  }
+
+  private static boolean missesMost(Beat caller, List<Member> peers) {
+    return 2 * peers.stream().filter(caller.unreachable()::contains).count() > peers.size();
+  }
+
+  private static List<Member> peersOf(Member node, Collection<Report> reports) {
+    return reports.stream()
+        .map(each -> each.beat().member())
+        .filter(each -> each.role() == node.role())
+        .toList();
   }
 
   private boolean noteSlow(long tick, Member member, Collection<Report> reports, String why) {

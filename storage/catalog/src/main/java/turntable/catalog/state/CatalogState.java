@@ -1,5 +1,6 @@
 package turntable.catalog.state;
 
+import turntable.catalog.api.Room;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -43,7 +44,7 @@ public final class CatalogState {
   /** Sizes at which sending a snapshot's chunk does not hold up the leader for long. */
   private static final int CHUNK_ELEMENTS = RunQueue.RUN_LENGTH;
 
-  private static final int CHUNK_TAIL_BYTES = 1 << 20;
+  
 
   /** Totals for operators. {@code rejections} counts since the cluster was made. */
   public record Totals(
@@ -59,6 +60,9 @@ public final class CatalogState {
   private long position;
   private long horizon;
   private StateChunk.@Nullable LongMemory longMemory;
+
+/** Null in a log that has not set one yet, where nothing is bounded. */
+private @Nullable Room room;
 
   public CatalogState(Limits limits) {
     this(limits, List.of(new StateChunk.Header(0, 0, 0, Map.of(), Map.of())));
@@ -76,6 +80,7 @@ public final class CatalogState {
     for (StateChunk chunk : snapshot) {
       switch (chunk) {
         case StateChunk.Header _ -> {}
+case StateChunk.Bounds bounds -> room = bounds.room();
         case StateChunk.LongMemory memory -> lengthenMemory(memory);
         case StateChunk.EntryRun run -> run.entries().forEach(entries::add);
         case StateChunk.TableRun run -> run.tables().forEach(tables::put);
@@ -112,6 +117,11 @@ public final class CatalogState {
           new Result.OfSequence(use(request, false));
       case Command.UseCountedSequence(SequenceRequest request) ->
           new Result.OfSequence(use(request, true));
+
+      case Command.SetRoom set -> {
+        room = set.room();
+        yield new Result.Value(position);
+      }
       case Command.LengthenMemory _ -> {
         lengthenMemory(new StateChunk.LongMemory(ids.oldestUsable(position)));
         yield new Result.Value(position);
@@ -171,7 +181,7 @@ public final class CatalogState {
       rejected = sequences.check(commit.changes());
     }
     if (rejected == null) {
-      rejected = entries.apply(commit.changes(), position);
+      rejected = entries.apply(commit.changes(), position, room);
     }
     if (rejected != null) {
       return rejected;
@@ -222,7 +232,7 @@ public final class CatalogState {
       // Two parts for one table would not be checked against each other.
       Reason reason =
           seen == null || seen.add(part.tableId())
-              ? tables.check(part, additions, table, horizon)
+              ? tables.check(part, additions, table, horizon, room)
               : Reason.ORDER;
       if (reason != null) {
         return new Rejected(reason, part.tableId());
@@ -387,27 +397,17 @@ public final class CatalogState {
     if (longMemory != null) {
       chunks.add(longMemory);
     }
-    split(entries.all(), run -> chunks.add(new StateChunk.EntryRun(run)));
+    if (room != null) {
+ chunks.add(new StateChunk.Bounds(room));
+}
+split(entries.all(), run -> chunks.addAll(new StateChunk.EntryRun(run).cut()));
     split(tables.totals().all(), run -> chunks.add(new StateChunk.TotalRun(run)));
     split(locks.all(), run -> chunks.add(new StateChunk.LockRun(run)));
     tables.recentKeys().runs().forEach(run -> chunks.add(new StateChunk.KeyRun(run)));
     ids.runs().forEach(run -> chunks.add(new StateChunk.OutcomeRun(run)));
     split(sequences.counts(), run -> chunks.add(new StateChunk.AlterationRun(run)));
     split(sequences.all(), run -> chunks.add(new StateChunk.SequenceRun(run)));
-    split(
-        tables.all(),
-        run -> {
-          int from = 0;
-          long bytes = 0;
-          for (int to = 1; to <= run.size(); to++) {
-            bytes += run.get(to - 1).tailBytes();
-            if (bytes >= CHUNK_TAIL_BYTES || to == run.size()) {
-              chunks.add(new StateChunk.TableRun(run.subList(from, to)));
-              from = to;
-              bytes = 0;
-            }
-          }
-        });
+    split(tables.all(), run -> chunks.addAll(new StateChunk.TableRun(run).cut()));
     return chunks;
   }
 

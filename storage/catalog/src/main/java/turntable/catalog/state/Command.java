@@ -1,5 +1,6 @@
 package turntable.catalog.state;
 
+import turntable.catalog.api.Room;
 import java.util.List;
 import turntable.catalog.api.Addition;
 import turntable.catalog.api.Commit;
@@ -44,6 +45,8 @@ public sealed interface Command {
    * Unlike {@link UseSequence}, it counts alterations, and refuses a sender that has lost its own.
    */
   record UseCountedSequence(SequenceRequest request) implements Command {}
+
+  record SetRoom(Room room) implements Command {}
 
   /** What applying a command gave. */
   sealed interface Result {

@@ -1,5 +1,6 @@
 package turntable.catalog.state;
 
+import turntable.catalog.api.Room;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -33,6 +34,8 @@ final class Entries {
   private final Deque<Touched> touched = new ArrayDeque<>();
   private long touchedKnownAfter;
   private long definitionsAt;
+  private long weight;
+  private long recordBytes;
 
   Entries(long definitionsAt) {
     this.definitionsAt = definitionsAt;
@@ -56,18 +59,24 @@ final class Entries {
   }
 
   /** Applies all the changes, or none of them and says why. */
-  @Nullable Rejected apply(List<EntryChange> changes, long position) {
+  @Nullable Rejected apply(List<EntryChange> changes, long position, @Nullable Room room) {
     if (changes.isEmpty()) {
       return null;
     }
     Map<Long, Optional<Entry>> before = new LinkedHashMap<>();
-    for (EntryChange change : changes) {
-      Rejected rejected = apply(change, position, before);
-      if (rejected != null) {
-        before.keySet().forEach(this::remove);
-        before.values().forEach(entry -> entry.ifPresent(this::add));
-        return rejected;
-      }
+    long weightBefore = weight;
+    long recordBytesBefore = recordBytes;
+    Rejected rejected = null;
+    for (int i = 0; rejected == null && i < changes.size(); i++) {
+      rejected = apply(changes.get(i), position, before);
+    }
+    if (rejected == null && room != null) {
+      rejected = checkRoom(room, before, weight > weightBefore, recordBytes > recordBytesBefore);
+    }
+    if (rejected != null) {
+      before.keySet().forEach(this::remove);
+      before.values().forEach(entry -> entry.ifPresent(this::add));
+      return rejected;
     }
     for (long id : before.keySet()) {
       definitionsAt = position;
@@ -79,8 +88,25 @@ final class Entries {
     return null;
   }
 
-  private @Nullable Rejected apply(
-      EntryChange change, long position, Map<Long, Optional<Entry>> before) {
+  /** Only growth is refused, so a catalog that is past its room can still be made smaller. */
+  private @Nullable Rejected checkRoom(
+      Room room, Map<Long, Optional<Entry>> before, boolean grew, boolean recordsGrew) {
+    boolean definitionGrew = false;
+    for (Map.Entry<Long, Optional<Entry>> old : before.entrySet()) {
+      Entry now = get(old.getKey());
+      if (now != null && Room.bytesOf(now) > old.getValue().map(Room::bytesOf).orElse(0L)) {
+        if (Room.bytesOf(now) > Room.ENTRY_BYTES) {
+          return new Rejected(Reason.NO_ROOM, now.id());
+        }
+        definitionGrew |= now.kind() != Entry.Kind.RECORD;
+      }
+    }
+    boolean full =
+        definitionGrew ? weight > room.entryWeight() : recordsGrew && recordBytes > room.recordBytes();
+    return grew && full ? new Rejected(Reason.NO_ROOM, 0) : null;
+  }
+
+  private @Nullable Rejected apply( EntryChange change, long position, Map<Long, Optional<Entry>> before) {
     return switch (change) {
       case EntryChange.Create(Entry entry, var _) ->
           entry.id() == 0 || byId.containsKey(entry.id()) || before.containsKey(entry.id())
@@ -151,7 +177,8 @@ final class Entries {
   }
 
   void add(Entry entry) {
-    byId.put(entry.id(), entry);
+    count(entry, 1);
+byId.put(entry.id(), entry);
     byName.put(entry.name(), entry.id());
     childCounts.addTo(entry.name().parent(), 1);
   }
@@ -159,12 +186,18 @@ final class Entries {
   private @Nullable Entry remove(long id) {
     Entry entry = byId.remove(id);
     if (entry != null) {
-      byName.remove(entry.name());
+      count(entry, -1);
+byName.remove(entry.name());
       if (childCounts.addTo(entry.name().parent(), -1) == 1) {
         childCounts.remove(entry.name().parent());
       }
     }
     return entry;
+  }
+
+  private void count(Entry entry, long sign) {
+    weight += sign * Room.weightOf(entry);
+    recordBytes += entry.kind() == Entry.Kind.RECORD ? sign * entry.definition().length : 0;
   }
 
   EntryUpdates since(long position) {

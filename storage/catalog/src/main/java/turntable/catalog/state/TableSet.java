@@ -1,5 +1,6 @@
 package turntable.catalog.state;
 
+import turntable.catalog.api.Room;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +25,7 @@ final class TableSet {
   private final KeyWindow recentKeys;
   private long keysKept;
   private long tailBytes;
+private long checkpointBytes;
 
   TableSet(Limits limits) {
     this.limits = limits;
@@ -61,7 +63,8 @@ final class TableSet {
 
   void put(TableState table) {
     TableState old = byId.put(table.head().id(), table);
-    tailBytes += table.tailBytes() - (old == null ? 0 : old.tailBytes());
+    count(old, -1);
+count(table, 1);
   }
 
   void updateIfPresent(long id, UnaryOperator<TableState> change) {
@@ -72,12 +75,18 @@ final class TableSet {
   }
 
   void remove(long id) {
-    TableState old = byId.remove(id);
-    tailBytes -= old == null ? 0 : old.tailBytes();
+    count(byId.remove(id), -1);
+  }
+
+  private void count(@Nullable TableState table, long sign) {
+    if (table != null) {
+      tailBytes += sign * table.tailBytes();
+      checkpointBytes += sign * table.checkpoint().length;
+    }
   }
 
   /** Why the part may not commit to the table, or null if it may. */
-  @Nullable Reason check(Part part, List<Addition> additions, TableState table, long horizon) {
+  @Nullable Reason check(Part part, List<Addition> additions, TableState table, long horizon, @Nullable Room room) {
     TableHead head = table.head();
     long[] keys = part.keys();
     if (part.engine() != head.route().engine() || part.epoch() != head.route().epoch()) {
@@ -113,10 +122,14 @@ final class TableSet {
     if (part.oldestFilePosition() < horizon) {
       return Reason.FILES;
     }
+    if (room != null && part.onlyEmpties()) {
+      // It is the way out of full disks, and so of the full tails that they cause.
+      return tailBytes >= limits.totalTailBytes() / 2 * 3 ? Reason.TAIL_FULL : null;
+    }
     if (table.tailBytes() >= limits.tableTailBytes() || tailBytes >= limits.totalTailBytes()) {
       return Reason.TAIL_FULL;
     }
-    return null;
+    return room != null && checkpointBytes > room.checkpointBytes() ? Reason.NO_ROOM : null;
   }
 
   /** Applies a part that has passed its checks, and returns the table's new version. */

@@ -60,7 +60,16 @@ public final class SnapshotFiles {
     return header.stream()
         .filter(each -> each.chunkCount() == chunks.size())
         .findFirst()
-        .map(each -> new Snapshot(each, chunks));
+        .map(each -> cut(each, chunks));
+  }
+
+  /** Earlier releases stored chunks that may be too large to send. */
+  private static Snapshot cut(Snapshot.Header header, List<StateChunk> stored) {
+    List<StateChunk> chunks = stored.stream().flatMap(chunk -> chunk.cut().stream()).toList();
+    return new Snapshot(
+        new Snapshot.Header(
+            header.index(), header.term(), header.membersIndex(), header.members(), chunks.size()),
+        chunks);
   }
 
   private static String name(long index) {

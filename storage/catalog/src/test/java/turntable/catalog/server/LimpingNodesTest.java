@@ -19,6 +19,7 @@ class LimpingNodesTest {
   private final LimpingNodes limping = new LimpingNodes();
   private long tick;
   private Set<Integer> busy = Set.of();
+private Set<Integer> away = Set.of();
   private List<Member> missedByProxy = List.of();
 
   /** Four engine nodes, and eight proxies of which the last four are behind the fourth. */
@@ -36,7 +37,7 @@ class LimpingNodesTest {
       limping.judge(
           ++tick,
           member(LEADER).address(),
-          IntStream.range(0, 12)
+          IntStream.range(0, 12).filter(number -> !away.contains(number))
               .mapToObj(number ->
                   new LimpingNodes.Report(
                       new Request.Beat(
@@ -119,5 +120,22 @@ class LimpingNodesTest {
     assertThat(meter.read()).isEqualTo(new Lag(0, 900));
     meter.add(60_000_000);
     assertThat(meter.read().standsOutFrom(1)).isTrue();
+  }
+
+  @Test
+  void aProxyThatWasCutOffBlamesNoOneWhileItReconnects() {
+    after(1, Set.of());
+    away = Set.of(4);
+    after(160, Set.of());
+    away = Set.of();
+    missedByProxy = List.of(member(1));
+    assertThat(after(20, Set.of())).isEmpty();
+    assertThat(after(60, Set.of())).containsExactly("n1");
+  }
+
+  @Test
+  void aProxyOnALossyLinkBlamesNoOne() {
+    missedByProxy = List.of(member(1));
+    assertThat(after(100, Set.of(4))).containsExactly("n4");
   }
 }

@@ -66,6 +66,10 @@ public record Edits(List<Edit> steps) {
     return new Edits(all);
   }
 
+  public boolean empties() {
+    return steps.stream().anyMatch(Edit.Clear.class::isInstance);
+  }
+
   public byte[] toBytes() {
     return STORED.wrap(this);
   }

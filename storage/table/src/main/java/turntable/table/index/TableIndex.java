@@ -1,5 +1,8 @@
 package turntable.table.index;
 
+import turntable.kernel.runtime.ValueMeter;
+import turntable.sql.memory.MemoryAccount;
+import turntable.sql.memory.WorkMemory;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -52,6 +55,11 @@ public final class TableIndex {
   }
 
   private static final Resources RESOURCES = Resources.serial();
+
+  /** For the values that are computed together. A single row draws on the node's account. */
+  private static final long BATCH_BYTES = 4 << 20;
+
+  private static final int FEWER_ROWS = 8;
 
   private final Definition.Index declared;
   private final long fingerprint;
@@ -221,13 +229,35 @@ public final class TableIndex {
     entries(rows, false, sink);
   }
 
+  /** An entry keeps only the start of a value, so long ones are computed for a few rows at a time. */
   private void entries(Batch rows, boolean withValues, Sink sink) {
-    BitSet excluded = new BitSet(0);
-    Vector[] keys =
-        compute(
-            new Batch(Arrays.copyOf(rows.columns(), fieldsRead.length), rows.size()),
-            excluded,
-            true);
+    for (int start = 0, step = rows.size(); start < rows.size(); ) {
+      Batch some = step == rows.size() ? rows : Batches.slice(rows, start, Math.min(step, rows.size() - start));
+      Batch read = new Batch(Arrays.copyOf(some.columns(), fieldsRead.length), some.size());
+      BitSet excluded = new BitSet(0);
+      Vector[] keys = computes && step > 1 ? computeIfSmall(read, excluded) : compute(read, excluded, true);
+      if (keys == null) {
+        step = Math.max(1, step / FEWER_ROWS);
+      } else {
+        int first = start;
+        entries(some, keys, excluded, withValues, (row, entry, exact) -> sink.accept(first + row, entry, exact));
+        start += some.size();
+      }
+    }
+  }
+
+  private Vector @Nullable [] computeIfSmall(Batch rows, BitSet excluded) {
+    try {
+      return WorkMemory.confinedTo(BATCH_BYTES).computing(() -> compute(rows, excluded, true));
+    } catch (SqlException e) {
+      if (e.state() != SqlState.OUT_OF_MEMORY && e.state() != SqlState.SERIALIZATION_FAILURE) {
+        throw e;
+      }
+      return null;
+    }
+  }
+
+  private void entries(Batch rows, Vector[] keys, BitSet excluded, boolean withValues, Sink sink) {
     EntryBytes entry = new EntryBytes();
     for (int row = excluded.nextClearBit(0), kept = 0;
         row < rows.size();
@@ -310,6 +340,14 @@ public final class TableIndex {
       Arrays.setAll(keys, i -> rows.columns()[placesRead[i]]);
       return keys;
     }
+    if (WorkMemory.current() == null) {
+      WorkMemory memory = new WorkMemory(MemoryAccount.ofHeap(), () -> {});
+      try {
+        return memory.computing(() -> compute(rows, excluded, lenient));
+      } finally {
+        memory.finish();
+      }
+    }
     try (Run run =
         new Run(
             new Run.Inputs(
@@ -350,12 +388,16 @@ public final class TableIndex {
           || (e.state() == SqlState.OUT_OF_MEMORY && rows.size() == 1)) {
         throw e;
       }
-      return rows.size() == 1
-          ? Vectors.constant(type, null, 1)
-          : Vectors.concat(
-              IntStream.range(0, rows.size())
-                  .mapToObj(row -> evaluate(value, type, rows.slice(row, 1), run))
-                  .toList());
+      if (rows.size() == 1) {
+        return Vectors.constant(type, null, 1);
+      }
+      List<Vector> singles = new ArrayList<>();
+      ValueMeter together = new ValueMeter(this);
+      for (int row = 0; row < rows.size(); row++) {
+        singles.add(evaluate(value, type, rows.slice(row, 1), run));
+        together.add(singles.getLast().get(0));
+      }
+      return Vectors.concat(singles);
     }
   }
 

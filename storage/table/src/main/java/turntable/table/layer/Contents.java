@@ -70,8 +70,7 @@ public record Contents(List<Layer> layers, boolean truncated, long tailBytes) {
                   ? memory.tree().bytes()
                       + 80 * memory.rows()
                       + memory.indexes().weight()
-                      + memory.keys().weight()
-                  : 0);
+                      + memory.keys().weight() : ((Run) layer).keyBytes());
     }
     return bytes;
   }

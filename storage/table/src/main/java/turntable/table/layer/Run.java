@@ -45,6 +45,10 @@ public record Run(List<Integer> keyIds, Segment root, @Since(2) List<Index> inde
     return null;
   }
 
+  long keyBytes() {
+    return root.firstKey().length + root.lastKey().length;
+  }
+
   public Run withoutGuides() {
     return new Run(
         keyIds,

@@ -1,5 +1,6 @@
 package turntable.table.upkeep;
 
+import turntable.sql.memory.MemoryAccount;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -65,7 +66,8 @@ public final class TailFlusher implements AutoCloseable {
   private final Background compactions = new Background("compaction", 1);
 
   private final Semaphore ownPlaces = new Semaphore(MOST_OWN_FLUSHES);
-  private final Writers writers;
+  private final FlushMemory memory = new FlushMemory(MemoryAccount.ofHeap());
+private final Writers writers;
 
   public TailFlusher(Catalog catalog, BlobStore blobs, long totalBytes) {
     this(catalog, blobs, totalBytes, (_, _) -> false);
@@ -151,7 +153,8 @@ public final class TailFlusher implements AutoCloseable {
   private boolean flush(long tableId, long position) {
     ownPlaces.acquireUninterruptibly();
     try {
-      Optional<Checkpoint> flushed = history.findLog(tableId, 0, position).flatMap(upkeep::flush);
+      Optional<Checkpoint> flushed = history.findLog(tableId, Long.MAX_VALUE, position)
+              .flatMap(size -> memory.admit(size, () -> history.findLog(tableId, 0, position).flatMap(upkeep::flush)));
       if (flushed.isPresent() && Upkeep.needsCompaction(flushed.get().runs())) {
         compactions.request(tableId, () -> upkeep.compact(tableId, position));
       }

@@ -1,5 +1,6 @@
 package turntable.table.upkeep;
 
+import turntable.table.layer.Contents;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -33,6 +34,9 @@ public record Upkeep(TableHistory history, FileStore store) {
   /** A flush merges runs up to this size, which takes some tens of milliseconds. */
   private static final int SMALL_RUN_ROWS = 1 << 17;
 
+  /** A longer tail, as after an outage, is flushed in parts of this size. */
+  static final long PART_BYTES = 4 << 20;
+
   /** A swap fails only when another has just succeeded. */
   private static final int MAX_SWAP_ATTEMPTS = 10;
 
@@ -43,11 +47,37 @@ public record Upkeep(TableHistory history, FileStore store) {
 
   /** Moves the whole tail of this log into files. Empty if another upkeep got there first. */
   public Optional<Checkpoint> flush(TableLog log) {
-    Checkpoint previous = Checkpoint.of(log);
-    if (log.tail().isEmpty()) {
-      return Optional.of(previous);
+    Optional<Checkpoint> reached = Optional.of(Checkpoint.of(log));
+    byte[] stored = log.checkpoint();
+    List<TableLog.Version> tail = log.tail();
+    // What came before an emptying may not fit the definition, and needs no room on a full disk.
+    int emptied = tail.size() - 1;
+    while (emptied >= 0 && !Edits.fromBytes(tail.get(emptied).change()).empties()) {
+      emptied--;
     }
-    List<Layer> layers = previous.contents().with(log.tail()).layers();
+    for (int start = 0; start < tail.size() && reached.isPresent(); ) {
+      int end = start <= emptied ? emptied + 1 : endOfPart(tail, start);
+      Checkpoint previous = reached.get();
+      Contents contents = previous.contents().with(tail.subList(Math.max(start, emptied), end));
+      Checkpoint next = write(log, previous, tail.subList(start, end), contents.layers());
+      reached = swap(log, stored, next, log.position()) ? Optional.of(next) : Optional.empty();
+      stored = next.toBytes();
+      start = end;
+    }
+    return reached;
+  }
+
+  private static int endOfPart(List<TableLog.Version> tail, int start) {
+    int end = start;
+    for (long bytes = 0; end < tail.size() && bytes < PART_BYTES; end++) {
+      bytes += tail.get(end).change().length;
+    }
+    return end;
+  }
+
+  /** Stores the files of the checkpoint that these commits, which give these layers, lead to. */
+  private Checkpoint write(
+      TableLog log, Checkpoint previous, List<TableLog.Version> part, List<Layer> layers) {
     RunMerger merger = merger(log);
     List<Run> runs = new ArrayList<>();
     for (int start = 0; start < layers.size(); ) {
@@ -63,12 +93,12 @@ public record Upkeep(TableHistory history, FileStore store) {
     FileName name = store.newName(log.head().id(), log.position(), FileName.Kind.HISTORY);
     History commits =
         History.write(
-            store, name, new History.Link(previous, Edits.runsAddedBy(log.tail())), log.tail());
-    TableLog.Version last = log.tail().getLast();
-    Checkpoint next =
+            store, name, new History.Link(previous, Edits.runsAddedBy(part)), part);
+ TableLog.Version last = part.getLast();
+ return
         new Checkpoint(
             last.version(), last.position(), guides(log).renew(runs, guideBytes(log)), commits);
-    return swap(log, next, log.position()) ? Optional.of(next) : Optional.empty();
+    
   }
 
   /**
@@ -169,9 +199,7 @@ public record Upkeep(TableHistory history, FileStore store) {
       runs.subList(index, index + inputs.size()).clear();
       runs.addAll(index, merged.stream().map(Run::withoutGuides).toList());
       // Writing guides takes time, in which a flush may get in again and again.
-      if (swap(
-          log,
-          new Checkpoint(
+      if (swap(log, log.checkpoint(), new Checkpoint(
               current.version(),
               current.position(),
               attempt < MAX_SWAP_ATTEMPTS / 2 ? guides(log).renew(runs, MAX_GUIDE_BYTES) : runs,
@@ -202,13 +230,12 @@ public record Upkeep(TableHistory history, FileStore store) {
     return new Schema(StoredObject.tableDefinition(log.definition()));
   }
 
-  private boolean swap(TableLog expected, Checkpoint checkpoint, long oldestFilePosition) {
+  private boolean swap(TableLog log, byte[] expected, Checkpoint checkpoint, long oldestFilePosition) {
     return Transport.await(
         history
             .catalog()
             .swapCheckpoint(
-                expected.head().id(),
-                expected.checkpoint(),
+                log.head().id(), expected,
                 checkpoint.version(),
                 checkpoint.toBytes(),
                 oldestFilePosition,

@@ -1,5 +1,6 @@
 package turntable.table.write;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -69,13 +70,23 @@ public record RunMerger(FileStore store, long tableId, long position, Schema sch
    * or none.
    */
   public List<Run> merge(List<? extends Layer> layers, boolean oldest) {
+    Run merged;
+    try (LotMemory lots = new LotMemory()) {
+      merged = mergeRows(layers, oldest, lots);
+    }
+    return merged == null
+        ? List.of()
+        : List.of(new IndexBuilder(store, tableId, position, schema).completeMerged(merged, layers));
+  }
+
+  private @Nullable Run mergeRows(List<? extends Layer> layers, boolean oldest, LotMemory lots) {
     Projection projection = Projection.all(schema);
     LayerReader reader = new LayerReader(store, projection, false);
     RunWriter writer = new RunWriter(store, tableId, position, projection);
     Consumer<KeyRange> rewrite =
         range -> {
           Cursor rows = reader.merge(layers, range);
-          (oldest ? rows.withoutDeletes() : rows).forEach(writer::add);
+          (oldest ? rows.withoutDeletes() : rows).forEach(chunk -> lots.add(writer, chunk));
         };
     KeyRange rest = KeyRange.all(schema.order());
     for (Segment file : untouchedFiles(layers, oldest)) {
@@ -85,11 +96,7 @@ public record RunMerger(FileStore store, long tableId, long position, Schema sch
       rest = rest.from(covered.high(), false);
     }
     rewrite.accept(rest);
-    Run merged = writer.finish();
-    return merged == null
-        ? List.of()
-        : List.of(
-            new IndexBuilder(store, tableId, position, schema).completeMerged(merged, layers));
+    return writer.finish();
   }
 
   /** The files, in key order, among whose keys no other layer has one. */

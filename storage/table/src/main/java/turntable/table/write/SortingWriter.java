@@ -1,5 +1,6 @@
 package turntable.table.write;
 
+import turntable.table.format.KeyLimit;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -50,11 +51,7 @@ public final class SortingWriter implements ChangeWriter {
   private static final int MIN_MERGE_WIDTH = 4;
   private static final long BYTES_PER_MERGED_RUN = 2 << 20;
 
-  /** A lot may always grow to this size. */
-  private static final long MIN_LOT_BYTES = 512 << 10;
-
-  /** A lot being filled, one waiting, and two being copied and encoded. */
-  private static final int LOTS_AT_ONCE = 6;
+  
 
   private final FileStore store;
   private final long tableId;
@@ -63,7 +60,7 @@ public final class SortingWriter implements ChangeWriter {
   private final KeyOrder order;
   private final StoredTables.Settings settings;
   private final Deque<Run> finished = new ArrayDeque<>();
-  private final Charge lots = MemoryAccount.ofHeap().open("the rows being written");
+  private final LotMemory lots = new LotMemory();
   private ChunkBuilder buffer;
   private long bufferBytes;
   private long duplicateId;
@@ -85,7 +82,10 @@ public final class SortingWriter implements ChangeWriter {
 
   @Override
   public void add(Batch rows, boolean deleted) {
-    Failures.run(() -> collect(deleted ? asDeletes(rows) : rows, deleted));
+    if (!deleted) {
+ KeyLimit.check(rows, projection.schema());
+}
+Failures.run(() -> collect(deleted ? asDeletes(rows) : rows, deleted));
   }
 
   /** A delete is only ever asked which keys it freed, so its other values would be dead weight. */
@@ -121,23 +121,15 @@ public final class SortingWriter implements ChangeWriter {
       }
       buffer.endRows(part.size(), deleted);
       bufferBytes += bytes;
-      if (!hasRoomFor(bufferBytes)) {
+      if (!lots.hasRoomFor(bufferBytes)) {
         spill();
         buffer = new ChunkBuilder(projection, 0);
-        giveUpMemory();
+        lots.giveUp(run);
       }
     }
   }
 
-  private boolean hasRoomFor(long lotBytes) {
-    long more = LOTS_AT_ONCE * lotBytes - lots.bytes();
-    return more <= 0 || lots.addOrSpill(more) || lotBytes < MIN_LOT_BYTES;
-  }
-
-  private void giveUpMemory() {
-    run.flush();
-    lots.close();
-  }
+  
 
   private void spill() {
     if (buffer.size() == 0) {
@@ -257,12 +249,7 @@ public final class SortingWriter implements ChangeWriter {
       }
       reader
           .overlay(cursors, this::secondWins)
-          .forEach(chunk -> {
-            run.add(chunk);
-            if (!hasRoomFor(run.pendingBytes())) {
-              giveUpMemory();
-            }
-          });
+          .forEach(chunk -> lots.add(run, chunk));
       endRun();
     }
   }

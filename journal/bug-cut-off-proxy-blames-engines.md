@@ -1,0 +1,11 @@
+# A proxy that had been cut off made healthy engine nodes limp (B118)
+
+**Seen.** As a cut of a proxy ended, one node of each engine lost its tables for 10 s or more.
+
+**Cause.** The proxy reconnects to the nodes one by one, and for a moment misses only a few, which is what the leader took as proof against them.
+
+**Fix.** The leader does not believe a proxy for 3 s after it was away, was slow, or missed most of an engine.
+
+**Cost.** A real cut between such a proxy and one writer is acted on up to 3 s later, or once the proxy's link is sound.
+
+**Test.** `LimpingNodesTest`: the last two failed before. It was seen once under load, and that run was not repeated.

@@ -1,0 +1,16 @@
+# Definitions and keys had no bound, and the cluster could not start again (B96, B97)
+
+**Seen.** Long comments, views or enum columns ended every proxy or every catalog member, again at each start. Keys of 2 MB made a snapshot chunk that no
+frame could hold, which stopped each leader in turn. `backup` killed members.
+
+**Cause.** Nothing bounded an entry, their sum or a key. Chunks were cut by count. A proxy kept each entry decoded, at several times its size, and built a
+second copy of all when it had fallen behind.
+
+**Fix.** A `Room` in the log bounds entries and checkpoints, and only growth is refused. It follows the smallest heaps, because no one number both fits a
+proxy of 384 MB and suits a large fleet. Logs from before it replay unbounded. Chunks are cut by bytes, also those of an old snapshot as it is read. Past a
+modest size, a mirror's decoded forms are soft references. `KeyLimit` refuses keys that PostgreSQL would.
+
+**Cost.** One more kind of command and chunk, so the last release cannot open the catalog again. A new local cluster gives its controller 384 MB at least.
+A cluster whose entries' bare bytes exceed a heap still needs a larger `memory_mb` to start.
+
+**Test.** `RoomTest`, `DurableBoundsTest`, `cases/long-keys.txt`.
